@@ -18,3 +18,23 @@ func TestRevertIsRehearsedWithTheRestoredValuesOfSingleHosts(t *testing.T) {
 	c.revertRollout(replacing)
 	c.waitForValue("first_load", "1000", listHosts("api")...)
 }
+
+func TestRevertIsRehearsedWithTheValuesOfHostsThatAreBehind(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	c.completeChange("set: {first_load: 1000}")
+	relief := c.completeChange("set: {first_load: 1}")
+	c.completeChange("set: {second_load: 1000}")
+	absentHosts := listHosts("api")[1:]
+	for _, host := range absentHosts {
+		c.agents[host].Kill()
+	}
+	c.completeChange("set: {second_load: 1}")
+	c.assertRefusal("its revert was rehearsed", "rollout", "revert", relief)
+	for _, host := range absentHosts {
+		c.startAgent(host, "api")
+	}
+	c.waitForValue("second_load", "1", absentHosts...)
+	c.waitForAgents()
+	c.waitUntil("no host is behind", func() bool { return c.getStatus().BehindCount == 0 })
+	c.revertRollout(relief)
+}

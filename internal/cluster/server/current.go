@@ -183,6 +183,7 @@ func (s *Server) pinMix(ctx context.Context, stage mix.Stage) (pinnedConfig, err
 			configs[service] = rollout.ServiceConfig{Committed: configs[service].Committed, Layers: layers}
 		}
 		s.addDrift(view, configs)
+		s.addOutdatedValues(view, configs, stage.RevertedServices)
 		s.addControllerValues(view, configs)
 		latest, err = findSnapshot(view, "")
 		return err

@@ -95,7 +95,8 @@ func (l *leaderState) attemptRevert(ctx context.Context, requestID string, inter
 	defer l.stages.turn.Release(1)
 	var stage mix.Stage
 	err := l.readLedger(ctx, func(view *ledger.View) error {
-		stage.Restored = view.GetRestoredConfigs(intervention.Rollout)
+		reverted, _ := view.GetRollout(intervention.Rollout)
+		stage.Restored, stage.RevertedServices = view.GetRestoredConfigs(reverted.ID), reverted.Services
 		return nil
 	})
 	if err != nil {
@@ -129,6 +130,32 @@ func (l *leaderState) attemptRevert(ctx context.Context, requestID string, inter
 		return api.Errorf(api.CodeGateRefused, "later changes may depend on rollout %s, so its revert was rehearsed: %v", intervention.Rollout, err)
 	}
 	return err
+}
+
+// addOutdatedValues gives the recorded hosts of services that are behind the values that they still hold. Unlike a forward
+// stage, a revert reaches them before they have caught up. It skips the values that the model rejects.
+func (s *Server) addOutdatedValues(view *ledger.View, configs mix.Configs, services []string) {
+	recording := s.getRecording()
+	for _, service := range services {
+		config := configs[service]
+		resolver := rollout.NewHostResolver(recording, service, config)
+		for _, member := range recording.ListMembers(service) {
+			host, _ := view.GetHostConfig(member.Name)
+			if host.Service != service {
+				continue
+			}
+			desired := resolver.ResolveHost(member)
+			outdated := desired.ListOutdatedSettings(view, &recording.Config, &host)
+			if len(outdated) == 0 || mix.CheckHostValues(&recording.Config, service, append(desired.ListSettings(), outdated...)) != nil {
+				continue
+			}
+			for _, setting := range outdated {
+				hosts := map[string]int64{member.Name: max(1, setting.CommittedAt.UnixMilli())}
+				config.Layers = append(config.Layers, rollout.Layer{Settings: []rollout.Setting{setting}, Hosts: hosts})
+			}
+			configs[service] = config
+		}
+	}
 }
 
 func (l *leaderState) invertRollout(ctx context.Context, recordingID, rolloutID string) (inverse *spec.Change, err error) {

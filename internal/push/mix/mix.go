@@ -28,6 +28,8 @@ type Stage struct {
 	NewHosts []rollout.Member
 	// Restored is set instead for the revert of a completed rollout. It holds the result of View.GetRestoredConfigs.
 	Restored Configs
+	// RevertedServices holds the services of that rollout.
+	RevertedServices []string
 }
 
 // sequencedPush is a push with the Sequence of its settings.

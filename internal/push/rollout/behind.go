@@ -1,8 +1,12 @@
 package rollout
 
 import (
+	"cmp"
 	"iter"
+	"math"
 	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // BehindHost is the part of a HostConfig with LackingKeys that decides which stages the host can apply.
@@ -45,6 +49,23 @@ func FindBlockedHosts(view View, hosts iter.Seq[BehindHost], open []Rollout) []m
 		}
 	}
 	return blocked
+}
+
+// ListOutdatedSettings returns the values that host holds in the keys in which it is behind, with the highest Sequence.
+func (d *DesiredConfig) ListOutdatedSettings(view View, fleet *spec.FleetConfig, host *HostConfig) (outdated []Setting) {
+	_, behind := d.CompareHost(host)
+	for _, key := range behind {
+		state := host.Keys[key]
+		resolver := HostResolver{config: ServiceConfig{Committed: view.ListRolloutSettings(state.Rollout, host.Service)}}
+		held := resolver.ResolveHost(host.Member)
+		setting, isPushed := held.findSetting(key)
+		if !isPushed {
+			setting.Value = cmp.Or(state.Original, GetGivenValue(fleet, host.Service, key))
+		}
+		isSecret := setting.IsSecret || d.GetSetting(host, key).IsSecret
+		outdated = append(outdated, Setting{Key: key, Value: setting.Value, IsSecret: isSecret, Sequence: math.MaxUint64, CommittedAt: setting.CommittedAt})
+	}
+	return outdated
 }
 
 // forwardWrite holds the keys that a host lacks of the forward stage that lists it.

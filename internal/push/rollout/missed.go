@@ -14,9 +14,9 @@ type Fallback struct {
 	Rollout string `json:"rollout,omitempty"`
 	// Sequence is that of the rollout that overwrote Value.
 	Sequence uint64 `json:"sequence"`
-	// IsUnconditional is true if the revert does so also without a halt: the host was waiting for a catch-up stage,
-	// or the missed rollout's catch-up had failed.
-	IsUnconditional bool `json:"unconditional,omitempty"`
+	// OverwrittenBy is the ID of that rollout if the host was waiting for a catch-up stage, or the missed rollout's catch-up had failed.
+	// Its revert then restores Value also without a halt, until it completes or the host gets another rollout's values.
+	OverwrittenBy string `json:"overwritten_by,omitempty"`
 }
 
 // findEarlierSetting returns the committed setting that key would have without the settings after maxSequence.
@@ -37,9 +37,9 @@ func (h *reconciler) isMissed(setting Setting, heldRolloutID string) bool {
 	return setting.CommitRevision != 0 && setting.Sequence > held.Sequence && setting.Sequence == h.getRollout(setting.Rollout).Sequence
 }
 
-// addFallback returns the fallbacks of a key that the setting with the given sequence is about to overwrite.
-func (h *reconciler) addFallback(key string, sequence uint64) []Fallback {
-	state := h.host.Keys[key]
+// addFallback returns the fallbacks of a key that setting is about to overwrite.
+func (h *reconciler) addFallback(key string, setting Setting) []Fallback {
+	state, sequence := h.host.Keys[key], setting.Sequence
 	earlier, _ := h.findEarlierSetting(key, sequence-1)
 	if !h.isMissed(earlier, state.Rollout) || !h.view.HasVersion3() {
 		return state.Fallbacks
@@ -47,8 +47,25 @@ func (h *reconciler) addFallback(key string, sequence uint64) []Fallback {
 	fallback := Fallback{Value: h.decodeHeldValue(key).text, Rollout: state.Rollout, Sequence: sequence}
 	record, _ := h.view.GetRolloutHost(h.previousCatchUp, h.host.Name)
 	wasWaiting := record.Status == HostBehind && h.getRollout(h.previousCatchUp).Sequence < sequence
-	fallback.IsUnconditional = wasWaiting || h.getRollout(earlier.Rollout).HasFailedCatchUp()
+	if wasWaiting || h.getRollout(earlier.Rollout).HasFailedCatchUp() {
+		fallback.OverwrittenBy = setting.Rollout
+	}
 	return append(selectFallbacks(state.Fallbacks, h.getRollout(state.Rollout).Sequence), fallback)
+}
+
+// expireFallbacks clears Fallback.OverwrittenBy if the permit has another rollout's values, which may depend on the missed ones.
+func (h *reconciler) expireFallbacks() {
+	for _, stage := range h.permit.GetStages() {
+		for key, state := range h.host.Keys {
+			state.Fallbacks = slices.Clone(state.Fallbacks)
+			for index := range state.Fallbacks {
+				if state.Fallbacks[index].OverwrittenBy != stage.GetRollout() {
+					state.Fallbacks[index].OverwrittenBy = ""
+				}
+			}
+			h.host.Keys[key] = state
+		}
+	}
 }
 
 // selectFallbacks returns the fallbacks that a host still needs while it has the value with heldSequence.
@@ -64,7 +81,8 @@ func selectFallbacks(fallbacks []Fallback, heldSequence uint64) (selected []Fall
 // findFallback returns what a revert gives to key instead of setting, if the host has never had that and the fallback applies.
 func (h *reconciler) findFallback(key string, setting Setting) (Fallback, bool) {
 	for _, fallback := range h.host.Keys[key].Fallbacks {
-		if setting.Sequence < fallback.Sequence && h.isMissed(setting, fallback.Rollout) && (fallback.IsUnconditional || h.hasOwnHalt(setting.Rollout)) {
+		isUnconditional := fallback.OverwrittenBy != "" && h.getRollout(fallback.OverwrittenBy).CompletedAt.IsZero()
+		if setting.Sequence < fallback.Sequence && h.isMissed(setting, fallback.Rollout) && (isUnconditional || h.hasOwnHalt(setting.Rollout)) {
 			if h.getRollout(fallback.Rollout).IsReversing {
 				fallback.Value, fallback.Rollout = h.host.Keys[key].Original, ""
 			}

@@ -56,6 +56,7 @@ func (b *grantBuilder) reconcileHost(request *twinv1.PermitRequest, reply *twinv
 		h.reconcileCommitted()
 		h.permitForwardWrites()
 		h.completePermit()
+		h.expireFallbacks()
 		h.removeUnusedStates()
 		h.markSecretStates()
 		reply.Permit, reply.Behind = h.permit, h.isBehind
@@ -223,7 +224,7 @@ func (h *reconciler) permitSetting(key string, setting Setting, isReverse bool) 
 		value = state.Original
 	case setting.Sequence > h.getRollout(state.Rollout).Sequence:
 		// Until the host has taken a value back, the key belongs to the rollout of that value.
-		state.Rollout, state.Fallbacks = setting.Rollout, h.addFallback(key, setting.Sequence)
+		state.Rollout, state.Fallbacks = setting.Rollout, h.addFallback(key, setting)
 	}
 	state.Permitted = h.host.selectPart(key, value).computeFingerprint()
 	h.host.Keys[key], h.permit.Values[key] = state, string(value)

@@ -90,3 +90,26 @@ func TestRevertLeavesAWaitingHostToItsCatchUp(t *testing.T) {
 	testsupport.AssertEqual(t, "files", *contents, []string{`{"mode":2}`, `{"mode":0}`, `{"mode":1}`})
 	testsupport.AssertEqual(t, "writes", h.writes, []string{later, later, missed})
 }
+
+func TestRevertGivesNoObsoleteValueToAHostThatOnceWaited(t *testing.T) {
+	for _, isCompleted := range []bool{false, true} {
+		f := newFileFleet(t, nil, limitsImage, limitsImage)
+		h := f.hosts[1]
+		h.isOffline = true
+		f.pushValue("max", "100")
+		h.isOffline = false
+		f.pollHosts()
+		later, expected := f.startSettings(rollout.Setting{Key: "max", Value: "200"}), `{"min":1,"max":100}`
+		f.runStage(later, f.hosts)
+		if isCompleted {
+			f.endRollout(later)
+		} else {
+			f.requireError(f.commitProposal(f.buildProposal(later, rollout.ActionRelease)), nil)
+			f.pushValue("min", "60")
+			expected = `{"min":60,"max":100}`
+		}
+		contents := h.recordFiles()
+		f.revertRollouts(later)
+		testsupport.AssertEqual(t, "files", *contents, []string{expected})
+	}
+}
