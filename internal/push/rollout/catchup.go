@@ -52,6 +52,7 @@ func (h *reconciler) permitExemptKeys(exemptKeys map[*Rollout][]string) {
 		if stage := h.describeStage(source, h.request); stage != nil && (source.IsReversing || !hasHaltedSource) {
 			stage.Stage, stage.CatchUp = uint32(source.CountStages()), true
 			h.permitKeys(stage, exemptKeys[source])
+			h.permitStagedKeys(source)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -11,11 +12,15 @@ import (
 // waitingForRecovery precedes, in Rollout.WaitingFor, a confirmed excess that does not reverse the rollout.
 const waitingForRecovery = "recovery: "
 
+// maxFailureHostCount bounds the size of a checkpoint.
+const maxFailureHostCount = 64
+
 // CatchUpFailure is a confirmed excess in a catch-up stage. It outlasts the hosts on which it was measured.
 type CatchUpFailure struct {
 	Reason string `json:"reason"`
-	// HostCount is the number of the stage's hosts whose state must be known before the excess counts as ended.
-	HostCount int `json:"host_count"`
+	// Hosts holds the sorted names of up to maxFailureHostCount hosts that contributed to the excess. It counts as ended only
+	// once the state of most of them is known.
+	Hosts []string `json:"hosts,omitempty"`
 }
 
 // HasFailedCatchUp reports whether a failed stage stops r's catch-up until its hosts recover or an operator resumes it.
@@ -41,14 +46,64 @@ func (p *Planner) trackCatchUpFailure(hosts *hostInventory, result *assessment) 
 		}
 	case result.Decision == health.DecisionReverse:
 		if result.Cause != health.CheckEvidence && result.Cause != health.CheckLostHosts {
-			p.checkpoint.Failure = CatchUpFailure{Reason: result.reason, HostCount: max(failure.HostCount, result.knownHostCount)}
+			names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(failure.Hosts, result.listContributingHosts()))))
+			if len(names) == 0 { // The excess is a caller's, or that of earlier hosts.
+				names = slices.Sorted(maps.Keys(result.knownHosts))
+			}
+			p.checkpoint.Failure = CatchUpFailure{Reason: result.reason, Hosts: names[:min(len(names), maxFailureHostCount)]}
 		}
 	case failure.Reason == "" || result.Decision == health.DecisionBake || result.Decision == health.DecisionPause:
-	case result.knownHostCount >= failure.HostCount:
+	case len(failure.Hosts) == 0 || 2*result.countKnownHosts(failure.Hosts) > len(failure.Hosts):
 		p.checkpoint.Failure = CatchUpFailure{}
-	case result.knownHostCount+hosts.countFailedCandidates() < failure.HostCount:
+	case 2*(result.countKnownHosts(failure.Hosts)+hosts.countFailedCandidates()) <= len(failure.Hosts):
 		result.Decision, result.Cause, result.reason = health.DecisionReverse, health.CheckFailedHosts, failure.Reason
 	}
+}
+
+// listContributingHosts returns the hosts of the stage whose increase in the quantity of a.Cause is at least half of the largest.
+func (a *assessment) listContributingHosts() (names []string) {
+	var largest int64
+	for _, host := range a.knownHosts {
+		largest = max(largest, measureIncrease(host, a.Cause))
+	}
+	for name, host := range a.knownHosts {
+		if largest > 0 && 2*measureIncrease(host, a.Cause) >= largest {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// measureIncrease returns the change of a host's reading for check, or 1 if the check counts failures and the host has failed.
+func measureIncrease(host health.Host, check health.Check) int64 {
+	switch {
+	case check == health.CheckErrorRate:
+		return host.ErrorRate.After - host.ErrorRate.Before
+	case check == health.CheckCPU:
+		return host.CPU.After - host.CPU.Before
+	case check == health.CheckStartupTime:
+		return host.StartupTime.After - host.StartupTime.Before
+	case host.State == health.StateFailing || host.State == health.StateReloadFailed || host.RestartCount > 0:
+		return 1
+	}
+	return 0
+}
+
+func (a *assessment) countKnownHosts(names []string) (count int) {
+	for _, name := range names {
+		if _, isKnown := a.knownHosts[name]; isKnown {
+			count++
+		}
+	}
+	return count
+}
+
+// selectRetriedHosts returns the failure without the hosts that retried lacks.
+func (f CatchUpFailure) selectRetriedHosts(retried []Member) CatchUpFailure {
+	f.Hosts = slices.DeleteFunc(slices.Clone(f.Hosts), func(name string) bool {
+		return !slices.ContainsFunc(retried, func(member Member) bool { return member.Name == name })
+	})
+	return f
 }
 
 // countFailedCandidates returns the number of candidates that failed a catch-up stage and have lost the values since.

@@ -3,6 +3,7 @@ package rollout
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -133,6 +134,22 @@ func (h *reconciler) permitGroup(group []*Rollout, pendingKeys map[*Rollout][]st
 	}
 	for _, r := range group {
 		h.permitHaltedKeys(r, pendingKeys)
+		h.permitStagedKeys(r)
+	}
+}
+
+// permitStagedKeys adds the committed values that r was rehearsed with in the keys for which the host awaits a stage of an unfinished rollout.
+func (h *reconciler) permitStagedKeys(r *Rollout) {
+	for key := range h.isStaged {
+		setting, found := h.findEarlierSetting(key, math.MaxUint64)
+		if h.isHalted(h.getRollout(setting.Rollout)) {
+			setting, found = h.findEarlierSetting(key, r.Sequence)
+		}
+		state := h.host.Keys[key]
+		isOutdated := found && !state.HasDrifted && !h.desired.isHeld(&h.host, key) && h.getRollout(state.Rollout).Sequence <= setting.Sequence
+		if isOutdated && h.lacksEarlierValue(r, key) && !h.isSettingWithheld(setting) {
+			h.permitSetting(key, setting, false)
+		}
 	}
 }
 

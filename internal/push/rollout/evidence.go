@@ -37,8 +37,8 @@ type assessment struct {
 	// isProven is true if at least half of the hosts that got the value are healthy with it, in the
 	// current stage and in all stages together.
 	isProven bool
-	// knownHostCount counts the hosts of the current stage that are known to be healthy, failing or down.
-	knownHostCount int
+	// knownHosts holds, by name, the hosts of a catch-up stage that are known to be healthy, failing or down.
+	knownHosts map[string]health.Host
 }
 
 // evidenceBuilder converts the reports of hosts to the input of health.JudgeStage.
@@ -52,8 +52,8 @@ type evidenceBuilder struct {
 	answeredAt controller.Millis
 	// entries is a buffer of addService.
 	entries []health.Host
-	// knownHostCount is the sum for assessment.knownHostCount.
-	knownHostCount int
+	// knownHosts becomes assessment.knownHosts.
+	knownHosts map[string]health.Host
 }
 
 // listWatchedServices returns the services with a listed host, and their hard callers.
@@ -90,6 +90,7 @@ func (c *hostInventory) findOldestAnswer(watched []*serviceInventory) controller
 // assessStage needs the largest number of hosts that have confirmed the stage.
 func (b *evidenceBuilder) assessStage(watched []*serviceInventory, confirmedCount int) assessment {
 	evidence := make([]health.Evidence, len(watched))
+	b.knownHosts = map[string]health.Host{}
 	var stagedCount, updatedCount, healthyCount, stagedUpCount, stagedHealthyCount int64
 	for index, service := range watched {
 		b.addService(&evidence[index], service)
@@ -107,7 +108,7 @@ func (b *evidenceBuilder) assessStage(watched []*serviceInventory, confirmedCoun
 	for ; first >= 0 && b.Rollout.HasEnded() && stagedCount < int64(confirmedCount); stagedCount++ {
 		evidence[first].AddHost(health.Host{Cohort: health.CohortStage, State: health.StateLost}, b.stage.Bake)
 	}
-	result := assessment{Judgment: health.JudgeStage(b.stage, evidence), stage: b.stage, knownHostCount: b.knownHostCount}
+	result := assessment{Judgment: health.JudgeStage(b.stage, evidence), stage: b.stage, knownHosts: b.knownHosts}
 	result.suspects = encodeSuspects(result.Suspects, watched)
 	result.isProven = healthyCount > 0 && 2*healthyCount >= updatedCount && 2*stagedHealthyCount >= stagedUpCount-int64(b.unwrittenCount)
 	for check, measured := range result.Measurements {
@@ -165,8 +166,8 @@ func (b *evidenceBuilder) addService(evidence *health.Evidence, service *service
 			entry.State = health.StateUnknown
 		}
 		isLost := entry.State == health.StateLost || entry.State == health.StateReimaged
-		if entry.Cohort == health.CohortStage && !isLost && entry.State != health.StateUnknown {
-			b.knownHostCount++
+		if b.Rollout.HasEnded() && entry.Cohort == health.CohortStage && !isLost && entry.State != health.StateUnknown {
+			b.knownHosts[host.record.Name] = entry
 		}
 		// Losses are compared within one stage.
 		isRecentLoss := entry.Cohort == health.CohortStage || host.agent == nil && host.stageCount == b.Rollout.CountStages()

@@ -244,7 +244,7 @@ func (p *Planner) planForwardStage(hosts *hostInventory, isRepeat bool, proposal
 		p.selectWithPusher(hosts, proposal)
 	}
 	// A failure that is still set lasts until its retried hosts pass.
-	proposal.Checkpoint.Failure.HostCount = min(proposal.Checkpoint.Failure.HostCount, len(proposal.Hosts))
+	proposal.Checkpoint.Failure = proposal.Checkpoint.Failure.selectRetriedHosts(proposal.Hosts)
 	if proposal.Action == ActionWait {
 		proposal.Checkpoint = p.checkpoint
 	}

@@ -174,3 +174,15 @@ func TestFailureFromBeforeACatchUpStageDoesNotStopIt(t *testing.T) {
 		testsupport.AssertEqual(t, fmt.Sprint("a stage starts with FailingMillis ", failingMillis), strings.Contains(f.runFor(30), "stage"), !isStopped)
 	}
 }
+
+func TestLossOfAHealthyHostDoesNotHoldARecoveredCatchUp(t *testing.T) {
+	f, host := newFleetWithFailedCatchUp(t)
+	healthy := f.Records["api0"]
+	healthy.Stage = f.Rollout.CountStages() - 1
+	f.Records["api0"] = healthy
+	f.expectRun(30, "", "recovery")
+	delete(f.agents, "api0")
+	f.agents[host].Unavailable, f.reports[host] = false, nil
+	f.Records[host], _ = ApplyReport(f.Rollout, f.Records[host], Report{IsApplied: true})
+	f.expectFinish(12)
+}

@@ -113,3 +113,19 @@ func TestRevertGivesNoObsoleteValueToAHostThatOnceWaited(t *testing.T) {
 		testsupport.AssertEqual(t, "files", *contents, []string{expected})
 	}
 }
+
+func TestCatchUpIncludesAKeyOfAStageThatTheHostHasNotApplied(t *testing.T) {
+	f := newFileFleet(t, nil, limitsImage)
+	h := f.hosts[0]
+	f.endRollout(f.startSettings(rollout.Setting{Key: "min", Value: "60"}, rollout.Setting{Key: "max", Value: "100"}))
+	later := f.startSettings(rollout.Setting{Key: "max", Value: "200"})
+	f.requireStage(later, nil, "api-0")
+	f.requireError(f.commitProposal(f.buildProposal(later, rollout.ActionRelease)), nil)
+	h.eraseAgent()
+	f.writeFile(h, limitsImage)
+	contents := h.recordFiles()
+	f.assertState(h, `{"min":60,"max":100}`, "api-0 [] [max]")
+	f.requireStage(later, nil)
+	f.pollHosts()
+	testsupport.AssertEqual(t, "files", *contents, []string{`{"min":60,"max":100}`, `{"min":60,"max":200}`})
+}
