@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/kobaltline/twin/internal/push/rollout"
 )
@@ -10,13 +12,20 @@ import (
 // the order of their starts. It is part of the migration to version3, so its rules must never change.
 func (tx *transaction) rebuildReplacedLayers() {
 	abortedLayers := map[string][]rollout.Layer{}
+	adoptions := map[string][]Event{}
+	for event := range tx.ScanHistory("") {
+		if service, keys, _ := strings.Cut(event.Detail, ": "); event.Kind == EventAdopted {
+			adoptions[service] = append(adoptions[service], Event{Time: event.Time, Detail: keys})
+		}
+	}
 	for _, id := range slices.Backward(slices.Collect(scanRecords[string](tx.View, tableRolloutIndex, ""))) {
 		r, _ := tx.GetRollout(id)
 		holders := tx.listAbortedHolders(&r)
 		for _, edit := range tx.ListRolloutEdits(id) {
 			config := rollout.ServiceConfig{Layers: abortedLayers[edit.Service]}
 			if !r.CompletedAt.IsZero() {
-				config.CommitSettings(edit.Replaced) // These include the adoptions since.
+				config.CommitSettings(edit.Replaced) // These include the committed adoptions since.
+				tx.removeAdoptedSettings(config.Layers, adoptions[edit.Service], r.CompletedAt)
 				if edit.ReplacedLayers = config.ListCoveredLayers(edit.Settings); len(edit.ReplacedLayers) > 0 && r.Outcome == rollout.OutcomeComplete {
 					tx.putRolloutEdit(id, edit)
 				}
@@ -25,6 +34,24 @@ func (tx *transaction) rebuildReplacedLayers() {
 			config.Layers = append(config.Layers, rollout.Layer{Rollout: id, Settings: edit.Settings, Hosts: holders[edit.Service]})
 			config.RemoveEmptyLayers()
 			abortedLayers[edit.Service] = config.Layers
+		}
+	}
+}
+
+// removeAdoptedSettings removes from layers the keys that were adopted between the start of their rollout and until. The Detail
+// of each of adoptions lists its keys. No record says which hosts kept the aborted value.
+func (tx *transaction) removeAdoptedSettings(layers []rollout.Layer, adoptions []Event, until time.Time) {
+	for index := range layers {
+		aborted, _ := tx.GetRollout(layers[index].Rollout)
+		for _, event := range adoptions {
+			if event.Time.Before(aborted.StartedAt) || event.Time.After(until) {
+				continue
+			}
+			for key := range strings.SplitSeq(event.Detail, ", ") {
+				layers[index].Settings = slices.DeleteFunc(layers[index].Settings, func(setting rollout.Setting) bool {
+					return rollout.ContainsKey(key, setting.Key) || rollout.ContainsKey(setting.Key, key)
+				})
+			}
 		}
 	}
 }

@@ -26,3 +26,22 @@ func TestRevertOfARolloutOfVersion2RestoresTheValueOfAnAbortedOne(t *testing.T) 
 	f.assertState(f.hosts[0], `{"mode":0}`, "")
 	f.assertState(f.hosts[1], `{"mode":1}`, "")
 }
+
+func TestUpgradeRestoresNoAbortedValueThatAnAdoptionMayHaveReplaced(t *testing.T) {
+	f := newFileFleet(t, nil, `{"mode":0}`, `{"mode":0}`)
+	h, aborted := f.hosts[1], f.startSettings(rollout.Setting{Key: "mode", Value: "1"})
+	f.runStage(aborted, f.hosts[1:])
+	f.requireError(commitCommand(f.stateMachine, abortRolloutCommand, Intervention{Rollout: aborted}), nil)
+	f.writeFile(h, `{"mode":0}`)
+	f.adoptDrift()
+	later := f.pushValue("mode", "2")
+	f.updateState(func(tx *transaction) {
+		tx.putRecord(tableCounters, versionCounter, version2)
+		edit := tx.ListRolloutEdits(later)[0]
+		edit.ReplacedLayers = nil
+		tx.putRolloutEdit(later, edit)
+	})
+	f.requireError(commitCommand(f.stateMachine, upgradeToVersion3Command, version3Input{}), nil)
+	f.revertRollouts(later)
+	f.assertState(h, `{"mode":0}`, "")
+}
