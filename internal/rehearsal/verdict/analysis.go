@@ -33,6 +33,8 @@ type changeAnalysis struct {
 	requirements []faultRequirement
 	// baseline and continuedBaseline are the changes of PairBaseline and PairContinuedBaseline, or nil.
 	baseline, continuedBaseline *spec.Change
+	// hasOtherEarlierSteps is true if the two differ.
+	hasOtherEarlierSteps bool
 	// isContinued is true for a service whose key, or load, the change moves further from the baseline.
 	isContinued map[int]bool
 	// restoresBaseline is true if the change has the same effects as that.

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -49,9 +50,10 @@ func (e *Evaluation) addBaseline(analysis *changeAnalysis) {
 	}
 	analysis.baseline, analysis.continuedBaseline = completeBaseline(fleet, baseline), completeBaseline(fleet, continued)
 	// Added hosts are the remedy for other steps, so they add up only with earlier added hosts.
-	if !slices.ContainsFunc(e.effects.Groups, func(group scenario.Effect) bool { return !raisesOnlySize(group.Before, group.After) }) {
+	if e.addsOnlyHosts() {
 		analysis.baseline = analysis.continuedBaseline
 	}
+	analysis.hasOtherEarlierSteps = !reflect.DeepEqual(analysis.baseline, analysis.continuedBaseline)
 	analysis.restoresBaseline = equalCount > 0 && equalCount == len(e.effects.Services)
 }
 
@@ -84,7 +86,35 @@ func (e *Evaluation) listBaselineServices() (services []int) {
 }
 
 func (e *Evaluation) buildBaselineEdit(service int) (spec.Edit, *scenario.Effect) {
-	return e.buildRestoringEdit(service, e.prepared.GetBaselineInferred(service), e.prepared.Snapshot.ListBaselineEdits(e.getServiceName(service))...)
+	name, inferred := e.getServiceName(service), e.prepared.GetBaselineInferred(service)
+	kept := e.prepared.Snapshot.ListBaselineEdits(name)
+	for index := range kept {
+		kept[index] = e.removeOutdatedSizes(name, inferred, kept[index])
+	}
+	return e.buildRestoringEdit(service, inferred, kept...)
+}
+
+// removeOutdatedSizes returns baseline without the limits that a later import contradicts, and without the sizes that the
+// service has outgrown. An invalid or overloaded baseline would hide the cost of every other step.
+func (e *Evaluation) removeOutdatedSizes(service string, inferred spec.Inferred, baseline spec.Edit) spec.Edit {
+	const minKey, maxKey = "autoscaler.min_hosts", "autoscaler.max_hosts"
+	config := &e.prepared.Snapshot.Config
+	if _, err := config.Resolve(service, inferred, spec.Edit{Set: baseline.Set}); err != nil {
+		baseline = baseline.FilterKeys(func(key string) bool { return key != minKey && key != maxKey })
+	}
+	stated, statedError := config.Resolve(service, inferred)
+	original, originalError := config.Resolve(service, inferred, baseline)
+	if statedError != nil || originalError != nil {
+		return baseline
+	}
+	return baseline.FilterKeys(func(key string) bool {
+		isOutgrown := key == "replicas" && original.Replicas < stated.Replicas || key == maxKey && original.Autoscaler.MaxHosts < stated.Autoscaler.MaxHosts
+		return !isOutgrown || e.addsOnlyHosts()
+	})
+}
+
+func (e *Evaluation) addsOnlyHosts() bool {
+	return !slices.ContainsFunc(e.effects.Groups, func(group scenario.Effect) bool { return !raisesOnlySize(group.Before, group.After) })
 }
 
 // buildRestoringEdit returns the edit that gives a service's pushed keys their values from fleet.yaml and kept, and
@@ -147,11 +177,13 @@ func addServiceEdit(change *spec.Change, name string, edit spec.Edit) {
 // so that noise keeps its mean of zero.
 func (t *trial) addEarlierSteps(m *Measurement, replicate int) {
 	baseline := findMeasurement(t.getPair(PairBaseline, replicate).Measurements, m.Subject)
-	earlierExcess := -baseline.getExcess()
-	if effect := t.analysis.earlierEffects[m.Service]; effect != nil && m.Check == CheckCost {
-		cost := Measurement{Control: baseline.Candidate, Candidate: baseline.Control}
-		earlierExcess -= max(computeRequestedCost(effect, &cost, t.prepared.Snapshot.Duration())-cost.Control, 0)
+	// The demand may have outgrown the baseline of another key, which then hides what the steps of the change's keys have cost.
+	if t.analysis.isContinued[m.Service] && t.analysis.hasOtherEarlierSteps {
+		if continued := findMeasurement(t.getPair(PairContinuedBaseline, replicate).Measurements, m.Subject); t.computeEarlierExcess(continued) > t.computeEarlierExcess(baseline) {
+			baseline = continued
+		}
 	}
+	earlierExcess := t.computeEarlierExcess(baseline)
 	// A repair must not be charged with the outage that it partly ends.
 	if earlierExcess <= 0 || slices.ContainsFunc(t.listReliefs(), func(relief Measurement) bool { return relief.Check == CheckFailedRequests }) {
 		return
@@ -162,6 +194,16 @@ func (t *trial) addEarlierSteps(m *Measurement, replicate int) {
 	} else {
 		m.Allowance += earlierExcess
 	}
+}
+
+// computeEarlierExcess returns the cost of the pushes that the candidate of baseline undoes.
+func (t *trial) computeEarlierExcess(baseline Measurement) spec.Ratio {
+	excess := -baseline.getExcess()
+	if effect := t.analysis.earlierEffects[baseline.Service]; effect != nil && baseline.Check == CheckCost {
+		cost := Measurement{Control: baseline.Candidate, Candidate: baseline.Control}
+		excess -= max(computeRequestedCost(effect, &cost, t.prepared.Snapshot.Duration())-cost.Control, 0)
+	}
+	return excess
 }
 
 // listContinuedSteps returns what the earlier steps of the change's keys cost the services that it moves further.

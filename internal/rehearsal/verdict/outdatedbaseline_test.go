@@ -1,0 +1,30 @@
+package verdict_test
+
+import (
+	"testing"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
+)
+
+func TestOutdatedBaselineOfOneKeyHidesNoStepsOfOthers(t *testing.T) {
+	const autoscaled = "services: {db: {autoscaler.enabled: true, autoscaler.min_hosts: 12, autoscaler.max_hosts: 12}}"
+	for name, test := range map[string]struct{ config, key, baseline, value, step string }{
+		"outgrown size":              {"", "replicas", "6", "12", "cpu_cost: 1.16"},
+		"outgrown size, another key": {"", "replicas", "6", "12", "load_weight: 1.01"},
+		"outgrown memory limit":      {"", "memory_limit", "0.5", "1", "cpu_cost: 1.16"},
+		"contradicted limit":         {autoscaled, "autoscaler.min_hosts", "14", "12", "cpu_cost: 1.16"},
+	} {
+		fleet := newCallerFleet(t, idleService, snapshottest.Service{HostCount: 12, CPU: 0.65, PeakMemory: 0.8}, "keys: {load_weight: {effects: {cpu_cost: value}}}\n"+test.config)
+		earlier := newPush("db", test.key, test.value)
+		earlier.AppliedUnixMilli, earlier.Baseline.Set = 1, spec.Settings{test.key: spec.Value(test.baseline)}
+		pushed := deriveFleet(fleet, snapshot.Mix{Pushes: []snapshot.Push{earlier, newPush("db", "cpu_cost", "1.15")}})
+		result := rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {"+test.step+"}"), "surge-fleet")
+		testsupport.AssertEqual(t, "failure with "+name, len(result.failed) > 0 && result.hasNote(verdict.NoteEarlierSteps), true)
+		result = rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {cpu_cost: 1.14}"), "surge-fleet")
+		testsupport.AssertEqual(t, "failures of an improvement with "+name, len(result.failed), 0)
+	}
+}
