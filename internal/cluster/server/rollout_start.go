@@ -198,7 +198,9 @@ func (a *startAttempt) resolveStart(ctx context.Context) (*rollout.Recording, er
 			}
 		}
 		a.start.Edits = edits.GroupServices()
-		a.start.Definition.HasAccept = len(a.change.Accept) > 0 && view.HasVersion3()
+		if view.HasVersion3() {
+			a.start.Definition.AcceptedServices = mix.ListAcceptedServices(&pinned.Fleet, a.change.Accept, a.start.Edits)
+		}
 		policy, err := a.readPolicy(view)
 		if err = cmp.Or(err, a.checkNotRepeated(view)); err != nil {
 			return err

@@ -1,10 +1,13 @@
 package mix
 
 import (
+	"slices"
 	"sync"
 
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
 // buildBaseline returns the values of a service's baseline that differ from fleet.yaml. Only a person moves a baseline:
@@ -32,4 +35,30 @@ func buildBaseline(fleet *spec.FleetConfig, service string, config rollout.Servi
 		}
 	}
 	return edit
+}
+
+// ListAcceptedServices returns the sorted services of edits whose baseline accept moves: those that it names, and those whose
+// modelled edits may cause the accepted harm, to the whole fleet or to a direct caller or callee.
+func ListAcceptedServices(fleet *snapshot.Fleet, accept []spec.Acceptance, edits []ledger.ServiceEdit) (services []string) {
+	if len(accept) == 0 {
+		return nil
+	}
+	isNamed, isAdjacent := map[string]bool{}, map[string]bool{}
+	for _, acceptance := range accept {
+		isNamed[acceptance.Service] = true
+	}
+	for _, call := range fleet.Calls {
+		caller, callee := fleet.Services[call.Caller].Name, fleet.Services[call.Callee].Name
+		isAdjacent[caller], isAdjacent[callee] = isAdjacent[caller] || isNamed[callee], isAdjacent[callee] || isNamed[caller]
+	}
+	for _, edit := range edits {
+		isModelled := slices.ContainsFunc(edit.Settings, func(setting rollout.Setting) bool { return len(fleet.Config.ListAffectedKeys(setting.Key)) > 0 })
+		for _, service := range edit.Services {
+			if isNamed[service] || isModelled && (isNamed[""] || isAdjacent[service]) {
+				services = append(services, service)
+			}
+		}
+	}
+	slices.Sort(services)
+	return services
 }

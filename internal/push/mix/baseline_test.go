@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
@@ -23,6 +24,7 @@ func TestOnlyAPersonMovesTheBaseline(t *testing.T) {
 		{"", "11 10! 9 8", 10},
 		{"services: {api: {replicas: 12}}", "11 10! 9", 10},
 		{"services: {api: {replicas: 9}}", "11! 10 9 8", 9},
+		{"services: {api: {replicas: 12}}", "14! 12 11", 12},
 		{"", "11 cost! cost 10 9", 11},
 		{"", "11 cost!", 11},
 		{"", "cost! 11 10", 12},
@@ -47,5 +49,20 @@ func TestOnlyAPersonMovesTheBaseline(t *testing.T) {
 		pinned := pinConfigs(recording, Configs{"api": config})
 		baseline := testsupport.RequireValue(pinned.Config.Resolve("api", spec.Inferred{Replicas: 9}, pinned.ListBaselineEdits("api")...))
 		testsupport.AssertEqual(t, "baseline after "+test.steps+" with "+test.config, baseline.Replicas, test.expected)
+	}
+}
+
+func TestAcceptMovesNoBaselineOfAnUnrelatedService(t *testing.T) {
+	recording := snapshottest.New(t, snapshottest.Fleet{
+		Services: []snapshottest.Service{{Name: "api", HostCount: 3, CPU: 0.4}, {Name: "db", HostCount: 3, CPU: 0.4}, {Name: "web", HostCount: 3, CPU: 0.4}},
+		Calls:    []snapshottest.Call{{Caller: "api", Callee: "db", Share: 1}},
+	})
+	for _, test := range []struct{ key, accepted, expected string }{{"banner", "api", "api"}, {"cpu_cost", "api", "api db"}, {"cpu_cost", "", "api db web"}} {
+		var edits []ledger.ServiceEdit
+		for _, service := range recording.Services {
+			edits = append(edits, ledger.ServiceEdit{Services: []string{service.Name}, Settings: []rollout.Setting{{Key: test.key, Value: "2"}}})
+		}
+		services := ListAcceptedServices(&recording.Fleet, []spec.Acceptance{{Service: test.accepted}}, edits)
+		testsupport.AssertEqual(t, test.key+" with an accept for "+test.accepted, strings.Join(services, " "), test.expected)
 	}
 }

@@ -37,6 +37,10 @@ func (c *ServiceConfig) SetBaselines(settings []Setting, hasAccept bool) {
 				setting.Baseline = c.GetBaseline(old)
 			}
 		}
+		// An export would now state the original value, and so could not be told from the unchanged fleet.yaml.
+		if original := setting.Baseline.Original; original != "" && EqualValues(setting.Key, setting.Value, original) {
+			setting.Baseline = Baseline{Original: original}
+		}
 		if hasAccept {
 			setting.Baseline.Accepted, setting.Baseline.AcceptedRevision = setting.Value, setting.CommitRevision
 		}

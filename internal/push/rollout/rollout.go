@@ -29,8 +29,8 @@ type Definition struct {
 	// ChangeDigest identifies the change of Rehearsal. The ledger never decodes a change.
 	ChangeDigest string `json:"change_digest"`
 	ChangeName   string `json:"change_name,omitempty"`
-	// HasAccept is true if the change has an `accept`. It is false before ledger version 3.
-	HasAccept bool `json:"accept,omitempty"`
+	// AcceptedServices holds the sorted services whose baseline the change's `accept` moves. It is empty before ledger version 3.
+	AcceptedServices []string `json:"accepted_services,omitempty"`
 	// Services and Keys are sorted.
 	Services []string `json:"services"`
 	Keys     []string `json:"keys"`

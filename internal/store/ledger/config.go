@@ -170,7 +170,8 @@ func (tx *transaction) closeRolloutLayers(r *rollout.Rollout) {
 			}
 			var corrections []rollout.Setting
 			if tx.HasVersion3() {
-				config.SetBaselines(edit.Settings, r.HasAccept)
+				_, isAccepted := slices.BinarySearch(r.AcceptedServices, edit.Service)
+				config.SetBaselines(edit.Settings, isAccepted)
 				edit.ReplacedLayers, corrections = config.ListCoveredLayers(edit.Settings), config.ListCoveredCorrections(edit.Settings)
 			}
 			edit.Replaced = append(config.CommitSettings(edit.Settings), corrections...)
