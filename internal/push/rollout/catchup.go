@@ -3,6 +3,7 @@ package rollout
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -42,19 +43,56 @@ func (h *reconciler) reconcileCommitted() {
 	h.reconcileCatchUps(pendingKeys)
 }
 
-// permitExemptKeys permits all of exemptKeys in one write. If one of their rollouts is halted, it permits only the reverts,
-// because the other values were not rehearsed without that rollout's.
+// permitExemptKeys permits all of exemptKeys in one write. If one of their rollouts is halted, it permits the reverts and
+// the committed config from before that rollout, because the later values were not rehearsed without its own.
 func (h *reconciler) permitExemptKeys(exemptKeys map[*Rollout][]string) {
-	sources := slices.SortedFunc(maps.Keys(exemptKeys), compareCatchUps)
-	hasHaltedSource := slices.ContainsFunc(sources, h.isHalted)
-	h.isBehind = h.isBehind || hasHaltedSource
-	for _, source := range sources {
-		if stage := h.describeStage(source, h.request); stage != nil && (source.IsReversing || !hasHaltedSource) {
+	permitKey := func(source *Rollout, key string, setting Setting) {
+		if stage := h.describeStage(source, h.request); stage != nil {
 			stage.Stage, stage.CatchUp = uint32(source.CountStages()), true
-			h.permitKeys(stage, exemptKeys[source])
+			h.addPermitStage(stage)
+			h.permitSetting(key, setting, source.IsReversing)
 			h.permitStagedKeys(source)
 		}
 	}
+	haltedSequence := h.findHaltedSequence(exemptKeys)
+	for _, source := range slices.SortedFunc(maps.Keys(exemptKeys), compareCatchUps) {
+		for _, key := range exemptKeys[source] {
+			if source.IsReversing || source.Sequence < haltedSequence {
+				setting, _ := h.desired.findSetting(key)
+				permitKey(source, key, setting)
+			} else if earlier, isLacking := h.findLackingSetting(key, haltedSequence); isLacking {
+				permitKey(h.getRollout(earlier.Rollout), key, earlier)
+			}
+		}
+	}
+}
+
+// findHaltedSequence returns the largest sequence below which the host lacks no halted value of exemptKeys.
+func (h *reconciler) findHaltedSequence(exemptKeys map[*Rollout][]string) uint64 {
+	sequence := uint64(math.MaxUint64)
+	for source := range exemptKeys {
+		if h.isHalted(source) {
+			sequence = min(sequence, source.Sequence)
+		}
+	}
+	for previous := uint64(math.MaxUint64); sequence < previous; {
+		previous = sequence
+		for _, key := range slices.Concat(slices.Collect(maps.Values(exemptKeys))...) {
+			if earlier, isLacking := h.findLackingSetting(key, previous); isLacking && h.isHalted(h.getRollout(earlier.Rollout)) {
+				sequence = min(sequence, earlier.Sequence)
+			}
+		}
+	}
+	return sequence
+}
+
+// findLackingSetting returns the last committed setting of key before sequence, and whether the host holds an older value.
+func (h *reconciler) findLackingSetting(key string, sequence uint64) (setting Setting, isLacking bool) {
+	setting, found := h.findEarlierSetting(key, max(1, sequence)-1)
+	state := h.host.Keys[key]
+	isWritable := found && setting.Corrects == nil && !state.HasDrifted && !h.isSettingWithheld(setting)
+	isOlder := h.getRollout(state.Rollout).Sequence <= setting.Sequence
+	return setting, isWritable && isOlder && state.Held != h.host.selectPart(key, setting.Value).computeFingerprint()
 }
 
 func (h *reconciler) isHalted(r *Rollout) bool { return h.describeStage(r, h.request) == nil }

@@ -53,11 +53,30 @@ func (p *Planner) trackCatchUpFailure(hosts *hostInventory, result *assessment) 
 			p.checkpoint.Failure = CatchUpFailure{Reason: result.reason, Hosts: names[:min(len(names), maxFailureHostCount)]}
 		}
 	case failure.Reason == "" || result.Decision == health.DecisionBake || result.Decision == health.DecisionPause:
+	case slices.ContainsFunc(hosts.Open, hosts.Rollout.mayBeOverwrittenBy):
+		result.restoreFailure(failure)
 	case len(failure.Hosts) == 0 || 2*result.countKnownHosts(failure.Hosts) > len(failure.Hosts):
 		p.checkpoint.Failure = CatchUpFailure{}
 	case 2*(result.countKnownHosts(failure.Hosts)+hosts.countFailedCandidates()) <= len(failure.Hosts):
-		result.Decision, result.Cause, result.reason = health.DecisionReverse, health.CheckFailedHosts, failure.Reason
+		result.restoreFailure(failure)
 	}
+}
+
+func (a *assessment) restoreFailure(failure CatchUpFailure) {
+	a.Decision, a.Cause, a.reason = health.DecisionReverse, health.CheckFailedHosts, failure.Reason
+}
+
+// mayBeOverwrittenBy reports whether other is unfinished and may have replaced a value of r's catch-up on a host.
+// The recovery of that host then says nothing about the value.
+func (r *Rollout) mayBeOverwrittenBy(other Rollout) bool {
+	sharesService := slices.ContainsFunc(other.Services, func(service string) bool {
+		_, found := slices.BinarySearch(r.Services, service)
+		return found
+	})
+	sharesKey := slices.ContainsFunc(other.Keys, func(key string) bool {
+		return slices.ContainsFunc(r.Keys, func(own string) bool { return ContainsKey(key, own) || ContainsKey(own, key) })
+	})
+	return !other.HasEnded() && other.ForwardStageCount > 0 && sharesService && (sharesKey || len(r.MergedRollouts) > 0)
 }
 
 // listContributingHosts returns the hosts of the stage whose increase in the quantity of a.Cause is at least half of the largest.

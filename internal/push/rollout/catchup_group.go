@@ -146,8 +146,8 @@ func (h *reconciler) permitStagedKeys(r *Rollout) {
 			setting, found = h.findEarlierSetting(key, r.Sequence)
 		}
 		state := h.host.Keys[key]
-		isOutdated := found && !state.HasDrifted && !h.desired.isHeld(&h.host, key) && h.getRollout(state.Rollout).Sequence <= setting.Sequence
-		if isOutdated && h.lacksEarlierValue(r, key) && !h.isSettingWithheld(setting) {
+		isOutdated := found && setting.Corrects == nil && !state.HasDrifted && !h.desired.isHeld(&h.host, key)
+		if isOutdated && h.getRollout(state.Rollout).Sequence <= setting.Sequence && h.lacksEarlierValue(r, key) && !h.isSettingWithheld(setting) {
 			h.permitSetting(key, setting, false)
 		}
 	}

@@ -186,3 +186,14 @@ func TestLossOfAHealthyHostDoesNotHoldARecoveredCatchUp(t *testing.T) {
 	f.Records[host], _ = ApplyReport(f.Rollout, f.Records[host], Report{IsApplied: true})
 	f.expectFinish(12)
 }
+
+func TestRecoveryByALaterRolloutDoesNotContinueAFailedCatchUp(t *testing.T) {
+	f, host := newFleetWithFailedCatchUp(t)
+	f.Rollout.Keys = []string{"banner", "mode"}
+	f.Open = []Rollout{{Definition: Definition{ID: "fix", Services: []string{"api"}, Keys: []string{"mode"}}, ForwardStageCount: 1}}
+	f.agents[host].Unavailable, f.reports[host] = false, nil
+	f.Records[host], _ = ApplyReport(f.Rollout, f.Records[host], Report{IsApplied: true})
+	f.expectRun(600, "", "recovery")
+	f.Open[0].Keys = []string{"other"}
+	f.expectFinish(12)
+}

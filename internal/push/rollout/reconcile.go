@@ -201,16 +201,20 @@ func (h *reconciler) permitKeys(stage *twinv1.PermitStage, keys []string) {
 	if stage == nil || len(keys) == 0 {
 		return
 	}
+	h.addPermitStage(stage)
+	for _, key := range keys {
+		setting, _ := h.desired.findSetting(key)
+		h.permitSetting(key, setting, stage.GetReverse())
+	}
+}
+
+func (h *reconciler) addPermitStage(stage *twinv1.PermitStage) {
 	if h.permit == nil {
 		h.permit = &twinv1.Permit{Values: map[string]string{}}
 	}
 	isSameRollout := func(other *twinv1.PermitStage) bool { return other.GetRollout() == stage.GetRollout() }
 	if !slices.ContainsFunc(h.permit.GetStages(), isSameRollout) {
 		h.permit.Stages = append(h.permit.Stages, stage)
-	}
-	for _, key := range keys {
-		setting, _ := h.desired.findSetting(key)
-		h.permitSetting(key, setting, stage.GetReverse())
 	}
 }
 

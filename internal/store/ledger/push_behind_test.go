@@ -52,7 +52,12 @@ func TestHaltKeepsLaterValuesFromAHostThatLacksItsRollout(t *testing.T) {
 				h = f.addHost("api-new", limitsImage)
 			}
 			h.isOffline = false
-			f.assertState(h, limitsImage, h.request.GetHost()+" [] [max min]")
+			if isNew && isReplaced {
+				f.assertState(h, `{"min":60,"max":100}`, "api-new [] [max]")
+				testsupport.AssertEqual(t, "write count", len(h.writes), 1)
+			} else {
+				f.assertState(h, limitsImage, h.request.GetHost()+" [] [max min]")
+			}
 			f.resumeRollout(halted)
 			f.assertState(h, expected, "")
 		}
