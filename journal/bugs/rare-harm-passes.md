@@ -15,4 +15,5 @@
 - Fix: A scenario in which anything differs, or a changed service has errors, takes its suspects from four pairs. A high mean without the points stays open, and ends in an approval.
   The suspects at 0.05 and the clearing by the pairs without faults are gone.
 - Failed attempt: Failing every suspect with enough points and a mean above 1 after 32 pairs blocked 25 of 960 common-sense changes, not 8.
-- Test: TestHarmThatTheFirstPairLacksIsBlocked, TestSequentialTestDecidesRepeatingScores.
+- Seed 40000 then had one severe miss: the first pair's fault selected none of a small service's hosts. A fault on random hosts of a changed service now also leads to four pairs, as do restarts and a utilization of 80%.
+- Test: TestHarmIsFoundWhereTheFirstPairsFaultMissesTheService, TestHarmThatTheFirstPairLacksIsBlocked, TestSequentialTestDecidesRepeatingScores.

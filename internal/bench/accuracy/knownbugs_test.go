@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/bench/accuracy/oracle"
 	"github.com/kobaltline/twin/internal/fleet/generator"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
@@ -35,6 +36,13 @@ func TestHarmThatTheFirstPairLacksIsBlocked(t *testing.T) {
 	harmful := testsupport.RequireValue(spec.SelectScenarios(b.scenarios, []string{"hub-errors"}))
 	finding := testsupport.RequireValue((&oracle.Oracle{Fleet: b.fleet, Executor: b.executor}).JudgeScenario(t.Context(), &outcome.Change, &harmful[0]))
 	testsupport.AssertEqual(t, "label", finding.Label, oracle.Harmful)
+	testsupport.AssertEqual(t, "failure", failure != nil, true)
+}
+
+func TestHarmIsFoundWhereTheFirstPairsFaultMissesTheService(t *testing.T) {
+	b, outcome := newBenchmark(t, 40012, "false-health-zone"), newOutcome("services: [shipping-worker], multiply: {repair.backoff: 0.299}")
+	_, failure, err := b.rehearseCase(t.Context(), b.fleet, outcome)
+	testsupport.RequireNoError(t, err)
 	testsupport.AssertEqual(t, "failure", failure != nil, true)
 }
 
@@ -78,5 +86,16 @@ func TestAddedCapacityIsNotChargedWithTheOverloadThatItRelieves(t *testing.T) {
 	outcome.Earlier = spec.Edit{Set: spec.Settings{"autoscaler.enabled": "false"}, Multiply: multiplyKey("cpu_cost", 2.812).Multiply}
 	if _, failure, err := b.rehearseCase(t.Context(), b.fleet, outcome); err != nil || failure != nil {
 		t.Errorf("the change has the violation %v and the error %v: expected a pass", outcome.Violation, err)
+	}
+}
+
+func TestProbableHarmFailsWhereNobodyCanApproveIt(t *testing.T) {
+	b := newBenchmark(t, 30018, "changed-restart-loop")
+	for _, lacksApproval := range []bool{false, true} {
+		fleet := testsupport.RequireValue(b.fleet.Derive(testsupport.RequireValue(b.fleet.Snapshot.DeriveMix(snapshot.Mix{LacksApproval: lacksApproval}))))
+		outcome := newOutcome("services: [email-gateway], multiply: {cpu_cost: 0.858}")
+		_, failure, err := b.rehearseCase(t.Context(), fleet, outcome)
+		testsupport.RequireNoError(t, err)
+		testsupport.AssertEqual(t, "failure and need of an approval", [2]bool{failure != nil, len(outcome.Unverified) > 0}, [2]bool{lacksApproval, !lacksApproval})
 	}
 }

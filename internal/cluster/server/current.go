@@ -185,6 +185,8 @@ func (s *Server) pinMix(ctx context.Context, stage mix.Stage) (pinnedConfig, err
 		s.addDrift(view, configs)
 		s.addOutdatedValues(view, configs, stage.RevertedServices)
 		s.addControllerValues(view, configs)
+		staged, _ := view.GetRollout(stage.Rollout)
+		stage.LacksApproval = staged.Approval == nil
 		latest, err = findSnapshot(view, "")
 		return err
 	})

@@ -20,9 +20,10 @@ const meanPushChunkBytes = 64 << 10
 
 // StoredMix is the part of a manifest that describes the mix. A chunk holds pushes in JSON, one per line.
 type StoredMix struct {
-	PushChunks  []string                                       `json:"push_chunks,omitempty"`
-	StageChunks []string                                       `json:"stage_chunks,omitempty"`
-	Controllers map[spec.ControllerName]spec.ControllerProcess `json:"controllers,omitempty"`
+	PushChunks    []string                                       `json:"push_chunks,omitempty"`
+	StageChunks   []string                                       `json:"stage_chunks,omitempty"`
+	Controllers   map[spec.ControllerName]spec.ControllerProcess `json:"controllers,omitempty"`
+	LacksApproval bool                                           `json:"lacks_approval,omitempty"`
 }
 
 // DeriveMix returns the snapshot of the same recording and fleet.yaml whose mix is exactly mix, without its secret
@@ -35,7 +36,7 @@ func (s *Snapshot) DeriveMix(mix Mix) (*Snapshot, error) {
 	mix.Pushes, mix.Stage = s.normalizePushes(mix.Pushes), s.normalizePushes(mix.Stage)
 	mix.Controllers = s.Config.RedactControllers(mix.Controllers)
 	derived.setMix(mix)
-	if err := derived.storeManifest(manifest); err != nil || len(mix.Pushes)+len(mix.Stage)+len(mix.Controllers) == 0 {
+	if err := derived.storeManifest(manifest); err != nil || len(mix.Pushes)+len(mix.Stage)+len(mix.Controllers) == 0 && !mix.LacksApproval {
 		return derived, err
 	}
 	chunks := &chunkSet{chunks: derived.newChunks}
@@ -44,7 +45,7 @@ func (s *Snapshot) DeriveMix(mix Mix) (*Snapshot, error) {
 	if err := cmp.Or(pushErr, stageErr); err != nil {
 		return nil, fmt.Errorf("encode pushes: %w", err)
 	}
-	manifest.BaseID, manifest.Mix = derived.ID, StoredMix{pushChunks, stageChunks, maps.Clone(mix.Controllers)}
+	manifest.BaseID, manifest.Mix = derived.ID, StoredMix{pushChunks, stageChunks, maps.Clone(mix.Controllers), mix.LacksApproval}
 	return derived, derived.storeManifest(manifest)
 }
 
@@ -124,7 +125,7 @@ func fetchPushes(ctx context.Context, digests []string, fetch FetchChunk) ([]Pus
 func (f *Fleet) loadMix(ctx context.Context, stored StoredMix, fetch FetchChunk) error {
 	pushes, pushErr := fetchPushes(ctx, stored.PushChunks, fetch)
 	stage, stageErr := fetchPushes(ctx, stored.StageChunks, fetch)
-	f.setMix(Mix{pushes, stage, stored.Controllers})
+	f.setMix(Mix{pushes, stage, stored.Controllers, stored.LacksApproval})
 	return cmp.Or(pushErr, stageErr)
 }
 

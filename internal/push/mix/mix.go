@@ -30,6 +30,8 @@ type Stage struct {
 	Restored Configs
 	// RevertedServices holds the services of that rollout.
 	RevertedServices []string
+	// LacksApproval is that of snapshot.Mix.
+	LacksApproval bool
 }
 
 // sequencedPush is a push with the Sequence of its settings.
@@ -40,6 +42,7 @@ type sequencedPush struct {
 
 // Build returns the mix of configs on top of fleet.yaml. The rollout of stage, if it names one, is not in the control.
 func Build(fleet *snapshot.Fleet, configs Configs, past Past, stage Stage) (mix snapshot.Mix, err error) {
+	mix.LacksApproval = stage.LacksApproval
 	newHosts := map[string][]string{}
 	for _, member := range stage.NewHosts {
 		newHosts[member.Service] = append(newHosts[member.Service], member.Name)

@@ -29,12 +29,26 @@ func omitLiveControllerKeys(change *spec.Change) *spec.Change {
 	})
 }
 
-// newHostKeysTrial returns the test of the push without its live controller keys, or nil if the change does not also reload hosts.
-func (e *Evaluation) newHostKeysTrial() *trial {
+// altersHostsAndControllers reports whether the scenario pushes a change that both reloads hosts and alters a live controller key.
+func (e *Evaluation) altersHostsAndControllers() bool {
 	altersController := func(group scenario.Effect) bool {
 		return slices.ContainsFunc(e.listEffectiveKeys(&group), isLiveControllerKey)
 	}
-	if e.run.Mode == spec.ModeDeployed || !e.reloadsHosts || !e.needsAssessment() || !slices.ContainsFunc(e.effects.Groups, altersController) {
+	return e.run.Mode != spec.ModeDeployed && e.reloadsHosts && e.needsAssessment() && slices.ContainsFunc(e.effects.Groups, altersController)
+}
+
+// listInvalidWithoutControllerKeys returns the services whose config is invalid after the result of omitLiveControllerKeys.
+func (e *Evaluation) listInvalidWithoutControllerKeys() []int {
+	change := omitLiveControllerKeys(e.run.Change)
+	return slices.DeleteFunc(slices.Clone(e.effects.Targets), func(service int) bool {
+		_, err := e.prepared.ListTargetGroups(service, change)
+		return err == nil
+	})
+}
+
+// newHostKeysTrial returns the test of the push without its live controller keys, or nil if that is not needed or not possible.
+func (e *Evaluation) newHostKeysTrial() *trial {
+	if !e.altersHostsAndControllers() || len(e.listInvalidWithoutControllerKeys()) > 0 {
 		return nil
 	}
 	result := e.newTrial(0)
@@ -44,12 +58,17 @@ func (e *Evaluation) newHostKeysTrial() *trial {
 
 // listEarlyControllerKeys returns an entry for each service that the push harms without its live controller keys.
 func (e *Evaluation) listEarlyControllerKeys() (unverified unverifiedList) {
-	if e.hostKeysTrial == nil {
-		return nil
+	var services []int
+	if e.hostKeysTrial != nil {
+		for _, subject := range e.hostKeysTrial.test.listProbable() {
+			services = append(services, subject.Service)
+		}
+	} else if e.altersHostsAndControllers() {
+		services = e.listInvalidWithoutControllerKeys()
 	}
 	keys := slices.DeleteFunc(e.run.Change.ListKeys(), func(key string) bool { return !isLiveControllerKey(key) })
-	for _, subject := range e.hostKeysTrial.test.listProbable() {
-		unverified.addKeys(e.getServiceName(subject.Service), keys, fmt.Sprintf("%s fails until controllers have the key, "+
+	for _, service := range services {
+		unverified.addKeys(e.getServiceName(service), keys, fmt.Sprintf("%s fails until controllers have the key, "+
 			"and an agent with --controller gets it only after the last stage; push it first, as a change of its own", e.source.Name))
 	}
 	return unverified

@@ -2,6 +2,7 @@ package verdict_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -122,5 +123,14 @@ func TestAnEnvelopeThatAnAssumedAutoscalerAbsorbsIsUnverified(t *testing.T) {
 		fleet := newShop(t, 12, test.cpu, test.config)
 		result := rehearseChange(t, fleet, parseChange(fleet, "services: [db], set: {image: v2}"), "steady-state")
 		testsupport.AssertEqual(t, fmt.Sprintf("plain pass of %+v", test), result.isPlainPass(), test.isPlainPass)
+	}
+}
+
+func TestAChangeThatIsInvalidWithoutItsControllerKeysIsUnverified(t *testing.T) {
+	fleet := newShop(t, 12, 0.3,
+		"defaults: {autoscaler.min_hosts: 2}\nservices: {db: {shards: 8, autoscaler.max_hosts: 14}}\nkeys: {shards: {effects: {autoscaler.min_hosts: 'int(value)'}}}")
+	result := rehearseChange(t, fleet, parseChange(fleet, "services: [db], set: {shards: 15, autoscaler.max_hosts: 18}"), "no-fault")
+	if len(result.failed) > 0 || !strings.Contains(fmt.Sprint(result.Unverified), "until controllers have the key") {
+		t.Errorf("the change fails %v with the unverified keys %v: expected a pass that needs an approval of max_hosts", result.failed, result.Unverified)
 	}
 }

@@ -42,8 +42,10 @@ func (t *trial) screenSubjects() (isComplete bool) {
 	return t.screening != nil
 }
 
-// hasStress reports whether the first pair has a score beyond faintScore, or errors in a service whose settings change.
+// hasStress reports whether the first pair has a score beyond faintScore, or a service whose settings change has errors, restarts,
+// a high utilization or a fault on random hosts.
 func (t *trial) hasStress(measurements []Measurement) bool {
+	const stressedUtilization = spec.One * 8 / 10 // A replicate with more load and a stronger fault can saturate that.
 	differs := func(m Measurement) bool { return max(m.ComputeScore(), -m.ComputeScore()) > faintScore }
 	if t.kind == PairFaultFree || slices.ContainsFunc(measurements, differs) {
 		return true
@@ -51,8 +53,13 @@ func (t *trial) hasStress(measurements []Measurement) bool {
 	var report model.ServiceReport
 	control, margin := t.results[PairKey{}].control.Result, t.prepared.Snapshot.Config.GetMargins().FailedRequests.Fraction
 	return slices.ContainsFunc(t.effects.Services, func(effect scenario.Effect) bool {
+		// A fault on a fraction of the hosts selects others in each replicate, and may have missed a small service in the first.
+		if slices.ContainsFunc(t.run.Faults, func(fault model.Fault) bool { return fault.Fraction > 0 && t.resolver.ReachesGroup(&fault, &effect) }) {
+			return true
+		}
 		t.prepared.DecodeServiceInto(effect.Service, control.GetRecords(effect.Service), &report)
-		return computeErrorRate(report.Spans) > multiply(margin, faintScore)
+		return computeErrorRate(report.Spans) > multiply(margin, faintScore) || countHosts(report.Activities, model.RecordRestart, model.RecordReimage) > 0 ||
+			slices.ContainsFunc(report.Spans, func(span model.SpanMetrics) bool { return span.Utilization >= stressedUtilization })
 	})
 }
 
@@ -94,6 +101,7 @@ func (t *trial) summarizePairs(pairs [][]Measurement) *screening {
 // tested once, on pairs that all scenarios share, and a violation that those confirm needs no further pairs here.
 func (t *trial) startTest() demand {
 	test := newSequentialTest(t.screening)
+	test.failsIfProbable = t.prepared.Snapshot.Mix.LacksApproval
 	violated := slices.DeleteFunc(test.listOpen(), func(subject Subject) bool { return !test.exceedsMargin(subject) })
 	if t.faultFree != nil && len(violated) > 0 {
 		if pending := t.faultFree.advanceFor(violated); len(pending.needed) > 0 {

@@ -120,6 +120,8 @@ type sequentialTest struct {
 	// result is empty until the test has ended.
 	result Result
 	spread scoreSpread
+	// failsIfProbable makes a subject that is probable after the last pair a failure.
+	failsIfProbable bool
 	// open lists the nominations that have not been dropped, and openBySubject indexes them.
 	open          []*nomination
 	openBySubject map[Subject]*nomination
@@ -189,7 +191,7 @@ func (t *sequentialTest) decideResult() {
 		hasHighMean := t.spread.countChaotic() <= maxCalmCount && t.exceedsMargin(current.Subject)
 		isClear := current.hasClearExcess(count)
 		current.isProbable = isConfirmed && t.exceedsMargin(current.Subject) || hasHighMean && isClear
-		if isConfirmed && isClear {
+		if isConfirmed && isClear || current.isProbable && t.failsIfProbable && count == maxReplicateCount {
 			t.result = Fail
 		} else if !isUsual && !hasHighMean && !current.isProbable && (current.points < dropping || current.scoreSum < convertCount(count-1)) {
 			delete(t.openBySubject, current.Subject)
