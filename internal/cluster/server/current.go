@@ -187,6 +187,9 @@ func (s *Server) pinMix(ctx context.Context, stage mix.Stage) (pinnedConfig, err
 		s.addControllerValues(view, configs)
 		staged, _ := view.GetRollout(stage.Rollout)
 		stage.LacksApproval = staged.Approval == nil
+		if stage.OmitsReverts {
+			removeLayers(configs, listReversingIDs(view))
+		}
 		latest, err = findSnapshot(view, "")
 		return err
 	})

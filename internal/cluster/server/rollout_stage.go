@@ -180,7 +180,7 @@ func (g *stageGate) serveRequest(request *stageRequest, stage mix.Stage) {
 		return current, found != nil && g.term.Err() == nil
 	}
 	g.updateQueue(func() { request.servedAt = time.Now() })
-	passed, err := g.rehearseMix(stage, false, func() bool {
+	passed, err := g.rehearseStage(stage, func() bool {
 		_, isRequested := readCurrent()
 		return isRequested
 	})

@@ -30,6 +30,8 @@ type Stage struct {
 	Restored Configs
 	// RevertedServices holds the services of that rollout.
 	RevertedServices []string
+	// OmitsReverts selects the mix that the reverts under way will leave.
+	OmitsReverts bool
 	// LacksApproval is that of snapshot.Mix.
 	LacksApproval bool
 }

@@ -1,0 +1,47 @@
+package server
+
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/push/mix"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+// rehearseStage is rehearseMix for a forward stage, which must also pass on the mix that the reverts under way will leave.
+// Its rollout may complete before them, and would then get no recheck.
+func (g *stageGate) rehearseStage(stage mix.Stage, isNeeded func() bool) (*ledger.RehearsedMix, error) {
+	passed, err := g.rehearseMix(stage, false, isNeeded)
+	if passed == nil {
+		return nil, err
+	}
+	err = g.ledger.ReadLocal(func(view *ledger.View) error {
+		stage.OmitsReverts = len(listReversingIDs(view)) > 0
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if stage.OmitsReverts {
+		if final, err := g.rehearseMix(stage, false, isNeeded); final == nil {
+			return nil, err
+		}
+	}
+	return passed, nil
+}
+
+func listReversingIDs(view *ledger.View) (ids []string) {
+	for _, r := range view.ListOpenRollouts() {
+		if r.IsReversing && !r.HasEnded() {
+			ids = append(ids, r.ID)
+		}
+	}
+	return ids
+}
+
+func removeLayers(configs mix.Configs, rolloutIDs []string) {
+	for service, config := range configs {
+		config.Layers = slices.DeleteFunc(config.Layers, func(layer rollout.Layer) bool { return slices.Contains(rolloutIDs, layer.Rollout) })
+		configs[service] = config
+	}
+}

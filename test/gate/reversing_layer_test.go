@@ -1,0 +1,34 @@
+package gate
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+func TestStageMustPassWithoutTheValuesOfAnUnfinishedRevert(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	c.storeRecording(strings.Replace(fleetConfig, "threads: 16", "threads: 16, autoscaler.min_hosts: 1, autoscaler.max_hosts: 3", 1))
+	marker := c.Directory.Join("reloads-block")
+	for _, host := range listHosts("api") {
+		c.startAgent(host, "api", "--reload-command", "while [ -e "+marker+" ]; do sleep 0.1; done")
+	}
+	c.waitForAgents()
+	minimum := c.waitForStatus(c.pushChange("set: {autoscaler.min_hosts: 3}", "rollout: [{budget: 1, bake: 0s}]"), api.RolloutComplete).ID
+	c.writeFile("reloads-block", "")
+	dependent := c.pushChange("set: {autoscaler.enabled: true, autoscaler.target_cpu: 5}", "rollout: [{budget: 1, bake: 0s}]")
+	c.runCommand("halt", dependent)
+	c.runCommand("rollout", "revert", minimum)
+	c.runCommand("halt", minimum)
+	testsupport.RequireNoError(t, os.Remove(marker))
+	c.runCommand("rollout", "resume", dependent)
+	c.waitUntil("the dependent rollout stops", func() bool {
+		r := c.getRollout(dependent)
+		return r.Status == api.RolloutComplete || strings.Contains(r.WaitingFor, "the change fails")
+	})
+	testsupport.AssertEqual(t, "the dependent rollout is complete", c.getRollout(dependent).Status == api.RolloutComplete, false)
+}
