@@ -51,6 +51,9 @@ func TestALowerCostOfAllServicesPasses(t *testing.T) {
 	_, failure, err := b.rehearseCase(t.Context(), b.fleet, outcome)
 	testsupport.RequireNoError(t, err)
 	testsupport.AssertEqual(t, "failure", failure != nil, false)
+	t.Run("without an approval", func(t *testing.T) {
+		knownbug.Expect(t, "chance-requires-approval", len(outcome.Unverified) > 0, "a change that the oracle calls harmless needs an approval")
+	})
 }
 
 func TestHarmWithinTheWiderMarginOfAnOutageIsBlocked(t *testing.T) {

@@ -62,8 +62,11 @@ func TestSaturatedPushQueueNeitherBlocksHarmlessChangesNorHidesOneVictim(t *test
 		}
 	}
 	checkFleetWideVerdict(t, source, "multiply: {cpu_cost: 1.01}, set: {repair.startup_grace: 6m}", restarts, "user-db")
-	t.Run("harmless changes need at most 3 replicates", func(t *testing.T) {
-		knownbug.Expect(t, "contention-multiplies-replicates", maxReplicateCount > 3, fmt.Sprintf("a change needed %d replicates", maxReplicateCount))
+	if maxReplicateCount > 43 {
+		t.Errorf("a change needed %d replicates: expected at most 43", maxReplicateCount)
+	}
+	t.Run("harmless changes need at most 4 replicates", func(t *testing.T) {
+		knownbug.Expect(t, "contention-multiplies-replicates", maxReplicateCount > 4, fmt.Sprintf("a change needed %d replicates", maxReplicateCount))
 	})
 }
 

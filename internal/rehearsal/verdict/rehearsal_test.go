@@ -272,10 +272,10 @@ func TestInteractionsHaveOnlyRealLoops(t *testing.T) {
 
 func TestHarmWithoutAnyFaultNeedsOnlyTheScreeningPairsOfAScenario(t *testing.T) {
 	fleet := newShop(t, 12, 0.6, "services: {db: {autoscaler.enabled: false}}")
-	for factor, needsReplicates := range map[string]bool{"2": false, "1.4": true} {
+	for factor, needsFault := range map[string]bool{"2": false, "1.4": true} {
 		result := rehearseChange(t, fleet, parseChange(fleet, "services: [db], multiply: {cpu_cost: "+factor+"}"), "surge-fleet").verdicts[0]
-		if result.Result != verdict.Fail || len(result.Violations) == 0 || (result.Replicates > 4 || !hasNote(result, verdict.NoteFailsWithoutFaults)) != needsReplicates {
-			t.Errorf("factor %s: verdict is %+v, expected a failure with replicates: %t", factor, result, needsReplicates)
+		if result.Result != verdict.Fail || len(result.Violations) == 0 || result.Replicates != 4 || hasNote(result, verdict.NoteFailsWithoutFaults) == needsFault {
+			t.Errorf("factor %s: verdict is %+v, expected a failure after 4 pairs, which needs the fault: %t", factor, result, needsFault)
 		}
 	}
 }

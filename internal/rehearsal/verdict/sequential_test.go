@@ -59,7 +59,7 @@ func TestSequentialTestDecidesRepeatingScores(t *testing.T) {
 		{"as often better as worse", []float64{20, -20}, Pass, 4},
 	} {
 		actual := runSequentialTest(1, func(_, replicate int) float64 { return test.scores[replicate%len(test.scores)] })
-		if actual.result != test.result || actual.replicateCount != test.replicateCount {
+		if actual.result != test.result || actual.result == Pass && len(actual.listProbable()) > 0 || actual.replicateCount != test.replicateCount {
 			t.Errorf("%s: %s after %d replicates, expected %s after %d",
 				test.name, actual.result, actual.replicateCount, test.result, test.replicateCount)
 		}
@@ -112,7 +112,7 @@ func TestNoiseInThousandsOfServicesNeitherFailsNorHidesAnOutage(t *testing.T) {
 				}
 				return 3 * random.NormFloat64() * math.Exp(random.NormFloat64())
 			})
-			if test.result != expected {
+			if test.result != expected || expected == Pass && len(test.listProbable()) > 0 {
 				t.Errorf("seed %d: a score of %v amid noise has the result %s, expected %s", seed, outageScore, test.result, expected)
 			}
 		}
@@ -129,7 +129,7 @@ func TestARaceForSparesAmongThousandsOfServicesPasses(t *testing.T) {
 			}
 			return float64(1-service%2*2) * 6 * random.ExpFloat64()
 		})
-		if test.result != Pass {
+		if test.result != Pass || len(test.listProbable()) > 0 {
 			t.Errorf("seed %d: the result is %s after %d replicates, expected a pass", seed, test.result, test.replicateCount)
 		}
 	}
@@ -139,7 +139,7 @@ func TestNoiseInEveryServicePasses(t *testing.T) {
 	for seed := range uint64(50) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		drawScore := func(_, _ int) float64 { return random.NormFloat64() * math.Exp(random.NormFloat64()) }
-		if test := runSequentialTest(3000, drawScore); test.result != Pass {
+		if test := runSequentialTest(3000, drawScore); test.result != Pass || len(test.listProbable()) > 0 {
 			t.Errorf("seed %d: scores with a mean of 0 violate one of %v", seed, test.listOpen())
 		}
 	}
