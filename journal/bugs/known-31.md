@@ -9,8 +9,6 @@ Found by a developer (a model), in the documents and the code.
   Attempt: let `NeedsVerdicts` cover all catch-up stages. It was not kept: each reimaged host would wait for a worker and a whole rehearsal, against the promise that
   it catches up within seconds. A failure would also leave it on its image's config, which no rehearsal has. Expected failure: `TestCatchUpStageNeedsVerdicts`.
 - **Mixes within a stage or a revert are not rehearsed. It breaks no promise,** which is about each stage's resulting mix. A stage of n hosts has 2^n others.
-- **A recording is assumed never to reflect a reverted value. Open.** Samples between a completion and its revert are read as the old value's, until they leave the
-  window. No fix was written: a revert deletes the setting and its time from the committed config, so this needs a stored history and a change of verdicts.
-  Expected failure: `TestSampleBeforeARevertHasTheRevertedValue`.
+- **A recording is assumed never to reflect a reverted value. Fixed:** recording-ignores-reverted-value.md.
 - **Editing `controllers` in `fleet.yaml` needs no rehearsal. It breaks no promise.** That file states which controller the fleet runs, and twin deploys none.
   `twin snapshot create` reports the replacement, as docs/controllers.md promises.
