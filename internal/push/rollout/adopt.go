@@ -42,6 +42,7 @@ func PlanAdoption(recording *Recording, service string, config *ServiceConfig, h
 		}
 		template := Setting{Key: key, Old: GetGivenValue(&recording.Config, service, key), Rollout: committed[key].Rollout}
 		groups, behindHosts := map[adoptedValue]*adoptedGroup{}, map[string]string{}
+		abandonedValues := listAbandonedValues(hosts, desired, key)
 		for index := range hosts {
 			host := &hosts[index]
 			_, isOverwritten := findParent(adoption.ResolveHost(host.Name, host.Zone), key)
@@ -56,7 +57,7 @@ func PlanAdoption(recording *Recording, service string, config *ServiceConfig, h
 			if !host.IsController {
 				groups[value].hosts[host.Name] = 0
 			}
-			if desired[index].lacksValue(host, key) {
+			if desired[index].lacksValue(host, key) && abandonedValues[desired[index].getValue(host, key)] {
 				behindHosts[host.Name] = host.Keys[key].Held
 			}
 			template.IsSecret = template.IsSecret || desired[index].GetSetting(host, key).IsSecret
@@ -69,6 +70,17 @@ func PlanAdoption(recording *Recording, service string, config *ServiceConfig, h
 		}
 	}
 	return adoption
+}
+
+// listAbandonedValues returns the desired values of key from which a host has drifted. Only a host that waits for one of those follows the majority.
+func listAbandonedValues(hosts []HostConfig, desired []DesiredConfig, key string) map[Value]bool {
+	values := map[Value]bool{}
+	for index := range hosts {
+		if host := &hosts[index]; desired[index].hasDrifted(host, cmp.Or(host.findEnclosingKey(key), key)) {
+			values[desired[index].getValue(host, key)] = true
+		}
+	}
+	return values
 }
 
 // findMedianEditTime returns the median KeyState.EditedUnixMilli of the hosts that have drifted to the value of setting.

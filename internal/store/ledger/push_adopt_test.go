@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/rollout"
 )
 
 func TestHostThatIsBehindFollowsAnAdoptedValue(t *testing.T) {
@@ -28,4 +29,19 @@ func TestHostThatIsBehindFollowsAnAdoptedValue(t *testing.T) {
 			f.assertState(h, test.adopted, "")
 		}
 	}
+}
+
+func TestHostThatIsBehindInItsZonesValueDoesNotFollowAnotherZonesDrift(t *testing.T) {
+	f := newFileFleet(t, nil, slices.Repeat([]string{`{"mode":0}`}, 7)...)
+	f.pushValue("mode", "1")
+	f.hosts[1].isOffline = true
+	f.endRollout(f.startSettings(rollout.Setting{Key: "mode", Zone: "zone-1", Value: "2"}))
+	for _, h := range f.hosts {
+		if !h.isOffline && h.readFile() == `{"mode":1}` {
+			f.writeFile(h, `{"mode":3}`)
+		}
+	}
+	f.adoptDrift()
+	f.hosts[1].isOffline = false
+	f.assertState(f.hosts[1], `{"mode":2}`, "")
 }
