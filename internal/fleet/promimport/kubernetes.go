@@ -241,7 +241,7 @@ func fetchCluster(ctx context.Context, server *server) (*cluster, error) {
 		}
 	}
 	if !hasRecentScrape {
-		err = server.checkWarnings("kube_pod_owner", []string{"kube-state-metrics has no sample in the last five minutes, so autoscalers and spares are unknown"})
+		err = server.checkWarnings("kube_pod_owner", []string{"kube-state-metrics has no sample in the last eight minutes, so autoscalers and spares are unknown"})
 	}
 	return c, err
 }

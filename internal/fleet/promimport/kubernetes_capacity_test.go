@@ -9,6 +9,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func TestPushedTargetFollowsTheAssumedCapacityOfLaterImports(t *testing.T) {
@@ -35,6 +36,11 @@ func TestPushedTargetFollowsTheAssumedCapacityOfLaterImports(t *testing.T) {
 		resolved := testsupport.RequireValue(importFleet(usedCores, 40).Config.Resolve("web", spec.Inferred{}, pushed...))
 		testsupport.AssertEqual(t, "target", resolved.Autoscaler.TargetCPU, expected)
 	}
+	t.Run("change without assumed_cpu_cores", func(t *testing.T) {
+		edit := spec.Edit{Set: spec.Settings{"autoscaler.target_cpu": "0.4"}}
+		resolved := testsupport.RequireValue(importFleet(2, 40).Config.Resolve("web", spec.Inferred{}, edit))
+		knownbug.Expect(t, "pushed-target-keeps-old-capacity", resolved.Autoscaler.TargetCPU != 100_000, "the target refers to the first import's capacity")
+	})
 }
 
 func TestEndedInitContainerIsNoDemand(t *testing.T) {

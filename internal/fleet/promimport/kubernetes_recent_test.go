@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 // scrapeRecentEvents has one situation in each namespace.
@@ -101,4 +102,17 @@ func TestBurstOffThePeakTakesNoShareFromAnotherCaller(t *testing.T) {
 	})
 	calls := testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset = PresetKubernetes })).Snapshot.Calls
 	testsupport.AssertEqual(t, "percent of web", int(calls[1].Share/10_000), 94) // 1,124 of 1,194 requests
+}
+
+func TestTrafficThatMovedHoursAgoCountsForItsNewCaller(t *testing.T) {
+	url := startPrometheusWith(t, func(minute int) map[string]float64 {
+		values := testPod{"shop", "web-0", "StatefulSet/web", "n1", 0.5, 1, -10, 999, -1}.scrapePod(minute)
+		maps.Copy(values, testPod{"shop", "db-0", "StatefulSet/db", "n1", 0.5, 1, -10, 999, -1}.scrapePod(minute))
+		for caller, count := range map[string]int{"old": min(minute, 90) + 10, "web": max(minute-90, 0)} {
+			values[`__name__="istio_requests_total",reporter="destination",destination_workload="db",source_workload="`+caller+`"`] = float64(count)
+		}
+		return values
+	})
+	share := testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset = PresetKubernetes })).Snapshot.Calls[0].Share
+	knownbug.Expect(t, "moved-traffic-dilutes-call-share", share < 900_000, "the only caller has a share of "+share.String())
 }

@@ -20,7 +20,7 @@ func (o scrapeOffset) applyTo(expression string) string {
 func (s *server) fetchScrapeOffset(ctx context.Context) (best scrapeOffset, found bool, err error) {
 	const expression = "group by (job, instance, " + clusterLabels + ") (kube_pod_owner{$selector})"
 	maxInstanceCount := 0
-	for _, offset := range []scrapeOffset{"", " offset 30s", " offset 1m", " offset 2m", " offset 5m"} {
+	for _, offset := range []scrapeOffset{"", " offset 30s", " offset 1m", " offset 3m", " offset 8m"} {
 		vector, err := s.fetchInstant(ctx, instantQuery{"kube_pod_owner", offset.applyTo(expression), s.options.Selector, "pod"}, nil)
 		if err != nil {
 			return "", false, err

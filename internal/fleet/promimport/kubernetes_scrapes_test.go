@@ -14,9 +14,10 @@ func TestFailedLastScrapeKeepsAutoscalersSparesAndCalls(t *testing.T) {
 		endMinute     int
 		hasAutoscaler bool
 	}{
-		"all exporters":      {`job="exporter"`, 359, true},
-		"one shard":          {`instance="first"`, 359, true},
-		"deleted autoscaler": {"horizontalpodautoscaler", 359, false},
+		"all exporters":               {`job="exporter"`, 359, true},
+		"one shard":                   {`instance="first"`, 359, true},
+		"one shard for seven minutes": {`instance="first"`, 353, true},
+		"deleted autoscaler":          {"horizontalpodautoscaler", 359, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			url := startPrometheusWithout(t, test.missingText, test.endMinute)

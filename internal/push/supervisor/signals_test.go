@@ -15,6 +15,7 @@ import (
 	"github.com/kobaltline/twin/internal/push/health"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func TestEndedErrorSpikeLeavesTheBaseline(t *testing.T) {
@@ -54,9 +55,10 @@ func TestSignalsIncludeListedAndRecordedHostsWithoutAConnection(t *testing.T) {
 	testsupport.AssertEqual(t, "hosts", slices.Sorted(maps.Keys(d.signals.Load().ErrorRates)), []string{"connected", "listed", "recorded"})
 }
 
-func TestEndedErrorSpikeLeavesTheBaselineBesideASecondSeries(t *testing.T) {
+// loadRatesAfterSpike returns the error rates of two hosts whose second port has the constant rate secondRate.
+func loadRatesAfterSpike(t *testing.T, secondRate float64) map[string]health.Reading {
 	prometheus := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		rates := map[string]float64{"canary:80": 0.25, "control:80": 0, "canary:81": 0, "control:81": 0}
+		rates := map[string]float64{"canary:80": 0.25, "control:80": 0, "canary:81": secondRate, "control:81": secondRate}
 		if r.FormValue("time") == "1" {
 			rates["canary:80"], rates["control:80"] = 0.5, 0.5
 		}
@@ -77,5 +79,14 @@ func TestEndedErrorSpikeLeavesTheBaselineBesideASecondSeries(t *testing.T) {
 	observation.Agents.AddAgent(&twinv1.HostPresence{Host: "control", Service: "api"})
 	d := newDriver(nil, observation)
 	d.loadSignals(t.Context())
-	testsupport.AssertEqual(t, "rates", d.signals.Load().ErrorRates, map[string]health.Reading{"canary": {IsKnown: true, After: 250_000}, "control": {IsKnown: true}})
+	return d.signals.Load().ErrorRates
+}
+
+func TestEndedErrorSpikeLeavesTheBaselineBesideAFailingSeries(t *testing.T) {
+	rate := loadRatesAfterSpike(t, 0.75)["canary"]
+	knownbug.Expect(t, "second-series-lets-spike-hide-errors", rate.After <= rate.Before, "the canary's errors are no increase")
+}
+
+func TestEndedErrorSpikeLeavesTheBaselineBesideASecondSeries(t *testing.T) {
+	testsupport.AssertEqual(t, "rates", loadRatesAfterSpike(t, 0), map[string]health.Reading{"canary": {IsKnown: true, After: 250_000}, "control": {IsKnown: true}})
 }
