@@ -27,6 +27,22 @@ func newPlainPodSource(hosts *controller.AutoscalerObservation) *podSource {
 	return source
 }
 
+// scaleLowTarget returns what Kubernetes is to see of an input whose target is a multiple of 10%.
+func scaleLowTarget(input controller.AutoscalerInput) controller.AutoscalerInput {
+	hosts, step := &input.Observation, int64(1000)
+	if input.Settings.TargetCPU >= 300_000 {
+		return input
+	}
+	if hosts.Ready < hosts.Total() {
+		step = 100
+	}
+	hosts.CPU -= hosts.CPU % step
+	if hosts.Missing == 0 {
+		input.Settings.TargetCPU, hosts.CPU = 10*input.Settings.TargetCPU, 10*hosts.CPU
+	}
+	return input
+}
+
 func TestCachedRecommendationsEqualThoseForPlainPods(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	cache := recommendationCache{source: newPodSource()}
@@ -41,10 +57,7 @@ func TestCachedRecommendationsEqualThoseForPlainPods(t *testing.T) {
 		for range 300 {
 			input.Observation.CPU = random.Int64N(3 * input.Settings.TargetCPU)
 			input.Settings.MinHosts, input.Settings.MaxHosts = random.IntN(2)*random.IntN(60), random.IntN(120)
-			plain := &input
-			if input.Settings.TargetCPU < 300_000 {
-				plain = scaleToWholePercent(plain)
-			}
+			plain := scaleLowTarget(input)
 			expected := clampHosts(&input.Settings, recommendHosts(newPlainPodSource(&plain.Observation), &plain.Settings, input.Observation.Total()))
 			if actual := cache.getHostCount(&input); actual != expected {
 				t.Fatalf("%+v: %d hosts; expected %d", input, actual, expected)

@@ -36,3 +36,20 @@ func TestStageIsRehearsedWithTheValuesOfTheLiveController(t *testing.T) {
 		})
 	}
 }
+
+func TestRevertIsRehearsedWithoutAbortedKeysThatTheLiveControllerNeverGot(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	c.runCommand("policy", "apply", c.writeFile("steady.yaml", "{min_bake: 0s, max_service_percent: 100, scenarios: [{name: steady}]}"))
+	c.storeRecording(strings.Replace(fleetConfig, "threads: 16", "threads: 16, replicas: 4", 1))
+	c.startAgent("api-controllers", "api", "--controller")
+	saving := c.completeChange("set: {cpu_cost: 0.1}")
+	c.completeChange("set: {replicas: 1}")
+	c.waitForValue("replicas", "1", "api-controllers")
+	aborted := c.pushChange("set: {replicas: 4}", wholeServicePlan)
+	c.waitUntil("all hosts are updated", func() bool {
+		current := c.getRollout(aborted)
+		return current.UpdatedHostCount > 0 && current.UpdatedHostCount == current.TargetHostCount
+	})
+	c.runCommand("rollout", "abort", aborted)
+	c.assertRefusal("the change fails", "rollout", "revert", saving)
+}

@@ -13,15 +13,15 @@ import (
 // keys only after the last stage, and loses them before the first stage of a revert. A snapshot does not say which
 // applies, so a push that passes only with its controller keys is unverified.
 
-// isLiveControllerKey reports whether a service's autoscaler or repair controller reads a key.
-func isLiveControllerKey(key string) bool {
+// IsLiveControllerKey reports whether a service's autoscaler or repair controller reads a key.
+func IsLiveControllerKey(key string) bool {
 	return spec.IsControllerKey(key) && !spec.IsPlatformKey(key) && !strings.HasPrefix(key, "pusher.")
 }
 
 // omitLiveControllerKeys returns a change with the same targets, stages and reloads.
 func omitLiveControllerKeys(change *spec.Change) *spec.Change {
 	return change.MapEdits(func(edit spec.Edit) spec.Edit {
-		kept := edit.FilterKeys(func(key string) bool { return !isLiveControllerKey(key) })
+		kept := edit.FilterKeys(func(key string) bool { return !IsLiveControllerKey(key) })
 		if kept.IsEmpty() && !edit.IsEmpty() { // An edit without keys would reload its hosts.
 			kept.Multiply = map[string]spec.Ratio{"repair.probe_period": spec.One}
 		}
@@ -32,7 +32,7 @@ func omitLiveControllerKeys(change *spec.Change) *spec.Change {
 // altersHostsAndControllers reports whether the scenario pushes a change that both reloads hosts and alters a live controller key.
 func (e *Evaluation) altersHostsAndControllers() bool {
 	altersController := func(group scenario.Effect) bool {
-		return slices.ContainsFunc(e.listEffectiveKeys(&group), isLiveControllerKey)
+		return slices.ContainsFunc(e.listEffectiveKeys(&group), IsLiveControllerKey)
 	}
 	return e.run.Mode != spec.ModeDeployed && e.reloadsHosts && e.needsAssessment() && slices.ContainsFunc(e.effects.Groups, altersController)
 }
@@ -66,7 +66,7 @@ func (e *Evaluation) listEarlyControllerKeys() (unverified unverifiedList) {
 	} else if e.altersHostsAndControllers() {
 		services = e.listInvalidWithoutControllerKeys()
 	}
-	keys := slices.DeleteFunc(e.run.Change.ListKeys(), func(key string) bool { return !isLiveControllerKey(key) })
+	keys := slices.DeleteFunc(e.run.Change.ListKeys(), func(key string) bool { return !IsLiveControllerKey(key) })
 	for _, service := range services {
 		unverified.addKeys(e.getServiceName(service), keys, fmt.Sprintf("%s fails until controllers have the key, "+
 			"and an agent with --controller gets it only after the last stage; push it first, as a change of its own", e.source.Name))

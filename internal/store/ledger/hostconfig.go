@@ -39,6 +39,16 @@ func (v *View) scanServiceHosts(service string) iter.Seq[rollout.HostConfig] {
 	}
 }
 
+// HasControllerAgent reports whether an agent with --controller has ever reported for service.
+func (v *View) HasControllerAgent(service string) bool {
+	for host := range v.scanServiceHosts(service) {
+		if host.IsController {
+			return true
+		}
+	}
+	return false
+}
+
 // ScanDriftedHosts yields the names of the hosts that had drift in their last report.
 func (v *View) ScanDriftedHosts() iter.Seq[string] {
 	return scanRecords[string](v, tableDriftIndex, "")
