@@ -16,4 +16,12 @@
   The suspects at 0.05 and the clearing by the pairs without faults are gone.
 - Failed attempt: Failing every suspect with enough points and a mean above 1 after 32 pairs blocked 25 of 960 common-sense changes, not 8.
 - Seed 40000 then had one severe miss: the first pair's fault selected none of a small service's hosts. A fault on random hosts of a changed service now also leads to four pairs, as do restarts and a utilization of 80%.
+- On new seeds, with the same labels for the rules before and after, the count of passes did not fall:
+
+  | Seed | Harmful changes that pass | Without an approval | Severe, without an approval | Common sense: blocked; approvals |
+  |---|---|---|---|---|
+  | 40000, before the wider screening | 5, then 5, of 372 | 3, then 3 | 1, then 1 | 13, then 13; 12, then 16 |
+  | 50000 | 10, then 10, of 365 | 9, then 6 | 1 of 141 margins, then 0 | 12, then 11; 22, then 39 |
+
+- Still open: A first pair without any difference or stress decides alone. Four pairs in every scenario would close that; it was not measured. Expected failure: TestHarmOfWhichTheFirstPairShowsNoSignIsBlocked.
 - Test: TestHarmIsFoundWhereTheFirstPairsFaultMissesTheService, TestHarmThatTheFirstPairLacksIsBlocked, TestSequentialTestDecidesRepeatingScores.

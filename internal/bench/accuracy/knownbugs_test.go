@@ -46,6 +46,14 @@ func TestHarmIsFoundWhereTheFirstPairsFaultMissesTheService(t *testing.T) {
 	testsupport.AssertEqual(t, "failure", failure != nil, true)
 }
 
+// The first two pairs score 0, and a third of the others 11.
+func TestHarmOfWhichTheFirstPairShowsNoSignIsBlocked(t *testing.T) {
+	b, outcome := newBenchmark(t, 50023, "callee-slowdown"), newOutcome("services: [mobile-api], multiply: {request_timeout: 0.71}")
+	_, failure, err := b.rehearseCase(t.Context(), b.fleet, outcome)
+	testsupport.RequireNoError(t, err)
+	knownbug.Expect(t, "rare-harm-passes", failure == nil, "a change with a mean harm of four margins passes")
+}
+
 func TestALowerCostOfAllServicesPasses(t *testing.T) {
 	b, outcome := newBenchmark(t, 20001, "changed-restart-loop"), newOutcome("services: all, multiply: {cpu_cost: 0.819}")
 	_, failure, err := b.rehearseCase(t.Context(), b.fleet, outcome)
