@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"golang.org/x/sync/errgroup"
@@ -47,6 +48,8 @@ type cluster struct {
 	nodesByHost     map[string]model.LabelValue
 	// deferredCPU holds the series that count only if another pod shows their container to be a sidecar.
 	deferredCPU model.Matrix
+	// maxUnreportedTime is how long kube-state-metrics may omit a pod that still has CPU values.
+	maxUnreportedTime time.Duration
 }
 
 // pod is a host. CPU is in cores, and times are in Unix seconds.
@@ -216,6 +219,9 @@ func fetchCluster(ctx context.Context, server *server) (*cluster, error) {
 	offset, hasRecentScrape, err := server.fetchScrapeOffset(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if c.maxUnreportedTime = maxCPUDelay; offset != "" {
+		c.maxUnreportedTime = 2 * time.Minute // An instance is missing, and the model counts a host without samples for this long.
 	}
 	nodeSelector, err := server.fetchNodeSelector(ctx, offset)
 	if err == nil {

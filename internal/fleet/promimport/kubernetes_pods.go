@@ -255,9 +255,9 @@ func (p *pod) findLastSample(minReadiness float32) int {
 }
 
 // hasLostExporter reports whether the pod still runs, although kube-state-metrics has long ceased to report it.
-func (p *pod) hasLostExporter(window snapshot.Window) bool {
+func (p *pod) hasLostExporter(window snapshot.Window, maxUnreportedTime time.Duration) bool {
 	last := p.findLastSample(0)
-	return p.hasFinalCPU && !p.isDeleted && last >= 0 && window.SampleTime(window.SampleCount-1).Sub(window.SampleTime(last+1)) > maxCPUDelay
+	return p.hasFinalCPU && !p.isDeleted && last >= 0 && window.SampleTime(window.SampleCount-1).Sub(window.SampleTime(last+1)) > maxUnreportedTime
 }
 
 func (w *workload) measurePodSize() podSize {
@@ -297,7 +297,7 @@ func (c *cluster) fetchHosts(ctx context.Context) (*hostTable, error) {
 			}
 			if index < len(pods)-1 {
 				name = formatPredecessorName(name, index)
-			} else if source.hasLostExporter(c.server.window) {
+			} else if source.hasLostExporter(c.server.window, c.maxUnreportedTime) {
 				unlistedPods = append(unlistedPods, name)
 			}
 			// A range function outlasts its series, so any trailing sample without a value follows a long outage.

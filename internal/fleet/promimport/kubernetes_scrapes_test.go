@@ -14,10 +14,9 @@ func TestFailedLastScrapeKeepsAutoscalersSparesAndCalls(t *testing.T) {
 		endMinute     int
 		hasAutoscaler bool
 	}{
-		"all exporters":               {`job="exporter"`, 359, true},
-		"one shard":                   {`instance="first"`, 359, true},
-		"one shard for seven minutes": {`instance="first"`, 353, true},
-		"deleted autoscaler":          {"horizontalpodautoscaler", 359, false},
+		"all exporters":      {`job="exporter"`, 359, true},
+		"one shard":          {`instance="first"`, 359, true},
+		"deleted autoscaler": {"horizontalpodautoscaler", 359, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			url := startPrometheusWithout(t, test.missingText, test.endMinute)
@@ -50,4 +49,13 @@ func startPrometheusWithout(t *testing.T, missingText string, endMinute int) str
 		}
 		return values
 	})
+}
+
+func TestShardOutageOfMinutesIsAPartialResult(t *testing.T) {
+	url := startPrometheusWithout(t, `instance="first"`, 353)
+	if _, err := runImport(t, url, func(o *Options) { o.Preset = PresetKubernetes }); err == nil || !strings.Contains(err.Error(), "no longer reports") {
+		t.Errorf("the error is %v; expected a partial result", err)
+	}
+	result := testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset, o.AllowPartial = PresetKubernetes, true }))
+	testsupport.AssertEqual(t, "autoscaler.max_hosts", result.Snapshot.Config.Imported["web"]["autoscaler.max_hosts"], "9")
 }
