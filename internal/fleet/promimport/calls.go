@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"strings"
 
 	"github.com/prometheus/common/model"
 
@@ -26,9 +25,6 @@ type serviceRate struct {
 func fetchCalls(ctx context.Context, server *server, fleet *snapshot.Fleet) ([]snapshot.Call, error) {
 	options := server.options
 	edges, err := server.fetchRates(ctx, "--calls-query", options.CallsQuery, fleet, options.CallerLabel, options.CalleeLabel)
-	if _, isOfPreset := server.splitLabels[options.CallsQuery]; isOfPreset && err == nil {
-		err = server.applyMovedTraffic(ctx, fleet, edges)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -63,48 +59,6 @@ func fetchCalls(ctx context.Context, server *server, fleet *snapshot.Fleet) ([]s
 		calls = append(calls, call)
 	}
 	return calls, nil
-}
-
-// applyMovedTraffic transfers the mean rate that some callers of a service have recently lost to the services that have gained
-// it. The other means stay, so neither an idle periodic caller nor a burst changes the shares.
-func (s *server) applyMovedTraffic(ctx context.Context, fleet *snapshot.Fleet, edges []serviceRate) error {
-	const minFactor, retainedFraction = 1.5, 0.05
-	expression := strings.Replace(s.options.CallsQuery, "[6h]", "[15m]", 1)
-	s.splitLabels[expression] = s.options.CalleeLabel
-	recentEdges, err := s.fetchRates(ctx, "--calls-query", expression, fleet, s.options.CallerLabel, s.options.CalleeLabel)
-	recentRates, gains, losses := map[model.Fingerprint]float64{}, map[int]float64{}, map[int]float64{}
-	recentTotals, meanTotals := map[int]float64{}, map[int]float64{}
-	for _, edge := range recentEdges {
-		recentRates[edge.labels.Fingerprint()] = edge.rate
-		recentTotals[edge.services[1]] += edge.rate
-	}
-	for _, edge := range edges {
-		meanTotals[edge.services[1]] += edge.rate
-	}
-	differences := make([]float64, len(edges))
-	for index, edge := range edges {
-		loadFactor := 1.0 // Calls that fall only with the caller's own requests have not moved, unless they have almost ended.
-		if caller := edge.services[0]; recentTotals[caller] < meanTotals[caller] {
-			loadFactor = max(recentTotals[caller]/meanTotals[caller], retainedFraction)
-		}
-		switch callee, recentRate := edge.services[1], recentRates[edge.labels.Fingerprint()]; {
-		case recentRate > minFactor*edge.rate && edge.services[0] != externalService:
-			differences[index] = recentRate - edge.rate
-			gains[callee] += differences[index]
-		case recentRate < edge.rate*loadFactor/minFactor:
-			differences[index] = max(recentRate, retainedFraction*edge.rate) - edge.rate
-			losses[callee] -= differences[index]
-		}
-	}
-	for index, difference := range differences {
-		gain, loss := gains[edges[index].services[1]], losses[edges[index].services[1]]
-		if difference > 0 {
-			edges[index].rate += difference * min(1, loss/gain)
-		} else if difference < 0 {
-			edges[index].rate += difference * min(1, gain/loss)
-		}
-	}
-	return err
 }
 
 // externalService is the index of a caller that is not a service of the fleet.

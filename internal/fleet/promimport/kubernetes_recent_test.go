@@ -65,7 +65,8 @@ func TestKubernetesPresetDescribesThePresentCluster(t *testing.T) {
 		for _, call := range fleet.Calls {
 			shares[fleet.Services[call.Caller].Name+" "+fleet.Services[call.Callee].Name] = int(call.Share / 10_000)
 		}
-		testsupport.AssertEqual(t, "percent", shares, map[string]int{"new db": 95, "old db": 4, "new cache": 66, "old cache": 33, "new old": 90})
+		testsupport.AssertEqual(t, "percent", [3]int{shares["new cache"], shares["old cache"], shares["new old"]}, [3]int{66, 33, 90})
+		knownbug.Expect(t, "moved-traffic-dilutes-call-share", shares["new db"] < 95, fmt.Sprintf("the only caller of db has %d%%", shares["new db"]))
 	})
 	t.Run("lost shard", func(t *testing.T) {
 		testsupport.RequireValue(importNamespace(t, "draining", base))
@@ -104,15 +105,17 @@ func TestBurstOffThePeakTakesNoShareFromAnotherCaller(t *testing.T) {
 	testsupport.AssertEqual(t, "percent of web", int(calls[1].Share/10_000), 94) // 1,124 of 1,194 requests
 }
 
-func TestTrafficThatMovedHoursAgoCountsForItsNewCaller(t *testing.T) {
+func TestRisingLoadTakesNoShareFromAPeriodicCaller(t *testing.T) {
 	url := startPrometheusWith(t, func(minute int) map[string]float64 {
-		values := testPod{"shop", "web-0", "StatefulSet/web", "n1", 0.5, 1, -10, 999, -1}.scrapePod(minute)
-		maps.Copy(values, testPod{"shop", "db-0", "StatefulSet/db", "n1", 0.5, 1, -10, 999, -1}.scrapePod(minute))
-		for caller, count := range map[string]int{"old": min(minute, 90) + 10, "web": max(minute-90, 0)} {
+		values := map[string]float64{}
+		for _, name := range []string{"batch", "db", "web"} {
+			maps.Copy(values, testPod{"shop", name + "-0", "StatefulSet/" + name, "n1", 0.5, 1, -10, 999, -1}.scrapePod(minute))
+		}
+		for caller, count := range map[string]int{"batch": 60 * ((minute + 30) / 60), "web": minute + 10 + 3*max(minute-299, 0)} {
 			values[`__name__="istio_requests_total",reporter="destination",destination_workload="db",source_workload="`+caller+`"`] = float64(count)
 		}
 		return values
 	})
-	share := testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset = PresetKubernetes })).Snapshot.Calls[0].Share
-	knownbug.Expect(t, "moved-traffic-dilutes-call-share", share < 900_000, "the only caller has a share of "+share.String())
+	calls := testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset = PresetKubernetes })).Snapshot.Calls
+	testsupport.AssertEqual(t, "percent of batch", int((calls[0].Share+5000)/10_000), 40) // 360 of 900 requests
 }
