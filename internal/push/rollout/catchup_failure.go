@@ -53,7 +53,7 @@ func (p *Planner) trackCatchUpFailure(hosts *hostInventory, result *assessment) 
 			p.checkpoint.Failure = CatchUpFailure{Reason: result.reason, Hosts: names[:min(len(names), maxFailureHostCount)]}
 		}
 	case failure.Reason == "" || result.Decision == health.DecisionBake || result.Decision == health.DecisionPause:
-	case slices.ContainsFunc(hosts.Open, hosts.Rollout.mayBeOverwrittenBy):
+	case slices.ContainsFunc(hosts.Open, hosts.mayBeOverwrittenBy):
 		result.restoreFailure(failure)
 	case len(failure.Hosts) == 0 || 2*result.countKnownHosts(failure.Hosts) > len(failure.Hosts):
 		p.checkpoint.Failure = CatchUpFailure{}
@@ -66,17 +66,18 @@ func (a *assessment) restoreFailure(failure CatchUpFailure) {
 	a.Decision, a.Cause, a.reason = health.DecisionReverse, health.CheckFailedHosts, failure.Reason
 }
 
-// mayBeOverwrittenBy reports whether other is unfinished and may have replaced a value of r's catch-up on a host.
+// mayBeOverwrittenBy reports whether other is unfinished and may have replaced a value of the catch-up on a host.
 // The recovery of that host then says nothing about the value.
-func (r *Rollout) mayBeOverwrittenBy(other Rollout) bool {
+func (o *Observation) mayBeOverwrittenBy(other Rollout) bool {
+	keys := slices.Concat(o.Rollout.Keys, o.MergedKeys)
 	sharesService := slices.ContainsFunc(other.Services, func(service string) bool {
-		_, found := slices.BinarySearch(r.Services, service)
+		_, found := slices.BinarySearch(o.Rollout.Services, service)
 		return found
 	})
 	sharesKey := slices.ContainsFunc(other.Keys, func(key string) bool {
-		return slices.ContainsFunc(r.Keys, func(own string) bool { return ContainsKey(key, own) || ContainsKey(own, key) })
+		return slices.ContainsFunc(keys, func(own string) bool { return ContainsKey(key, own) || ContainsKey(own, key) })
 	})
-	return !other.HasEnded() && other.ForwardStageCount > 0 && sharesService && (sharesKey || len(r.MergedRollouts) > 0)
+	return !other.HasEnded() && other.ForwardStageCount > 0 && sharesService && sharesKey
 }
 
 // listContributingHosts returns the hosts of the stage whose increase in the quantity of a.Cause is at least half of the largest.

@@ -197,3 +197,14 @@ func TestRecoveryByALaterRolloutDoesNotContinueAFailedCatchUp(t *testing.T) {
 	f.Open[0].Keys = []string{"other"}
 	f.expectFinish(12)
 }
+
+func TestRecoveredMergedCatchUpWaitsOnlyForRolloutsOfItsKeys(t *testing.T) {
+	f, host := newFleetWithFailedCatchUp(t)
+	f.Rollout.Keys, f.Rollout.MergedRollouts, f.MergedKeys = []string{"mode"}, []string{"merged"}, []string{"database", "mode"}
+	f.Open = []Rollout{{Definition: Definition{ID: "later", Services: []string{"api"}, Keys: []string{"database"}}, ForwardStageCount: 1}}
+	f.agents[host].Unavailable, f.reports[host] = false, nil
+	f.Records[host], _ = ApplyReport(f.Rollout, f.Records[host], Report{IsApplied: true})
+	f.expectRun(600, "", "recovery")
+	f.Open[0].Keys = []string{"banner"}
+	f.expectFinish(12)
+}

@@ -138,6 +138,10 @@ func (s *Supervisor) readObservations(view *ledger.View) ([]*rollout.Observation
 		} else {
 			current.Records = view.ListRolloutHosts(r.ID)
 		}
+		for _, id := range r.MergedRollouts {
+			merged, _ := view.GetRollout(id)
+			current.MergedKeys = append(current.MergedKeys, merged.Keys...)
+		}
 		observations[index], current.IsBlocked = current, blocked[index]
 	}
 	return observations, nil
