@@ -15,8 +15,10 @@ type Fallback struct {
 	// Sequence is that of the rollout that overwrote Value.
 	Sequence uint64 `json:"sequence"`
 	// OverwrittenBy is the ID of that rollout if the host was waiting for a catch-up stage, or the missed rollout's catch-up had failed.
-	// Its revert then restores Value also without a halt, until it completes or the host gets another rollout's values.
+	// Its revert then restores Value also without a halt, until it completes.
 	OverwrittenBy string `json:"overwritten_by,omitempty"`
+	// IsExpired is true once the host has another rollout's values. OverwrittenBy then counts only while that catch-up stays failed.
+	IsExpired bool `json:"expired,omitempty"`
 }
 
 // findEarlierSetting returns the committed setting that key would have without the settings after maxSequence.
@@ -53,14 +55,14 @@ func (h *reconciler) addFallback(key string, setting Setting) []Fallback {
 	return append(selectFallbacks(state.Fallbacks, h.getRollout(state.Rollout).Sequence), fallback)
 }
 
-// expireFallbacks clears Fallback.OverwrittenBy if the permit has another rollout's values, which may depend on the missed ones.
+// expireFallbacks sets Fallback.IsExpired if the permit has another rollout's values, which may depend on the missed ones.
 func (h *reconciler) expireFallbacks() {
 	for _, stage := range h.permit.GetStages() {
 		for key, state := range h.host.Keys {
 			state.Fallbacks = slices.Clone(state.Fallbacks)
 			for index := range state.Fallbacks {
-				if state.Fallbacks[index].OverwrittenBy != stage.GetRollout() {
-					state.Fallbacks[index].OverwrittenBy = ""
+				if id := state.Fallbacks[index].OverwrittenBy; id != "" && id != stage.GetRollout() {
+					state.Fallbacks[index].IsExpired = true
 				}
 			}
 			h.host.Keys[key] = state
@@ -81,7 +83,8 @@ func selectFallbacks(fallbacks []Fallback, heldSequence uint64) (selected []Fall
 // findFallback returns what a revert gives to key instead of setting, if the host has never had that and the fallback applies.
 func (h *reconciler) findFallback(key string, setting Setting) (Fallback, bool) {
 	for _, fallback := range h.host.Keys[key].Fallbacks {
-		isUnconditional := fallback.OverwrittenBy != "" && h.getRollout(fallback.OverwrittenBy).CompletedAt.IsZero()
+		isUnconditional := fallback.OverwrittenBy != "" && h.getRollout(fallback.OverwrittenBy).CompletedAt.IsZero() &&
+			(!fallback.IsExpired || h.getRollout(setting.Rollout).HasFailedCatchUp())
 		if setting.Sequence < fallback.Sequence && h.isMissed(setting, fallback.Rollout) && (isUnconditional || h.hasOwnHalt(setting.Rollout)) {
 			if h.getRollout(fallback.Rollout).IsReversing {
 				fallback.Value, fallback.Rollout = h.host.Keys[key].Original, ""

@@ -90,3 +90,24 @@ func TestRevertAfterARestoreRestoresAMemberOfTheMappingThatALostStageReplaced(t 
 	f.revertRollouts(id)
 	f.assertState(later, `{"cache":{"size":50,"ttl":1}}`, "")
 }
+
+func TestRollbackAfterAnotherPushDoesNotSpreadTheValueOfAFailedCatchUp(t *testing.T) {
+	f := newFileFleet(t, nil, `{"mode":0}`, `{"mode":0}`)
+	h := f.hosts[1]
+	h.isOffline = true
+	missed := f.pushValue("mode", "1")
+	h.isOffline = false
+	f.pollHosts()
+	f.updateState(func(tx *transaction) {
+		r, _ := tx.GetRollout(missed)
+		r.WaitingFor = "recovery: a host is unhealthy"
+		tx.putRollout(&r)
+	})
+	later := f.startSettings(rollout.Setting{Key: "mode", Value: "2"})
+	f.runStage(later, f.hosts)
+	f.requireError(f.commitProposal(f.buildProposal(later, rollout.ActionRelease)), nil)
+	f.pushValue("banner", "3")
+	contents := h.recordFiles()
+	f.revertRollouts(later)
+	testsupport.AssertEqual(t, "files", *contents, []string{`{"mode":0,"banner":3}`})
+}
