@@ -79,22 +79,3 @@ func TestCatchUpHasItsRehearsedLimitAfterAPrune(t *testing.T) {
 	})
 	testsupport.AssertEqual(t, "allowed factor", factor, 3)
 }
-
-func TestHostThatMissedARolloutWaitsForTheVerdictsOfAStricterPolicy(t *testing.T) {
-	const absent = "api-0002"
-	c := startCluster(t, localcluster.Options{}, "api")
-	c.completeChange("set: {mode: fast}") // The ledger then knows the host, which would otherwise be new.
-	c.agents[absent].Kill()
-	id := c.completeChange("set: {first_load: 1000}")
-	requireScenario := func(scenario string) {
-		c.runCommand("policy", "apply", c.writeFile("policy.yaml", "{min_bake: 0s, scenarios: [{name: steady-state}, "+scenario+"]}"))
-	}
-	requireScenario("{name: surge, faults: [{kind: traffic_surge, services: all, factor: 1.8, at: 10m, duration: 1h}]}")
-	c.startAgent(absent, "api")
-	c.waitUntil("the gate refuses the catch-up", func() bool {
-		testsupport.AssertEqual(t, "first_load before a passing verdict", c.readValue(absent, "first_load"), "")
-		return t.Failed() || strings.Contains(c.getRollout(id).WaitingFor, "the change fails")
-	})
-	requireScenario("{name: staged, change: staged}")
-	c.waitForValue("first_load", "1000", absent)
-}

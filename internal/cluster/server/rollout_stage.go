@@ -278,7 +278,7 @@ func (g *stageGate) waitForVerdicts(r *rollout.Rollout, verdict ledger.MixVerdic
 }
 
 // recheckRollouts rehearses, after a revert, the current mix for each rollout that passed on the earlier one.
-// It also rehearses the scenarios that catch-ups lack. It takes no turn, because it changes no host.
+// It takes no turn, because it changes no host.
 func (g *stageGate) recheckRollouts() {
 	for delay := stageRetryDelay; ; {
 		select {
@@ -286,9 +286,8 @@ func (g *stageGate) recheckRollouts() {
 			return
 		case <-time.After(delay):
 		}
-		var due, completions []rollout.Rollout
+		var due []rollout.Rollout
 		err := g.ledger.ReadLocal(func(view *ledger.View) error {
-			completions = listUnverifiedCompletions(view)
 			due = slices.DeleteFunc(view.ListOpenRollouts(), func(r rollout.Rollout) bool {
 				return r.RecheckRevision == 0 || r.IsReversing || len(view.ListStoppingHalts(&r)) > 0
 			})
@@ -301,46 +300,9 @@ func (g *stageGate) recheckRollouts() {
 				err = recheckError
 			}
 		}
-		for _, r := range completions {
-			if completionError := g.rehearseCompletion(r.ID); completionError != nil && g.term.Err() == nil {
-				g.logger.Warn("cannot rehearse a catch-up under the current policy", "rollout", r.ID, "error", completionError)
-				err = completionError
-			}
-		}
 		delay = min(2*delay, maxStageRetryDelay)
 		if err == nil {
 			delay = stageRetryDelay
 		}
 	}
-}
-
-// listUnverifiedCompletions returns the rollouts whose catch-ups lack a passing verdict that the policy requires.
-func listUnverifiedCompletions(view *ledger.View) (completions []rollout.Rollout) {
-	for _, r := range view.ListOpenRollouts() {
-		completions = append(completions, view.ListRehearsedCompletions(&r)...)
-	}
-	return slices.DeleteFunc(completions, func(r rollout.Rollout) bool {
-		return view.CheckRequiredVerdicts(r.ChangeDigest, r.CompletionSnapshot, getBuiltInReferences()) == nil
-	})
-}
-
-// rehearseCompletion gets the verdicts that a rollout lacks on its CompletionSnapshot. It returns an error if the rehearsal is incomplete.
-func (g *stageGate) rehearseCompletion(rolloutID string) error {
-	r, needed, err := g.describeStageRehearsal(rolloutID)
-	if err != nil {
-		return err
-	}
-	needed.snapshotID = r.CompletionSnapshot
-	ids, err := g.runGateRehearsal(g.term, needed)
-	if err != nil {
-		return err
-	}
-	return g.ledger.ReadLocal(func(view *ledger.View) error {
-		for _, id := range ids {
-			if rehearsal, _ := view.GetRehearsal(id); rehearsal.Status == ledger.StatusIncomplete {
-				return fmt.Errorf("rehearsal %s is incomplete: %s", id, rehearsal.Reason)
-			}
-		}
-		return nil
-	})
 }

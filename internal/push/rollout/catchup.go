@@ -28,7 +28,11 @@ func (h *reconciler) reconcileCommitted() {
 		case h.isWithheld(key):
 			h.isBehind = true
 		case h.isExemptFromBudgets(key, source):
-			exemptKeys[source], h.lackingKeys = append(exemptKeys[source], key), append(h.lackingKeys, key)
+			exemptKeys[source] = append(exemptKeys[source], key)
+			// A stage that replaces the halted keys brings the others in the same write.
+			if h.isHalted(source) {
+				h.lackingKeys = append(h.lackingKeys, key)
+			}
 		case source.CanCatchUp():
 			pendingKeys[source], h.lackingKeys, h.isBehind = append(pendingKeys[source], key), append(h.lackingKeys, key), true
 		case source.ID == "" && h.host.JoinRevision == 0:

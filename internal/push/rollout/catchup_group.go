@@ -145,6 +145,7 @@ func (h *reconciler) permitStagedKeys(r *Rollout) {
 		if h.isHalted(h.getRollout(setting.Rollout)) {
 			setting, found = h.findEarlierSetting(key, r.Sequence)
 		}
+		found = found && !h.isHalted(h.getRollout(setting.Rollout))
 		state := h.host.Keys[key]
 		isOutdated := found && setting.Corrects == nil && !state.HasDrifted && !h.desired.isHeld(&h.host, key)
 		if isOutdated && h.getRollout(state.Rollout).Sequence <= setting.Sequence && h.lacksEarlierValue(r, key) && !h.isSettingWithheld(setting) {

@@ -23,7 +23,7 @@ type reconciler struct {
 	isStaged map[string]bool
 	// isBehind is true if the host waits for a resume or a catch-up stage.
 	isBehind bool
-	// lackingKeys holds the sorted keys that the host gets at once or in a catch-up stage.
+	// lackingKeys holds the sorted keys that the host gets after a resume or in a catch-up stage.
 	lackingKeys   []string
 	forwardWrites []forwardWrite
 	// previousCatchUp is HostConfig.CatchUpRollout before the request.

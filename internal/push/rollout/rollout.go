@@ -83,9 +83,6 @@ type Rollout struct {
 	KeepsShare bool `json:"keeps_share,omitempty"`
 	// CompletedAt stays set when a complete rollout is reverted.
 	CompletedAt time.Time `json:"completed_at,omitzero"`
-	// CompletionSnapshot is set if the rollout completed without some hosts, and pins the mix in which they have its values.
-	// It is empty before ledger version 3.
-	CompletionSnapshot string `json:"completion_snapshot,omitempty"`
 	// IsCatchingUp is true while hosts of an ended rollout are HostBehind, or bake after catching up.
 	IsCatchingUp bool `json:"catching_up,omitempty"`
 	// CatchUpBake is the largest Report.MinBake of the current catch-up.
@@ -147,7 +144,7 @@ func (r *Rollout) IsPermitted(record *HostRecord) bool {
 func (r *Rollout) CanCatchUp() bool { return r.HasEnded() && r.Outcome != OutcomeAborted }
 
 // NeedsVerdicts reports whether proposal changes the mix in the forward direction, and so must be rehearsed. A completion
-// does if hosts still lack the values, because their catch-up stages use its verdicts.
+// does if hosts still lack the values, because their catch-up stages have no verdicts of their own.
 func (r *Rollout) NeedsVerdicts(proposal *Proposal) bool {
 	isUnverifiedFinish := proposal.Action == ActionFinish && (len(proposal.Hosts) > 0 || r.StageFailure != nil || r.RehearsesCompletion)
 	return (proposal.Action == ActionStage || isUnverifiedFinish) && !r.IsReversing && !r.HasEnded()

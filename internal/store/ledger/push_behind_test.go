@@ -134,3 +134,15 @@ func TestCatchUpIncludesAKeyOfAStageThatTheHostHasNotApplied(t *testing.T) {
 	f.pollHosts()
 	testsupport.AssertEqual(t, "files", *contents, []string{`{"min":60,"max":100}`, `{"min":60,"max":200}`})
 }
+
+func TestFixOfAHaltedRolloutGivesANewHostAllValues(t *testing.T) {
+	const image = `{"mode":0,"database":0}`
+	f := newFileFleet(t, nil, image)
+	halted := f.pushValue("mode", "1")
+	f.pushValue("database", "1")
+	f.haltRollout(halted)
+	contents := f.addHost("api-new", image).recordFiles()
+	f.pollHosts()
+	f.runStage(f.startSettings(rollout.Setting{Key: "mode", Value: "2"}), f.hosts)
+	testsupport.AssertEqual(t, "files", *contents, []string{`{"mode":2,"database":1}`})
+}

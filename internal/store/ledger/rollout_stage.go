@@ -165,9 +165,6 @@ func (tx *transaction) startStage(r *rollout.Rollout, input *advanceRolloutInput
 	if len(listed) == 0 {
 		return newRefusal(ErrInvalid, "stage %d of rollout %s has no hosts", r.CountStages(), r.ID)
 	}
-	if err := tx.checkCatchUpVerdicts(r, listed, input.BuiltIn); err != nil {
-		return err
-	}
 	tx.updateLayerHosts(r.ID, listed, !r.IsReversing)
 	tx.recordStage(r, budget, listed, input.Mix.Snapshot)
 	if r.HasEnded() && tx.HasVersion3() {
@@ -247,9 +244,6 @@ func (tx *transaction) finishRollout(r *rollout.Rollout, input *advanceRolloutIn
 	if r.NeedsVerdicts(&input.Proposal) && tx.HasVersion3() {
 		if err := tx.admitForwardStage(r, input.Mix, input.BuiltIn); err != nil {
 			return err
-		}
-		if len(input.Proposal.Hosts) > 0 {
-			r.CompletionSnapshot = input.Mix.Snapshot
 		}
 	}
 	r.Charged = nil

@@ -65,7 +65,7 @@ func (v *View) ListRestoredControllers(rolloutID string) (digests []string) {
 
 // ListRolloutSnapshots returns the IDs of the snapshots on which a rollout and its stages passed.
 func (v *View) ListRolloutSnapshots(r *rollout.Rollout) []string {
-	ids := []string{r.Snapshot, r.CompletionSnapshot}
+	ids := []string{r.Snapshot}
 	for _, stage := range v.ListStages(r.ID) {
 		ids = append(ids, stage.Snapshot)
 	}
