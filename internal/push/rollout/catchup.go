@@ -71,7 +71,8 @@ func (h *reconciler) permitExemptKeys(exemptKeys map[*Rollout][]string) {
 	}
 }
 
-// findHaltedSequence returns the largest sequence below which the host lacks no halted value of exemptKeys.
+// findHaltedSequence returns the largest sequence below which the host lacks no halted value of exemptKeys. It returns 0 if
+// the host would then get a value that a rollout without a halt has replaced, because that value may no longer work.
 func (h *reconciler) findHaltedSequence(exemptKeys map[*Rollout][]string) uint64 {
 	sequence := uint64(math.MaxUint64)
 	for source := range exemptKeys {
@@ -85,6 +86,15 @@ func (h *reconciler) findHaltedSequence(exemptKeys map[*Rollout][]string) uint64
 			if earlier, isLacking := h.findLackingSetting(key, previous); isLacking && h.isHalted(h.getRollout(earlier.Rollout)) {
 				sequence = min(sequence, earlier.Sequence)
 			}
+		}
+	}
+	for source, keys := range exemptKeys {
+		lacksReplacedValue := func(key string) bool {
+			_, isLacking := h.findLackingSetting(key, sequence)
+			return isLacking
+		}
+		if source.Sequence > sequence && !source.IsReversing && !h.isHalted(source) && slices.ContainsFunc(keys, lacksReplacedValue) {
+			return 0
 		}
 	}
 	return sequence
