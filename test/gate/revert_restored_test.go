@@ -38,3 +38,22 @@ func TestRevertIsRehearsedWithTheValuesOfHostsThatAreBehind(t *testing.T) {
 	c.waitUntil("no host is behind", func() bool { return c.getStatus().BehindCount == 0 })
 	c.revertRollout(relief)
 }
+
+func TestRevertIsRehearsedWhileAConnectedHostLacksALaterRevert(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	c.completeChange("set: {first_load: 1000}")
+	relief := c.completeChange("set: {first_load: 1}")
+	later := c.completeChange("set: {second_load: 1000}")
+	absentHosts := listHosts("api")[1:]
+	for _, host := range absentHosts {
+		c.agents[host].Kill()
+	}
+	c.revertRollout(later)
+	// The halt keeps the hosts from catching up.
+	c.runCommand("halt", "--all")
+	for _, host := range absentHosts {
+		c.startAgent(host, "api")
+	}
+	c.waitForAgents()
+	c.assertRefusal("its revert was rehearsed", "rollout", "revert", relief)
+}

@@ -28,6 +28,7 @@ func (s *Server) serveRevert(w http.ResponseWriter, r *http.Request) {
 		if err == nil && reverted.Outcome == rollout.OutcomeComplete {
 			restoredControllers = view.ListRestoredControllers(reverted.ID)
 			needsVerdicts, err = view.CheckRevert(reverted)
+			needsVerdicts = needsVerdicts || s.isLaterRevertPending(view, reverted)
 		}
 		return err
 	})
@@ -44,6 +45,26 @@ func (s *Server) serveRevert(w http.ResponseWriter, r *http.Request) {
 	default:
 		s.serveIntervention(s.commitRevert).ServeHTTP(w, r)
 	}
+}
+
+// isLaterRevertPending reports whether a connected host of r's services still has a value of a later rollout that was reverted.
+// A disconnected host gets both reverts in a safe order.
+func (s *Server) isLaterRevertPending(view *ledger.View, r *rollout.Rollout) bool {
+	connected, heldRollouts := s.hub.Presence.Connected(), map[string]bool{}
+	for _, service := range r.Services {
+		for _, member := range connected.ListMembers(service) {
+			host, _ := view.GetHostConfig(member.Name)
+			for _, state := range host.Keys {
+				heldRollouts[state.Rollout] = true
+			}
+		}
+	}
+	for id := range heldRollouts {
+		if later, found := view.GetRollout(id); found && later.IsReversing && later.Sequence > r.Sequence {
+			return true
+		}
+	}
+	return false
 }
 
 // commitRevert succeeds even if the expiry fails, which the next recording repeats.
