@@ -7,6 +7,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
@@ -27,4 +28,18 @@ func TestOutdatedBaselineOfOneKeyHidesNoStepsOfOthers(t *testing.T) {
 		result = rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {cpu_cost: 1.14}"), "surge-fleet")
 		testsupport.AssertEqual(t, "failures of an improvement with "+name, len(result.failed), 0)
 	}
+}
+
+func TestStepsOfDifferentKeysAddUpBehindAnOutgrownMemoryLimit(t *testing.T) {
+	fleet := newCallerFleet(t, idleService, snapshottest.Service{HostCount: 120, CPU: 0.65, PeakMemory: 0.8}, "")
+	isBlocked := func(baselineLimit spec.Value) bool {
+		earlier := newPush("db", "memory_limit", "1")
+		earlier.AppliedUnixMilli, earlier.Baseline.Set = 1, spec.Settings{"memory_limit": baselineLimit}
+		pushed := deriveFleet(fleet, snapshot.Mix{Pushes: []snapshot.Push{earlier, newPush("db", "cpu_cost", "1.15")}})
+		return len(rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {replicas: 119}"), "surge-fleet").failed) > 0
+	}
+	if !isBlocked("1") {
+		t.Fatal("the step passes without an outgrown limit")
+	}
+	knownbug.Expect(t, "outgrown-limit-hides-mixed-steps", !isBlocked("0.5"), "a cut of replicas is not charged with the earlier cpu_cost")
 }
