@@ -267,7 +267,7 @@ func (p *Planner) planFinish(hosts *hostInventory, proposal *Proposal) {
 	case hasNoStage && hosts.broken.count > 0:
 		proposal.WaitingFor = fmt.Sprintf("a usable config file on %v", hosts.broken)
 	case isCompleting && hosts.blocked.count > 0 && (hasNoStage || p.awaitHosts()):
-		proposal.WaitingFor = fmt.Sprintf("the catch-up of %v with earlier rollouts", hosts.blocked)
+		proposal.WaitingFor = hosts.describeBlockedHosts()
 	case len(hosts.unconfirmed) > 0 || hosts.missing.count > 0 && !r.HasEnded() && (hasNoStage || len(hosts.Agents.ByName) == 0 || p.awaitHosts()):
 		proposal.WaitingFor = fmt.Sprintf("the agent on %v", hosts.missing)
 	case hasNoStage:
@@ -278,4 +278,8 @@ func (p *Planner) planFinish(hosts *hostInventory, proposal *Proposal) {
 			proposal.Hosts = hosts.listLackingHosts()
 		}
 	}
+}
+
+func (c *hostInventory) describeBlockedHosts() string {
+	return fmt.Sprintf("the catch-up of %v with earlier rollouts; resume or revert any of those that is halted or has failed", c.blocked)
 }

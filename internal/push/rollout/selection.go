@@ -145,6 +145,9 @@ func (s *selection) proposeStage() {
 		s.proposal.Action = ActionStage
 	case s.refusal != nil:
 		s.proposal.WaitingFor = waitingForBudget + s.refusal.Error()
+		if s.blocked.count > 0 {
+			s.proposal.WaitingFor += "; also " + s.describeBlockedHosts()
+		}
 	default:
 		s.proposal.WaitingFor = "the pusher's next stage; other rollouts or unconfirmed hosts may hold the budget"
 	}

@@ -1,6 +1,11 @@
 package ledger
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
+)
 
 func TestHaltGivesANewHostNoValueThatAnotherRolloutReplaced(t *testing.T) {
 	const image = `{"mode":0,"banner":0}`
@@ -13,4 +18,16 @@ func TestHaltGivesANewHostNoValueThatAnotherRolloutReplaced(t *testing.T) {
 	f.assertState(h, image, "api-new [] [banner mode]")
 	f.resumeRollout(halted)
 	f.assertState(h, `{"mode":2,"banner":1}`, "")
+}
+
+func TestFixOfAHaltedRolloutReachesAReimagedHost(t *testing.T) {
+	f := newFileFleet(t, nil, "{}")
+	halted := f.pushValue("mode", "1")
+	f.pushValue("database", "1")
+	f.haltRollout(halted)
+	f.hosts[0].eraseAgent()
+	f.writeFile(f.hosts[0], "{}")
+	f.runCatchUps()
+	listed := f.runStage(f.startSettings(rollout.Setting{Key: "mode", Value: "2"}), f.hosts)
+	knownbug.Expect(t, "halt-keeps-fix-from-reimaged-host", len(listed) == 0, "the host waits for the catch-up of the later rollout")
 }
