@@ -66,6 +66,8 @@ func TestKubernetesPresetDescribesThePresentCluster(t *testing.T) {
 			shares[fleet.Services[call.Caller].Name+" "+fleet.Services[call.Callee].Name] = int(call.Share / 10_000)
 		}
 		testsupport.AssertEqual(t, "percent", [3]int{shares["new cache"], shares["old cache"], shares["new old"]}, [3]int{66, 33, 90})
+		testsupport.AssertEqual(t, "call count", len(shares), 5)
+		testsupport.AssertEqual(t, "db has both callers", shares["new db"] >= 8 && shares["new db"]+shares["old db"] >= 99, true)
 		knownbug.Expect(t, "moved-traffic-dilutes-call-share", shares["new db"] < 95, fmt.Sprintf("the only caller of db has %d%%", shares["new db"]))
 	})
 	t.Run("lost shard", func(t *testing.T) {
