@@ -10,6 +10,8 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func TestRecordingReflectsAValueUntilItsRevert(t *testing.T) {
@@ -47,4 +49,14 @@ func TestADiffIsNotMultipliedTwice(t *testing.T) {
 	c.assertRefusal("has already pushed this change", "rollout", "start", c.rehearseChange("services: [api]", first, fastPlan).ID)
 	c.completeChange("multiply: {threads: 2}, previous: {api: {threads: 32}}")
 	c.assertCommitted("threads", api.ConfigValue{Value: "64", Origin: spec.OriginPushed})
+}
+
+func TestAnOlderDiffIsNotMultipliedTwice(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	const first = "multiply: {threads: 2}, previous: {api: {threads: 16}}"
+	c.completeChange(first)
+	c.completeChange("multiply: {threads: 3}, previous: {api: {threads: 32}}")
+	repeated := c.rehearseChange("services: [api]", first, fastPlan).ID
+	output := clustertest.RunCommand(t, c.Cluster, "rollout", "start", repeated, "--dry-run")
+	knownbug.Expect(t, "older-diff-multiplies-again", output.ExitCode == 0, "the gate is open for the repeated diff")
 }
