@@ -1,7 +1,10 @@
-# application-key-with-built-in-name-is-refused (open)
+# application-key-with-built-in-name-is-refused
 
 - Found by an independent tester (a model).
-- Symptom: No change can hold an application's own top-level `health_check: /healthz` or `request_timeout: 30`. The refusal names the key.
-- Cause: Built-in and application keys share one namespace.
-- Attempt: None was implemented. The change's parser, the ledger and agents type a key by its name, without the fleet, so a declaration cannot reach them. Taking a value of another type as opaque would pass typos such as `startup_time: 240`. A second namespace changes the protocol and the stored formats.
-- Test: `TestApplicationKeyMayHaveTheNameOfABuiltInOne`, an expected failure.
+- Symptom: No change could hold an application's own top-level `health_check: /healthz` or `request_timeout: 30`.
+- Cause: Built-in and application keys shared one namespace, and the parser, the ledger and agents type a key by its name alone.
+- Fix: The name says which is meant: `.health_check` is an application key everywhere, and only the agent's file access removes the dot. It must be declared,
+  so a typo such as `startup_time: 240` does not pass as opaque. A submission may not give one service both forms, or use the dot to push a built-in value without its model.
+  Two rollouts of both forms that were submitted before either completed are not detected; the hosts then show drift.
+- Rejected: Taking a value of another type as opaque passes typos. A diff that escapes a new name would do so for a typo too, so it escapes only names that the old version has.
+- Test: `TestApplicationKeyMayHaveTheNameOfABuiltInOne`, `TestServiceHasEitherABuiltInKeyOrItsEscapedForm`, `TestEscapedKeyIsTheMemberWithTheBuiltInName`.

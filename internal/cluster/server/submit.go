@@ -181,7 +181,8 @@ func (s *Server) buildRehearsal(ctx context.Context, request submission, target 
 	requestDigest := computeRequestDigest(request.RehearsalRequest)
 	request.Change = cached.topology.Config.PinEnvelope(request.Change, policy.Envelope)
 	if !request.isSealed {
-		if err := cmp.Or(cached.topology.Config.CheckNewChange(request.Change), cached.validator.CheckPrevious(request.Change)); err != nil {
+		if err := cmp.Or(cached.topology.Config.CheckNewChange(request.Change), cached.validator.CheckPrevious(request.Change),
+			cached.validator.CheckEscapedKeys(request.Change)); err != nil {
 			return record, err
 		}
 		request.Change, err = s.sealAllSecrets(ctx, &cached.topology.Config, request.Change)

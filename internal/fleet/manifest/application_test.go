@@ -1,9 +1,13 @@
 package manifest
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/kobaltline/twin/internal/push/configfile"
+	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
@@ -68,11 +72,46 @@ func TestDiffRefusesAnOrderOfPatternsThatHostsWouldNotGet(t *testing.T) {
 }
 
 func TestPushKeepsTheOrderOfPlainNames(t *testing.T) {
-	change, err := computeDiff(t, "steps: {parse: a, check: b}", "steps: {check: b, parse: a}", "cart")
-	knownbug.Expect(t, "push-changes-order-of-mapping", change == nil && err == nil, "the new order is no difference")
+	assertDiffsContain(t, []diffCase{
+		{"steps: {parse: a, check: b}", "steps: {check: b, parse: a}", `"parse" before "check"`},
+		{"steps: {parse: a, check: b}", "steps: {check: c, emit: d, parse: a}", `"parse" before "check"`},
+		{"jobs: [{parse: a, check: b}]", "jobs: [{check: b, parse: a}]", `"parse" before "check"`},
+		{"jobs: [x, {parse: a, check: b}]", "jobs: [{check: c, parse: a}, x]", `"parse" before "check"`},
+		{"jobs: [{parse: a, check: b}]", "jobs: [{parse: a, check: b, emit: c}]", `"set"`},
+		{"jobs: [{parse: a, check: b, emit: c}]", "jobs: [{parse: a, check: b}]", `"set"`},
+		{"jobs: [{name: a, host: b}]", "jobs: [{host: c, name: d}, {name: a, host: b}]", `"set"`},
+		{"jobs: [{name: a, host: b}, {host: c, name: d}]", "jobs: [{name: a, host: b}, {host: e, name: d}]", `"set"`},
+		{"jobs: [{name: a, host: b}, {host: c, name: d}]", "jobs: [{name: a, host: b}, {host: c, name: d, port: 1}]", `"set"`},
+		{"{parse: {a: 1}, check: b}", "{parse: {b: 1}, check: b}", `"set"`},
+		{"{parse: false, check: false, emit: c}", "{parse: {b: 1}, check: {b: 1}, emit: c}", `"set"`},
+		{"{a: {k: 1}, b: {k: 1, m: 2}}", "{a: &x {k: 1}, b: {<<: *x, m: 3}}", `"set":{"b.m":3}`},
+		{"{a: &x {k: 1}, b: {<<: *x, m: 2}}", "{a: {k: 1}, b: {k: 1, m: 3}}", `"set":{"b.m":3}`},
+		{"{replicas: 1, a: 1}", "{max_retries: 3, replicas: 2, a: 1}", `"set"`},
+	})
+}
+
+func TestPushKeepsThePositionOfANewName(t *testing.T) {
+	const oldText, newText = `{"steps": {"parse": 1, "emit": 3}}`, `{"steps": {"parse": 1, "check": 2, "emit": 3}}`
+	change, err := computeDiff(t, oldText, newText, "cart")
+	testsupport.RequireNoError(t, err)
+	path := filepath.Join(t.TempDir(), "config.json")
+	testsupport.RequireNoError(t, os.WriteFile(path, []byte(oldText), 0o600))
+	document := testsupport.RequireValue(configfile.Read(path))
+	testsupport.RequireNoError(t, document.WriteValues(listWrittenValues(change, "cart")))
+	knownbug.Expect(t, "push-changes-order-of-mapping", testsupport.RequireValue(document.GetValue("steps")) == `{"parse":1,"emit":3,"check":2}`, "check comes last")
 }
 
 func TestApplicationKeyMayHaveTheNameOfABuiltInOne(t *testing.T) {
-	_, err := computeDiff(t, "health_check: /healthz", "health_check: /ready", "cart")
-	knownbug.Expect(t, "application-key-with-built-in-name-is-refused", err != nil, "the diff is refused")
+	assertDiffsContain(t, []diffCase{
+		{"health_check: /healthz", "health_check: /ready", `"set":{".health_check":"/ready"}`},
+		{"{request_timeout: 30, a: 1}", "{request_timeout: 45, a: 1}", `"set":{".request_timeout":45}`},
+		{"Health-Check: /a", "Health-Check: /ready", `"set":{".Health-Check":"/ready"}`},
+		{"{a: 1}", "{a: 1, health_check: /ready}", "is .health_check"},
+		{"{a: 1, replicas: [b]}", "{a: 1}", `"unset":[".replicas"]`},
+		{"{a: 1, replicas: [b]}", "{a: 2, replicas: [b]}", `"set":{"a":2}`},
+		{"health_check: /healthz", "health_check: off", "disagree"},
+		{"load_shedding: on", "load_shedding: off", `"set":{"load_shedding":false}`},
+		{"request_timeout: 30s", "request_timeout: 45", "not a valid change"},
+		{"health_check: {path: /a}", "health_check: /b", "not a valid change"},
+	})
 }

@@ -83,6 +83,11 @@ func (f *FleetConfig) CheckKey(name string) error {
 		return nil
 	}
 	const message = "key %q is neither built in nor declared under `keys` in fleet.yaml%s"
+	if unescaped, isEscaped := UnescapeKey(name); isEscaped {
+		builtIn := keysByName[normalizeName(unescaped)]
+		return Errorf("", 0, message, name, fmt.Sprintf("; did you mean the %s %q? If the application has its own key %q, declare it as `%s: {}`",
+			builtIn.Type, builtIn.Name, unescaped, name))
+	}
 	known := slices.AppendSeq(slices.Collect(maps.Keys(keysByName)), maps.Keys(f.Keys))
 	if section, _, _ := strings.Cut(name, "."); isBuiltInSection(section) && section != name {
 		return Errorf("", 0, message, name, SuggestName(name, sortUnique(known)))

@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"fmt"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -62,7 +63,13 @@ func (d *decoder) readSettings(name string, node *yaml.Node, inspect func(keyNam
 	settings := Settings{}
 	d.visitKeys(name, node, func(keyName string, value *yaml.Node) {
 		if key := keysByName[keyName]; key != nil {
-			settings[keyName] = readScalar(d, keyName, value, key.parseValue)
+			settings[keyName] = readScalar(d, keyName, value, func(text string) (Value, error) {
+				parsed, err := key.parseValue(text)
+				if err != nil && !strings.Contains(keyName, ".") {
+					err = fmt.Errorf("%w (an application's own key of that name is %s)", err, EscapeKey(keyName))
+				}
+				return parsed, err
+			})
 		} else {
 			settings[keyName] = d.readApplicationValue(keyName, value)
 		}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -23,6 +24,7 @@ func CheckEdit(oldContent, newContent []byte, values map[string]string) error {
 	}
 	values = maps.Clone(values)
 	maps.DeleteFunc(values, func(key, _ string) bool { return spec.IsBuiltInKey(key) })
+	previous := copyNode(document.root.Content[0])
 	written, err := document.applyValues(values, nil)
 	if err == nil {
 		document, err = parseContent(document.path, written)
@@ -30,7 +32,7 @@ func CheckEdit(oldContent, newContent []byte, values map[string]string) error {
 	if err != nil {
 		return fmt.Errorf("hosts could not apply the change: %w", err)
 	}
-	actualLeaves, expectedLeaves := document.indexLeaves(), expected.indexLeaves()
+	actualLeaves, expectedLeaves := document.indexLeaves(values), expected.indexLeaves(values)
 	for _, key := range slices.Sorted(maps.Keys(expectedLeaves)) {
 		switch actual, isPresent := actualLeaves[key]; {
 		case !isPresent:
@@ -50,7 +52,7 @@ func CheckEdit(oldContent, newContent []byte, values map[string]string) error {
 	if len(actualLeaves) > 0 {
 		return fmt.Errorf("a change cannot hold this edit, because hosts would keep the key %q", slices.Min(slices.Collect(maps.Keys(actualLeaves))))
 	}
-	return checkOrder(document.root.Content[0], expected.root.Content[0])
+	return checkOrder(previous, document.root.Content[0], expected.root.Content[0])
 }
 
 func guessFileName(content []byte) string {
@@ -63,8 +65,8 @@ func guessFileName(content []byte) string {
 // leaf is a value that is not a mapping with members. Both fields show types: a string has quotes.
 type leaf struct{ path, value string }
 
-// indexLeaves returns the leaves by their keys, without built-in keys.
-func (d *Document) indexLeaves() map[string]leaf {
+// indexLeaves returns the leaves by their keys, without the built-in keys whose escaped forms values lacks.
+func (d *Document) indexLeaves(values map[string]string) map[string]leaf {
 	leaves := map[string]leaf{}
 	var addMembers func(mapping *yaml.Node, names, path []string)
 	addMembers = func(mapping *yaml.Node, names, path []string) {
@@ -72,7 +74,7 @@ func (d *Document) indexLeaves() map[string]leaf {
 			names, path := append(names, entry.name), append(path, formatTypedValue(entry.key))
 			if key := strings.Join(names, "."); entry.value.Kind == yaml.MappingNode && len(listMembers(entry.value)) > 0 {
 				addMembers(entry.value, names, path)
-			} else if !spec.IsBuiltInKey(key) {
+			} else if _, isEscaped := values[spec.EscapeKey(key)]; isEscaped || !spec.IsBuiltInKey(key) {
 				leaves[key] = leaf{fmt.Sprint(path), formatTypedValue(entry.value)}
 			}
 		}
@@ -83,6 +85,10 @@ func (d *Document) indexLeaves() map[string]leaf {
 
 // rawTemplatePrefix marks, in a result of formatTypedValue, an ERB template whose type or code would change in double quotes.
 const rawTemplatePrefix = "\x00template "
+
+// templatePattern matches an ERB tag, but no format directive such as <%PRI%> or <%-5level>. A comma or a comment can end
+// the scalar before the end of an expression's tag.
+var templatePattern = regexp.MustCompile(`(?s)<%=|<%-?(?:[\s#]|(?:if|unless|case)\b).*%>`)
 
 // formatTypedValue returns a text that is equal for equal values, whatever the order of their members.
 func formatTypedValue(node *yaml.Node) string {
@@ -103,7 +109,7 @@ func formatTypedValue(node *yaml.Node) string {
 	if node.Style == 0 && node.ShortTag() == floatTag && ambiguousNumberPattern.MatchString(node.Value) {
 		return "number or string " + node.Value
 	}
-	if strings.Contains(node.Value, "<%") && (node.Style == 0 || node.Style != yaml.DoubleQuotedStyle && strings.ContainsAny(node.Value, `"\`)) {
+	if templatePattern.MatchString(node.Value) && (node.Style == 0 || node.Style != yaml.DoubleQuotedStyle && strings.ContainsAny(node.Value, `"\`)) {
 		return fmt.Sprintf("%s%q", rawTemplatePrefix, node.Value)
 	}
 	var decoded any

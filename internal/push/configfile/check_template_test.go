@@ -9,6 +9,8 @@ import (
 func TestCheckEditRefusesATemplateThatQuotingWouldChange(t *testing.T) {
 	for spelling, expectsRefusal := range map[string]bool{
 		`<%= 2 %>`: true, `'<%= ENV["A"] %>'`: true, `"<%= 2 %>"`: false, `'<%= 2 %>'`: false,
+		`<% if a %>1<% end %>`: true, `<%-if a-%>1<%end%>`: true,
+		`<%PRI%>%msg%`: false, `'<%-5level> "%msg" <%d>'`: false, `a <% b`: false,
 	} {
 		const unedited = "other: <%= ENV[\"B\"] %>\npool: "
 		err := CheckEdit([]byte(unedited+"1\n"), []byte(unedited+spelling+"\n"), map[string]string{"pool": strconv.Quote(strings.Trim(spelling, `"'`))})

@@ -147,13 +147,17 @@ func (d *Document) WriteValues(values map[string]string, originals ...Original) 
 
 // applyValues edits the document, and returns its new content.
 func (d *Document) applyValues(values map[string]string, originals []Original) ([]byte, error) {
+	previous := &Document{root: copyNode(d.root)}
 	// A mapping sorts before its members, which are then set inside it.
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		var err error
 		if index := findOriginal(originals, key, values[key]); index >= 0 {
 			err = d.restoreOriginal(originals[index])
 		} else if !d.isRestoredMember(key, values, originals) {
-			err = d.setValueFromOriginals(key, values[key], originals)
+			missingPath := d.findMissingPrefix(d.resolvePath(key))
+			if err = d.setValueFromOriginals(key, values[key], originals); err == nil && missingPath != nil {
+				d.restorePosition(missingPath, previous)
+			}
 		}
 		if err != nil {
 			return nil, fmt.Errorf("set key %q of %s: %w", key, d.path, err)

@@ -3,6 +3,7 @@ package configfile
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -16,29 +17,118 @@ func listNames(mapping *yaml.Node) (names []string) {
 	return names
 }
 
-// copyMemberOrder orders each mapping in value, whose members are sorted, as an equal one in previous, or else as the first with its names.
+// copyMemberOrder orders each mapping in value, whose members are sorted, as its old version in previous if that has the same names,
+// or else as an equal one, the first with its names, or the first with most of them. Names that this one lacks come last.
 func copyMemberOrder(value, previous *yaml.Node) {
 	formatNames := func(mapping *yaml.Node) string {
 		return fmt.Sprintf("%q", slices.Sorted(slices.Values(listNames(mapping))))
 	}
 	templates := map[string]*yaml.Node{}
+	var distinctTemplates []*yaml.Node
 	visitNodes(copyNode(previous), func(node *yaml.Node) {
-		if node.Kind == yaml.MappingNode {
-			for _, text := range []string{formatTypedValue(node), formatNames(node)} {
-				templates[text] = cmp.Or(templates[text], node)
-			}
-		}
-	})
-	visitNodes(value, func(node *yaml.Node) {
 		if node.Kind != yaml.MappingNode {
 			return
 		}
-		if template := cmp.Or(templates[formatTypedValue(node)], templates[formatNames(node)]); template != nil {
-			names, pairs := listNames(template), slices.Collect(slices.Chunk(node.Content, 2))
-			slices.SortFunc(pairs, func(a, b []*yaml.Node) int { return slices.Index(names, a[0].Value) - slices.Index(names, b[0].Value) })
-			node.Content = slices.Concat(pairs...)
+		if templates[formatNames(node)] == nil {
+			distinctTemplates = append(distinctTemplates, node)
+		}
+		for _, text := range []string{formatTypedValue(node), formatNames(node)} {
+			templates[text] = cmp.Or(templates[text], node)
 		}
 	})
+	var sortMembers func(node, old *yaml.Node)
+	sortMembers = func(node, old *yaml.Node) {
+		old = selectSameKind(old, node)
+		if node.Kind == yaml.SequenceNode {
+			for index, oldItem := range matchItems(old.Content, node.Content) {
+				sortMembers(node.Content[index], oldItem)
+			}
+		}
+		if node.Kind != yaml.MappingNode {
+			return
+		}
+		template := cmp.Or(templates[formatTypedValue(node)], templates[formatNames(node)])
+		if formatNames(old) == formatNames(node) {
+			template = old
+		} else if template == nil {
+			template = findClosestMapping(append([]*yaml.Node{old}, distinctTemplates...), node)
+		}
+		indexes, pairs := indexNames(template), slices.Collect(slices.Chunk(node.Content, 2))
+		getRank := func(pair []*yaml.Node) int { return cmp.Or(indexes[pair[0].Value], math.MaxInt) }
+		slices.SortStableFunc(pairs, func(a, b []*yaml.Node) int { return cmp.Compare(getRank(a), getRank(b)) })
+		node.Content = slices.Concat(pairs...)
+		for _, pair := range pairs {
+			if len(pair[1].Content) > 0 {
+				sortMembers(pair[1], findMember(old, pair[0].Value))
+			}
+		}
+	}
+	sortMembers(value, previous)
+}
+
+// selectSameKind returns old, or an empty node of the kind of node if old is nil or of another kind.
+func selectSameKind(old, node *yaml.Node) *yaml.Node {
+	if old == nil || resolveAlias(old).Kind != node.Kind {
+		return &yaml.Node{Kind: node.Kind}
+	}
+	return resolveAlias(old)
+}
+
+// indexNames returns the position of each name of mapping, from 1.
+func indexNames(mapping *yaml.Node) map[string]int {
+	indexes := map[string]int{}
+	for index, name := range listNames(mapping) {
+		indexes[name] = index + 1
+	}
+	return indexes
+}
+
+// findClosestMapping returns the first of candidates with the most names of mapping, or an empty one if none has two.
+func findClosestMapping(candidates []*yaml.Node, mapping *yaml.Node) *yaml.Node {
+	closest, maxCommonCount, indexes := newMapping(), 1, indexNames(mapping)
+	for _, candidate := range candidates {
+		commonNames := slices.DeleteFunc(listNames(candidate), func(name string) bool { return indexes[name] == 0 })
+		if len(commonNames) > maxCommonCount {
+			closest, maxCommonCount = candidate, len(commonNames)
+		}
+	}
+	return closest
+}
+
+// findMissingPrefix returns the shortest prefix of path that the file lacks, or nil.
+func (d *Document) findMissingPrefix(path []string) []string {
+	for depth := range path {
+		if d.findNode(path[:depth+1]) == nil {
+			return path[:depth+1]
+		}
+	}
+	return nil
+}
+
+// restorePosition moves the entry at path, which was just appended, to its position in previous. An entry is in previous
+// if an earlier key of the same write removed it, or its last member.
+func (d *Document) restorePosition(path []string, previous *Document) {
+	parentPath, name := path[:len(path)-1], path[len(path)-1]
+	mapping, oldMapping := d.findNode(parentPath), previous.findNode(parentPath)
+	if d.findNode(path) == nil || previous.findNode(path) == nil {
+		return
+	}
+	index, lastIndex := findOwnIndex(oldMapping, name), len(mapping.Content)-2
+	if index < 0 || findOwnIndex(mapping, name) != lastIndex {
+		return
+	}
+	if lastIndex > 0 { // Otherwise no neighbour has its comment.
+		mapping.Content[lastIndex].HeadComment = oldMapping.Content[index].HeadComment
+	}
+	moveLastEntry(mapping, listOwnNames(oldMapping.Content[index+2:]))
+}
+
+// listOwnNames returns the names in a part of a mapping's content.
+func listOwnNames(content []*yaml.Node) (names []string) {
+	for pair := range slices.Chunk(content, 2) {
+		names = append(names, pair[0].Value)
+	}
+	return names
 }
 
 // hasSortKeys reports whether a mapping has the form of the columns of an index.
@@ -65,32 +155,66 @@ func mayShadow(name, other string) bool {
 	return end >= 0 && strings.HasPrefix(other, strings.TrimSuffix(name[:end], "."))
 }
 
-// checkOrder returns an error if sort keys or overlapping patterns of expected have another order in actual.
-func checkOrder(actual, expected *yaml.Node) (err error) {
+// checkOrder returns an error if names of expected have another order in actual, and are sort keys, overlapping patterns,
+// or names that the edit from previous has moved.
+func checkOrder(previous, actual, expected *yaml.Node) (err error) {
 	actual, expected = resolveAlias(actual), resolveAlias(expected)
-	switch {
+	switch previous = selectSameKind(previous, expected); {
 	case actual.Kind != expected.Kind:
 	case expected.Kind == yaml.SequenceNode:
+		previousItems := matchItems(previous.Content, expected.Content)
 		for index := range min(len(actual.Content), len(expected.Content)) {
-			err = cmp.Or(err, checkOrder(actual.Content[index], expected.Content[index]))
+			err = cmp.Or(err, checkOrder(previousItems[index], actual.Content[index], expected.Content[index]))
 		}
 	case expected.Kind == yaml.MappingNode:
 		remaining := listMembers(actual)
 		isIndex := hasSortKeys(remaining)
+		// Members from a merge key have no position of their own.
+		hadPosition := func(name string) bool { return findOwnIndex(previous, name) >= 0 && findOwnIndex(expected, name) >= 0 }
 		for _, entry := range listMembers(expected) {
 			index := slices.IndexFunc(remaining, func(other member) bool { return other.name == entry.name })
 			if index < 0 {
 				continue
 			}
+			mayHaveMoved := index > 0 && hadPosition(entry.name)
 			for _, earlier := range remaining[:index] {
-				if isIndex || mayShadow(earlier.name, entry.name) || mayShadow(entry.name, earlier.name) {
-					return fmt.Errorf("hosts would have %q before %q, because a push keeps the order of a mapping and appends new names in sorted order", earlier.name, entry.name)
+				if isIndex || mayHaveMoved && hadPosition(earlier.name) || mayShadow(earlier.name, entry.name) || mayShadow(entry.name, earlier.name) {
+					return fmt.Errorf("hosts would have %q before %q, because a push keeps the order of a mapping and appends new names in sorted order; "+
+						"give the new version that order", earlier.name, entry.name)
 				}
 			}
-			err = cmp.Or(err, checkOrder(remaining[index].value, entry.value))
+			if len(entry.value.Content) > 0 {
+				err = cmp.Or(err, checkOrder(findMember(previous, entry.name), remaining[index].value, entry.value))
+			}
 			copy(remaining[1:], remaining[:index])
 			remaining = remaining[1:]
 		}
 	}
 	return err
+}
+
+// matchItems returns the old version of each of newItems: an equal item, or else the one at its index among the items
+// without an equal one, if both lists have as many of those. The result for any other item is nil.
+func matchItems(oldItems, newItems []*yaml.Node) []*yaml.Node {
+	oldIndexes := map[string][]int{}
+	for index, item := range oldItems {
+		text := formatTypedValue(item)
+		oldIndexes[text] = append(oldIndexes[text], index)
+	}
+	matches, unmatched := make([]*yaml.Node, len(newItems)), slices.Clone(oldItems)
+	var editedIndexes []int
+	for index, item := range newItems {
+		if text := formatTypedValue(item); len(oldIndexes[text]) > 0 {
+			oldIndex := oldIndexes[text][0]
+			matches[index], unmatched[oldIndex], oldIndexes[text] = oldItems[oldIndex], nil, oldIndexes[text][1:]
+		} else {
+			editedIndexes = append(editedIndexes, index)
+		}
+	}
+	if unmatched = slices.DeleteFunc(unmatched, func(item *yaml.Node) bool { return item == nil }); len(unmatched) == len(editedIndexes) {
+		for position, index := range editedIndexes {
+			matches[index] = unmatched[position]
+		}
+	}
+	return matches
 }

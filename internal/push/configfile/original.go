@@ -65,9 +65,7 @@ func (d *Document) describeEntry(path []string) (originalEntry, error) {
 		key = newName(name)
 		if index := findOwnIndex(node, name); index >= 0 {
 			key = copyNode(node.Content[index])
-			for pair := range slices.Chunk(node.Content[index+2:], 2) {
-				entry.Successors[depth] = append(entry.Successors[depth], pair[0].Value)
-			}
+			entry.Successors[depth] = listOwnNames(node.Content[index+2:])
 		} else if entry.MergedDepth == 0 {
 			entry.MergedDepth = depth + 1
 		}

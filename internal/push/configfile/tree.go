@@ -100,6 +100,9 @@ func splitKey(mapping *yaml.Node, key string) (name, rest string) {
 // resolvePath returns the names that lead to key, whether or not the file has it.
 func (d *Document) resolvePath(key string) (path []string) {
 	mapping := d.root.Content[0]
+	if name, isEscaped := spec.UnescapeKey(key); isEscaped && findMember(mapping, key) == nil {
+		return []string{name}
+	}
 	for rest := key; rest != ""; {
 		var name string
 		name, rest = splitKey(mapping, rest)
