@@ -54,6 +54,8 @@ type Push struct {
 type Extreme struct {
 	Key  string `json:"key"`
 	Zone string `json:"zone,omitempty"` // empty for all zones
+	// Rank counts the earlier configs with a more extreme value of Key.
+	Rank int `json:"rank,omitempty"`
 	spec.Edit
 }
 

@@ -61,11 +61,11 @@ func addBaseline(push *snapshot.Push, fleet *spec.FleetConfig, config rollout.Se
 }
 
 func listExtremes(fleet *spec.FleetConfig, setting rollout.Setting, baseline rollout.Baseline) (extremes []snapshot.Extreme) {
-	for _, values := range baseline.ListExtremes(setting.Key) {
-		extreme := snapshot.Extreme{Key: setting.Key, Zone: setting.Zone}
-		for _, key := range slices.Sorted(maps.Keys(values)) {
+	for _, stored := range baseline.ListExtremes(setting.Key) {
+		extreme := snapshot.Extreme{Key: setting.Key, Zone: setting.Zone, Rank: stored.Rank}
+		for _, key := range slices.Sorted(maps.Keys(stored.Values)) {
 			if hasEffect(fleet, key) && !fleet.IsSecret(key) {
-				addValue(&extreme.Edit, key, values[key])
+				addValue(&extreme.Edit, key, stored.Values[key])
 			}
 		}
 		extremes = append(extremes, extreme)

@@ -14,7 +14,6 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
@@ -276,5 +275,34 @@ func TestAFixBesideAStepDoesNotHideTheLaterSteps(t *testing.T) {
 }
 
 func TestAFixBesideAStepDoesNotHideLaterBundledSteps(t *testing.T) {
-	knownbug.Expect(t, "bundled-steps-use-up-bundled-fix", passesLastStepAfterFix(t, ", drain_time: 4m"), "the last step is not charged with the earlier ones")
+	testsupport.AssertEqual(t, "pass of the last step", passesLastStepAfterFix(t, ", drain_time: 4m"), false)
+}
+
+func TestAFixAtAnyIndexOfALongSeriesDoesNotHideTheLaterSteps(t *testing.T) {
+	for _, fixIndex := range []int{1, 7, 30} {
+		s := newStepSeries(t, snapshottest.Service{HostCount: 1, CPU: 0.2}, "services: {db: {autoscaler.enabled: false, startup_time: 5m, repair.startup_grace: 30s}}")
+		s.commitChange("startup_time: 130s")
+		for index, seconds := 0, 131; seconds <= 258; index, seconds = index+1, seconds+1 {
+			graceSeconds := 30
+			if index >= fixIndex {
+				graceSeconds = 7200 + index
+			}
+			s.commitChange(fmt.Sprintf("startup_time: %ds, repair.startup_grace: %ds, drain_time: %ds", seconds, graceSeconds, 200+index%2))
+		}
+		testsupport.AssertEqual(t, fmt.Sprint("pass of the last step after a fix at index ", fixIndex), s.passesScenario("startup_time: 260s", "changed-restart"), false)
+		testsupport.AssertEqual(t, "pass of a step back", s.passesScenario("startup_time: 257s", "changed-restart"), true)
+	}
+}
+
+func TestASeriesOfTradesDoesNotBlockAHarmlessCut(t *testing.T) {
+	for _, tradeCount := range []int{3, 12, 40} {
+		s := newStepSeries(t, snapshottest.Service{HostCount: 120, CPU: 0.6}, "services: {db: {autoscaler.enabled: false, replicas: 120, cpu_cost: 1}}")
+		for index := range tradeCount + 1 {
+			costPercent := 200 - 100*index/tradeCount
+			s.commitChange(fmt.Sprintf("replicas: %d, cpu_cost: %.2f", 122*costPercent/100, float64(costPercent)/100))
+		}
+		for _, name := range []string{"surge-fleet", "zone-loss-1", "changed-load-ramp"} {
+			testsupport.AssertEqual(t, fmt.Sprintf("pass of %s after %d trades", name, tradeCount), s.passesScenario("replicas: 121", name), true)
+		}
+	}
 }

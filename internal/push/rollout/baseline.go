@@ -24,7 +24,8 @@ type Baseline struct {
 	Highest Value `json:"highest,omitempty"`
 	// IsBundled marks a setting whose rollout alters another modelled key of the same hosts. The new value may be a trade
 	// against that key, beside which no earlier value has existed. So SetBaselines moves Lowest and Highest to the next two
-	// fields. Each is a result of EncodeStatedValues, with the extreme and the old values of those other keys.
+	// fields. Each has one result of EncodeStatedValues per line, with an extreme and the old values of those other keys.
+	// A later line has a later config, and a less extreme value.
 	IsBundled      bool  `json:"bundled,omitempty"`
 	BundledLowest  Value `json:"bundled_lowest,omitempty"`
 	BundledHighest Value `json:"bundled_highest,omitempty"`

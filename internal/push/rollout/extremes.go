@@ -3,7 +3,11 @@ package rollout
 import (
 	"maps"
 	"slices"
+	"strings"
 )
+
+// maxBundledConfigCount bounds the configs in Baseline.BundledLowest, and those in Baseline.BundledHighest.
+const maxBundledConfigCount = 16
 
 // AddReplacedValue extends Lowest and Highest to value, if that is numeric.
 func (b *Baseline) AddReplacedValue(value Value) {
@@ -35,30 +39,70 @@ func listBundledOldValues(settings []Setting) map[string]map[string]Value {
 	return valuesByZone
 }
 
-// bundleExtremes merges Lowest and Highest of key into BundledLowest and BundledHighest. Each keeps the first old value of every other key.
+// bundleExtremes appends Lowest and Highest of key to BundledLowest and BundledHighest, and removes the configs that
+// are no more extreme. Each config keeps the first old value of every other key.
 func (b *Baseline) bundleExtremes(key string, oldValues map[string]Value) {
-	mergeExtreme := func(bundled, latest Value, sign int64) Value {
-		earlier := decodeStatedValues(bundled)
-		previous, hasPrevious := parseMagnitude(earlier[key])
-		if magnitude, isNumeric := parseMagnitude(latest); isNumeric && (!hasPrevious || sign*magnitude >= sign*previous) {
-			earlier = map[string]Value{key: latest}
-		} else if !hasPrevious {
-			return ""
+	appendExtreme := func(bundled, latest Value, sign int64) Value {
+		configs := decodeBundledConfigs(bundled)
+		getMagnitude := func(config map[string]Value) int64 {
+			magnitude, _ := parseMagnitude(config[key])
+			return sign * magnitude
 		}
-		values := maps.Collect(maps.All(oldValues))
-		maps.Copy(values, earlier)
-		return EncodeStatedValues(values)
+		if magnitude, isNumeric := parseMagnitude(latest); isNumeric {
+			configs = slices.DeleteFunc(configs, func(config map[string]Value) bool { return getMagnitude(config) <= sign*magnitude })
+			configs = append(configs, map[string]Value{key: latest})
+		}
+		if len(configs) > maxBundledConfigCount {
+			configs = mergeNearestConfigs(configs, key, getMagnitude)
+		}
+		var lines []string
+		for _, config := range configs {
+			values := maps.Collect(maps.All(oldValues))
+			maps.Copy(values, config)
+			lines = append(lines, string(EncodeStatedValues(values)))
+		}
+		return Value(strings.Join(lines, "\n"))
 	}
-	b.copyExtremes(Baseline{BundledLowest: mergeExtreme(b.BundledLowest, b.Lowest, -1), BundledHighest: mergeExtreme(b.BundledHighest, b.Highest, 1)})
+	b.copyExtremes(Baseline{BundledLowest: appendExtreme(b.BundledLowest, b.Lowest, -1), BundledHighest: appendExtreme(b.BundledHighest, b.Highest, 1)})
 }
 
-// ListExtremes returns each extreme of key, with the values that other keys had beside it. Those without other keys come first.
-func (b *Baseline) ListExtremes(key string) (extremes []map[string]Value) {
-	for _, value := range slices.Compact([]Value{"", b.Lowest, b.Highest})[1:] {
-		extremes = append(extremes, map[string]Value{key: value})
+// mergeNearestConfigs merges the two adjacent configs, other than the first and the last, whose merger spans the fewest units of key.
+// The result has the earlier value of key and the later values of the other keys, so no step after a fix is lost.
+func mergeNearestConfigs(configs []map[string]Value, key string, getMagnitude func(map[string]Value) int64) []map[string]Value {
+	computeSpan := func(index int) int64 { return getMagnitude(configs[index]) - getMagnitude(configs[index+2]) }
+	nearest := 1
+	for index := 2; index+2 < len(configs); index++ {
+		if computeSpan(index) < computeSpan(nearest) {
+			nearest = index
+		}
 	}
-	for _, bundled := range slices.Compact([]Value{"", b.BundledLowest, b.BundledHighest})[1:] {
-		extremes = append(extremes, decodeStatedValues(bundled))
+	configs[nearest+1][key] = configs[nearest][key]
+	return slices.Delete(configs, nearest, nearest+1)
+}
+
+func decodeBundledConfigs(encoded Value) (configs []map[string]Value) {
+	for line := range strings.Lines(string(encoded)) {
+		configs = append(configs, decodeStatedValues(Value(line)))
+	}
+	return configs
+}
+
+// Extreme holds an earlier value of a key, with the values that other keys had beside it.
+type Extreme struct {
+	Values map[string]Value
+	// Rank is the index in Baseline.BundledLowest or Baseline.BundledHighest. It is 0 for a value without other keys.
+	Rank int
+}
+
+// ListExtremes returns each extreme of key. Those without other keys come first.
+func (b *Baseline) ListExtremes(key string) (extremes []Extreme) {
+	for _, value := range slices.Compact([]Value{"", b.Lowest, b.Highest})[1:] {
+		extremes = append(extremes, Extreme{Values: map[string]Value{key: value}})
+	}
+	for _, bundled := range slices.Compact([]Value{b.BundledLowest, b.BundledHighest}) {
+		for rank, config := range decodeBundledConfigs(bundled) {
+			extremes = append(extremes, Extreme{config, rank})
+		}
 	}
 	return extremes
 }

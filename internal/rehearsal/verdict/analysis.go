@@ -37,8 +37,8 @@ type changeAnalysis struct {
 	baseline, continuedBaseline *spec.Change
 	// hasOtherEarlierSteps is true if the two differ.
 	hasOtherEarlierSteps bool
-	// These have the changes of PairBundledKey and PairBundledConfig, or nil.
-	bundledKey, bundledConfig restoration
+	// bundles is indexed by PairKey.BundleIndex, from the most extreme config to the least.
+	bundles []*bundledRestoration
 	// isContinued is true for a service whose key, or load, the change moves further from the baseline.
 	isContinued map[int]bool
 	// restoresBaseline is true if the change has the same effects as that.

@@ -302,7 +302,7 @@ func (t *trial) computeEarlierExcess(baseline Measurement, effect *scenario.Effe
 
 // listContinuedSteps returns what the earlier steps of the change's keys cost the services that it moves further.
 func (t *trial) listContinuedSteps(replicate int) []Measurement {
-	if t.isBundledSeries {
+	if t.bundle != nil {
 		return t.getPair(PairBundledKey, replicate).Measurements
 	}
 	if t.analysis.continuedBaseline == nil || t.kind != PairChange || !t.chargesSteps() {

@@ -39,8 +39,9 @@ type Evaluation struct {
 	results map[PairKey]*PairResult
 	// trials holds the test of the change, followed by those of narrower envelopes.
 	trials []*trial
-	// These are the results of newStepTrial and, once the first trial has ended, of newSeriesTrial.
-	stepTrial, seriesTrial, bundledSeriesTrial *trial
+	// stepTrial is the result of newStepTrial, and seriesTrials holds those that advanceSeriesTrials has started.
+	stepTrial    *trial
+	seriesTrials []*trial
 	// retest is nil until the first trial has passed.
 	retest *trial
 	// These are the results of newHostKeysTrial and newUnrecordedCostTrial, once the first trial has passed.
@@ -131,18 +132,15 @@ func (e *Evaluation) advanceTrials() demand {
 	}
 	submitted, narrowest := e.trials[0], e.trials[len(e.trials)-1]
 	pending := submitted.advance()
-	if submitted.test.result != "" && e.seriesTrial == nil && e.bundledSeriesTrial == nil {
-		e.seriesTrial, e.bundledSeriesTrial = e.newSeriesTrial(e.analysis.continuedBaseline), e.newSeriesTrial(e.analysis.bundledKey.change)
-	}
 	// A suggested `accept` must cover these too, and no narrower envelope passes if one fails.
-	hasFailure := false
-	for _, other := range [...]*trial{e.stepTrial, e.seriesTrial, e.bundledSeriesTrial} {
-		if len(pending.needed) == 0 && other != nil {
-			pending = other.advance()
-			hasFailure = hasFailure || other.test.result == Fail
-		}
+	if len(pending.needed) == 0 && e.stepTrial != nil {
+		pending = e.stepTrial.advance()
 	}
-	if len(pending.needed) > 0 || hasFailure {
+	if len(pending.needed) == 0 {
+		pending = e.advanceSeriesTrials()
+	}
+	hasFailed := func(other *trial) bool { return other != nil && other.test.result == Fail }
+	if len(pending.needed) > 0 || hasFailed(e.stepTrial) || slices.ContainsFunc(e.seriesTrials, hasFailed) {
 		return pending
 	}
 	if submitted.test.result == Pass {
@@ -189,9 +187,9 @@ func (e *Evaluation) NewRequest(key PairKey) PairRequest {
 	case key.Kind == PairContinuedBaseline || key.Kind == PairFaultFreeContinued:
 		run.Change = e.analysis.continuedBaseline
 	case key.Kind == PairBundledKey || key.Kind == PairFaultFreeBundled:
-		run.Change = e.analysis.bundledKey.change
+		run.Change = e.analysis.bundles[key.BundleIndex].key.change
 	case key.Kind == PairBundledConfig:
-		run.Change = e.analysis.bundledConfig.change
+		run.Change = e.analysis.bundles[key.BundleIndex].config.change
 	case key.Kind == PairPlannedPush || key.Kind == PairFaultFreeInertPush:
 		run.Change = newInertPush(run.Change, run.Change.Rollout)
 	case key.Kind == PairCrash:

@@ -100,17 +100,30 @@ type restoration struct {
 	effects map[int]*scenario.Effect
 }
 
-func isBundled(extreme snapshot.Extreme) bool { return len(extreme.Set)+len(extreme.Unset) > 1 }
+// bundledRestoration has the changes of PairBundledKey and PairBundledConfig.
+type bundledRestoration struct {
+	index       int
+	key, config restoration
+}
 
-// addBundledBaselines sets the changes of PairBundledKey and PairBundledConfig, unless the first equals continued.
+func isBundled(extreme snapshot.Extreme) bool {
+	return extreme.Rank > 0 || len(extreme.Set)+len(extreme.Unset) > 1
+}
+
+// addBundledBaselines adds a bundledRestoration for each rank of extremes, unless its key's change equals continued.
 func (e *Evaluation) addBundledBaselines(analysis *changeAnalysis, services []continuedSteps, continued *spec.Change) {
-	if !slices.ContainsFunc(services, func(steps continuedSteps) bool { return slices.ContainsFunc(steps.extremes, isBundled) }) {
-		return
+	rankCount := 0
+	for _, steps := range services {
+		for _, extreme := range steps.extremes {
+			if isBundled(extreme) {
+				rankCount = max(rankCount, extreme.Rank+1)
+			}
+		}
 	}
-	buildRestoration := func(includesOtherKeys bool) restoration {
+	buildRestoration := func(rank int, includesOtherKeys bool) restoration {
 		change, effects := &spec.Change{}, map[int]*scenario.Effect{}
 		for _, steps := range services {
-			extremes := slices.Clone(steps.extremes)
+			extremes := slices.DeleteFunc(slices.Clone(steps.extremes), func(extreme snapshot.Extreme) bool { return isBundled(extreme) && extreme.Rank != rank })
 			for index, extreme := range extremes {
 				extremes[index].Edit = extreme.FilterKeys(func(key string) bool { return includesOtherKeys || key == extreme.Key })
 			}
@@ -118,7 +131,13 @@ func (e *Evaluation) addBundledBaselines(analysis *changeAnalysis, services []co
 		}
 		return restoration{completeBaseline(&e.prepared.Snapshot.Fleet, change), effects}
 	}
-	if key, config := buildRestoration(false), buildRestoration(true); key.change != nil && config.change != nil && !reflect.DeepEqual(key.change, continued) {
-		analysis.bundledKey, analysis.bundledConfig = key, config
+	for rank := range rankCount {
+		key := buildRestoration(rank, false)
+		if key.change == nil || reflect.DeepEqual(key.change, continued) {
+			continue
+		}
+		if config := buildRestoration(rank, true); config.change != nil {
+			analysis.bundles = append(analysis.bundles, &bundledRestoration{len(analysis.bundles), key, config})
+		}
 	}
 }

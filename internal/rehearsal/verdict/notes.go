@@ -42,9 +42,10 @@ func (t *trial) isExcusedBy(raw Measurement, code NoteCode) bool {
 }
 
 func (t *trial) describeTest(findings []finding) (notes []Note) {
-	switch t {
-	case t.seriesTrial, t.bundledSeriesTrial:
+	if t.isSeries {
 		return []Note{{NoteEarlierSteps, "the change fails together with the earlier steps of its keys, so the control has the values from before those"}}
+	}
+	switch t {
 	case t.retest:
 		return []Note{{NoteNeedsApproval, "the violations recur at the recorded load, though not at most other loads"}}
 	case t.hostKeysTrial:

@@ -49,6 +49,8 @@ type PairKey struct {
 	HasUnrecordedCosts bool `json:"has_unrecorded_costs,omitempty"`
 	// ProbeIndex is the baselineSearch.probeIndex of a PairBaselineProbe.
 	ProbeIndex int `json:"probe_index,omitempty"`
+	// BundleIndex selects the bundledRestoration of a PairBundledKey, PairBundledConfig or PairFaultFreeBundled.
+	BundleIndex int `json:"bundle_index,omitempty"`
 }
 
 // IsFirst reports whether the pair has the verdict's digests. Its PairResult must not be serialized.

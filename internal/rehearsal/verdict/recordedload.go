@@ -44,7 +44,7 @@ func (e *Evaluation) listRecurringHarm() (unverified unverifiedList) {
 		return nil
 	}
 	var probable []Subject
-	for _, current := range [...]*trial{e.trials[0], e.stepTrial, e.seriesTrial, e.bundledSeriesTrial} {
+	for _, current := range append([]*trial{e.trials[0], e.stepTrial}, e.seriesTrials...) {
 		if current != nil {
 			probable = append(probable, current.test.listProbable()...)
 		}

@@ -11,12 +11,14 @@ import (
 type trial struct {
 	*Evaluation
 	// kind is PairChange or PairFaultFree.
-	kind                      PairKind
-	envelopeStep              int
-	omitsControllerKeys       bool
-	hasUnrecordedCosts        bool
-	isSeries, isBundledSeries bool
-	allowances                []allowance
+	kind                PairKind
+	envelopeStep        int
+	omitsControllerKeys bool
+	hasUnrecordedCosts  bool
+	isSeries            bool
+	// bundle is nil unless the series starts at a config from before a rollout of several keys.
+	bundle     *bundledRestoration
+	allowances []allowance
 	// replicateOffset is added to the number of each replicate but the first.
 	replicateOffset int
 	// These are the results of selectsRandomHosts and, once the first pair has ended, of hasStress.
@@ -71,6 +73,9 @@ func (t *trial) getKey(kind PairKind, replicate int) PairKey {
 	key := PairKey{Kind: kind, Replicate: replicate, HasUnrecordedCosts: t.hasUnrecordedCosts}
 	if kind == PairChange {
 		key.Kind = t.kind
+	}
+	if kind == PairBundledKey || kind == PairBundledConfig || kind == PairFaultFreeBundled {
+		key.BundleIndex = t.bundle.index
 	}
 	// The other changes have no envelope.
 	if kind == PairChange || kind == PairFaultFree || kind == PairFaultFreePush || kind == PairWholeChange {
