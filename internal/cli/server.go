@@ -55,7 +55,7 @@ rehearsals continue under the next leader.`,
 	flags.StringVar(&listenAddress, "listen", "127.0.0.1:7400", "host:port to listen on")
 	flags.StringVar(&config.Address, "advertise", "", "host:port at which others reach this server (default: --listen)")
 	flags.StringSliceVar(&config.Peers, "peers", nil, "advertised addresses of all servers, in the same order on each")
-	flags.IntVar(&config.QueueCapacity, "queue-capacity", server.DefaultQueueCapacity, "most unfinished rehearsals; one submitter gets up to a quarter")
+	flags.IntVar(&config.QueueCapacity, "queue-capacity", server.DefaultQueueCapacity, "most unfinished rehearsals; one submitter gets up to a quarter at one priority")
 	flags.DurationVar(&config.AuditInterval, "audit-interval", server.DefaultAuditInterval, "idle time before each audit of a saved verdict; 0 disables audits")
 	flags.StringVar(&config.Webhook.URL, "webhook", "", "`URL` that is notified of finished rehearsals, approvals, rollouts and halts (default: $TWIN_WEBHOOK)")
 	_ = command.MarkFlagRequired("data-dir")

@@ -11,4 +11,4 @@ Found by a developer (a model), in the documents and the code.
   across a kill. Test: `TestReadOnlyFileKeepsItsInodeAndMode`.
 - **A file that the agent neither owns nor may write gets a new inode. Fixed:** no call can write that inode, and a service behind a bind mount would
   never see the copy. The agent leaves the file unchanged and names the cause. Test: `TestFileOfAnotherOwnerKeepsItsInode`.
-  On a file system without hard links the copy still replaces the file, as docs/agents.md states: a write in place would not be atomic.
+  For a file system without hard links, see file-gets-new-inode-without-hard-links.md.
