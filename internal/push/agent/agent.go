@@ -110,8 +110,10 @@ func (a *Agent) loadHosts() error {
 			if a.config.File.CgroupDirectory == "" {
 				h.history.minCPUWindow = minMachineCPUWindow
 			}
-			if h.target, err = newFileTarget(a.config, a.store); err == nil {
-				err = errors.Join(h.restoreActivation(), h.restoreHistory())
+			var file *fileTarget
+			if file, err = newFileTarget(a.config, a.store); err == nil {
+				h.target = file
+				err = errors.Join(file.trackOwnValues(h, state), h.restoreActivation(), h.restoreHistory())
 			}
 		}
 		if err != nil {

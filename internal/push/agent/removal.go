@@ -1,45 +1,70 @@
 package agent
 
 import (
-	"errors"
-	"os"
+	"slices"
 
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/push/configfile"
+	"github.com/kobaltline/twin/internal/push/rollout"
 )
 
-// removalKey holds the result of readBootID while the config file is known to be removed.
-const removalKey = "config_removed"
+// ownValuesKey holds the path of the config file if its last read gave a key that the agent did not add, and otherwise noOwnValues.
+const (
+	ownValuesKey = "own_values"
+	noOwnValues  = "\x00"
+)
 
-func readBootID() string {
-	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without it, all boots count as one.
-	return "boot " + string(id)
+// listAddedKeys returns the keys that the config file lacked before the agent's first write of them.
+func listAddedKeys(state *twinv1.HostState) (keys []string) {
+	for key, held := range state.GetValues() {
+		if held.Written != nil && held.GetOriginal() == "" {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
-// restoreRemoval ignores a removal before the last boot, after which a file in a temporary file system is always missing.
-func (t *fileTarget) restoreRemoval() error {
-	stored, err := t.store.getValue(removalKey)
-	if t.isRemoved = string(stored) == readBootID(); t.isRemoved {
+// trackOwnValues makes a missing file unreadable if it had the host's own values: a new one would lack them, and a revert would take
+// them for absent. Any other file is created again, as a temporary file system needs after a boot. state is that of h.machine.
+func (t *fileTarget) trackOwnValues(h *host, state *twinv1.HostState) error {
+	t.listAddedKeys = func() []string {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		return listAddedKeys(state)
+	}
+	stored, err := t.store.getValue(ownValuesKey)
+	t.storedOwnValues = string(stored)
+	hadOwnValues := t.storedOwnValues == t.options.ConfigPath
+	if stored == nil { // An older release stored only the reported keys.
+		addedKeys := listAddedKeys(state)
+		for key, held := range state.GetValues() {
+			isRelated := func(added string) bool { return rollout.ContainsKey(added, key) || rollout.ContainsKey(key, added) }
+			hadOwnValues = hadOwnValues || held.GetValue() != "" && !slices.ContainsFunc(addedKeys, isRelated)
+		}
+	}
+	if hadOwnValues {
 		t.file.ExpectContent()
 	}
 	return err
 }
 
-// readDocument stores whether the file is removed, so that a restarted agent does not create it with only the pushed keys.
+// readDocument also updates ownValuesKey.
 func (t *fileTarget) readDocument() (*configfile.Document, error) {
-	t.removalMutex.Lock()
-	defer t.removalMutex.Unlock()
+	t.ownValuesMutex.Lock()
+	defer t.ownValuesMutex.Unlock()
 	document, err := t.file.ReadDocument()
-	isRemoved := errors.Is(err, os.ErrNotExist)
-	if isRemoved == t.isRemoved || err != nil && !isRemoved {
+	if err != nil || t.listAddedKeys == nil {
 		return document, err
 	}
-	var bootID string
-	if isRemoved {
-		bootID = readBootID()
+	ownValues := noOwnValues
+	if document.HasOtherKey(t.listAddedKeys()) {
+		ownValues = t.options.ConfigPath
 	}
-	if storeError := t.store.putValue(removalKey, []byte(bootID)); storeError != nil {
-		return nil, errors.Join(err, storeError)
+	if ownValues != t.storedOwnValues {
+		if err := t.store.putValue(ownValuesKey, []byte(ownValues)); err != nil {
+			return nil, err
+		}
+		t.storedOwnValues = ownValues
 	}
-	t.isRemoved = isRemoved
-	return document, err
+	return document, nil
 }

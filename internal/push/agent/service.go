@@ -70,9 +70,11 @@ type fileTarget struct {
 	originals []configfile.Original
 	// isReloadFailed makes the host unhealthy until the next successful reload.
 	isReloadFailed, isCheckFailed atomic.Bool
-	// removalMutex guards isRemoved, which mirrors removalKey.
-	removalMutex sync.Mutex
-	isRemoved    bool
+	// ownValuesMutex guards storedOwnValues, which mirrors ownValuesKey.
+	ownValuesMutex  sync.Mutex
+	storedOwnValues string
+	// listAddedKeys returns the keys that only the agent's writes have put into the file. It is nil before trackOwnValues.
+	listAddedKeys func() []string
 }
 
 func newFileTarget(config Config, states *store) (*fileTarget, error) {
@@ -92,7 +94,7 @@ func newFileTarget(config Config, states *store) (*fileTarget, error) {
 	t.isReloadFailed.Store(string(stored) == "true")
 	digest, digestError := states.getValue(writtenDigestKey)
 	t.file.SetDigest(digest)
-	return t, errors.Join(err, digestError, t.restoreRemoval())
+	return t, errors.Join(err, digestError)
 }
 
 func (t *fileTarget) readValues(keys []string) (map[string]string, error) {
