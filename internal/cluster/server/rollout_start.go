@@ -220,6 +220,9 @@ func (a *startAttempt) resolveStart(ctx context.Context) (*rollout.Recording, er
 // unsealEdit gives a secret setting its real new value. Its old value is only a placeholder, which no host may get.
 func unsealEdit(view *ledger.View, setting *rollout.Setting) error {
 	if !setting.IsSecret {
+		if mix.IsSecretReference(setting.Old.Decode()) {
+			setting.Old = rollout.NewValue(spec.RedactedValue)
+		}
 		return nil
 	}
 	setting.Old = ""

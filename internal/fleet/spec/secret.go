@@ -35,6 +35,12 @@ func (f *FleetConfig) IsSecret(key string) bool {
 	return hasSecretWord(key)
 }
 
+// IsDeclaredPublic reports whether key itself has effects or `secret: false`.
+func (f *FleetConfig) IsDeclaredPublic(key string) bool {
+	declaration := f.Keys[key]
+	return len(declaration.Effects) > 0 || declaration.Secret != nil && !*declaration.Secret
+}
+
 // isQuantitySetting reports whether a controller declares key with a number, a duration or a boolean as its default.
 // Such a key, as autoscaler.token_rate, is no credential, and the controller must get its value in a rehearsal.
 func (f *FleetConfig) isQuantitySetting(key string) bool {
@@ -78,14 +84,35 @@ var textAssignmentPatterns = []*regexp.Regexp{
 	regexp.MustCompile(`"([\w.-]+)"\s*:`), regexp.MustCompile(`(?m)^[ \t-]*([\w.-]+):\s`),
 }
 
-// tokenQuantityPattern matches the word "token" where it describes a small number, as in --max-tokens=1024 or token_ttl: 300, and captures the rest.
-var tokenQuantityPattern = regexp.MustCompile(`(?i)token([\w.-]+"?[ \t]*[=: ][ \t]*\d{1,7}(?:,?\s|,"|}|$))`)
+// tokenNumberPattern matches the assignment of a small number to a name that continues after "token". It captures the name and the number.
+var tokenNumberPattern = regexp.MustCompile(`(?i)([\w.-]*token[\w.-]+)"?[ \t]*[=: ][ \t]*(\d{1,7})(?:,?\s|,"|}|$)`)
+
+var (
+	tokenWordPattern = regexp.MustCompile(`(?i)token`)
+	// quantityWordPattern matches a lowercase name of a count, a size or a duration.
+	quantityWordPattern = regexp.MustCompile(`tokens(?:[^a-z]|per|$)|tokeni[sz]|ttl|timeout|expir|lifetime|validity|duration|interval|period|window|` +
+		`refresh|limit|budget|quota|size|length|bytes|capacity|burst|threshold|seconds|millis|(?:^|[^a-z]|token)(?:max|min|num|count|rate|age|len|ms)`)
+)
+
+// removeQuantityTokens removes the word "token" from the names of quantities, as in --max-tokens=1024 or token_ttl: 300.
+// Under any other name, a number as long as a PIN is a credential.
+func removeQuantityTokens(text string) string {
+	const minPINLength = 4
+	return tokenNumberPattern.ReplaceAllStringFunc(text, func(assignment string) string {
+		match := tokenNumberPattern.FindStringSubmatch(assignment)
+		if len(match[2]) >= minPINLength && !quantityWordPattern.MatchString(strings.ToLower(match[1])) {
+			return assignment
+		}
+		word := tokenWordPattern.FindStringIndex(assignment)
+		return assignment[:word[0]] + assignment[word[1]:]
+	})
+}
 
 // hasSecretText examines the assignments within strings. It reads the strings of a list as one command line.
 func (f *FleetConfig) hasSecretText(key string, decoded any) bool {
 	switch decoded := decoded.(type) {
 	case string:
-		decoded = tokenQuantityPattern.ReplaceAllString(decoded, "$1")
+		decoded = removeQuantityTokens(decoded)
 		for _, pattern := range textAssignmentPatterns {
 			for _, match := range pattern.FindAllStringSubmatch(decoded, -1) {
 				if f.IsSecret(key + "." + strings.TrimLeft(match[1], "-")) {

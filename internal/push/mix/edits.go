@@ -95,7 +95,8 @@ func (e Edits) appendZone(fleet *snapshot.Fleet, inferred Inferred, change *spec
 			resolved.IsOldInferred, resolved.IsSecret = old.Origin == spec.OriginInferred, isSecret(&fleet.Config, key, old.Value)
 		}
 		if value, isSet := edit.Set[key]; isSet {
-			resolved.Value, resolved.IsSecret = rollout.NewValue(value), resolved.IsSecret || isSecret(&fleet.Config, key, value)
+			resolved.Value = rollout.NewValue(value)
+			resolved.IsSecret = resolved.IsSecret && !fleet.Config.IsDeclaredPublic(key) || isSecret(&fleet.Config, key, value)
 		} else if _, isMultiplied := edit.Multiply[key]; isMultiplied {
 			resolved.Value = rollout.NewValue(after[key].Value)
 		}
@@ -320,6 +321,9 @@ func listRestoredSettings(fleet *spec.FleetConfig, edit ledger.RolloutEdit) (res
 		given := rollout.GetGivenValue(fleet, edit.Service, setting.Key)
 		if !setting.IsOldUnknown && rollout.EqualValues(setting.Key, given, setting.Value) {
 			given = "" // fleet.yaml was exported since.
+		}
+		if setting.Old == rollout.NewValue(spec.RedactedValue) { // A public value has replaced a secret one.
+			setting.Old, setting.IsSecret = "", true
 		}
 		// A migrated rollout has no old values.
 		setting.Value = cmp.Or(setting.Old, replaced.ResolveHost("", setting.Zone)[setting.Key].Value, given)

@@ -55,7 +55,7 @@ func ReadPast(fleet *snapshot.Fleet, configs Configs, history RolloutHistory) Pa
 
 // affectsRecording reports whether a setting has an effect on its service's telemetry in the model.
 func affectsRecording(fleet *spec.FleetConfig, setting rollout.Setting) bool {
-	return (setting.Corrects == nil || setting.EditedUnixMilli != 0) && !setting.IsSecret &&
+	return (setting.Corrects == nil || setting.EditedUnixMilli != 0) && !setting.Declassify(fleet).IsSecret &&
 		slices.ContainsFunc(fleet.ListAffectedKeys(setting.Key), func(affected string) bool { return !spec.IsPlatformKey(affected) })
 }
 

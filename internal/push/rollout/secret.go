@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // selectSecretKeys returns those of keys that are secret by their pushed setting or by fleet.yaml.
@@ -14,6 +15,22 @@ func (h *reconciler) selectSecretKeys(keys []string) (secretKeys []string) {
 		}
 	}
 	return secretKeys
+}
+
+var redactedValue = NewValue(spec.RedactedValue)
+
+// Declassify returns the setting as a public one if its key has since been declared public, and rehearsals read its value.
+// They would otherwise compute with a placeholder. The old value of a secret was never stored.
+func (s *Setting) Declassify(fleet *spec.FleetConfig) Setting {
+	setting := *s
+	hasSecretOld := s.Old == redactedValue && s.Corrects == nil
+	if !s.IsSecret && !hasSecretOld || !fleet.IsDeclaredPublic(s.Key) || len(fleet.Keys[s.Key].Effects) == 0 && !fleet.IsControllerSetting(s.Key) {
+		return setting
+	}
+	if s.Value != "" && !fleet.IsSecretValue(s.Key, s.Value.Decode()) {
+		setting.IsSecret, setting.Old, setting.IsOldUnknown = false, "", s.IsOldUnknown || s.Corrects == nil
+	}
+	return setting
 }
 
 // markSecretStates sets KeyState.IsSecret for the keys that the agent reports as secret, and for their members.

@@ -120,7 +120,7 @@ func (c *ServiceConfig) HasGivenDifference(before, after *spec.FleetConfig, serv
 	})
 }
 
-// SelectEffective returns the config as it applies to a recording: with the recording's names of zones, and without
+// SelectEffective returns the config as it applies to a recording: with the recording's names of zones and its secret keys, and without
 // the corrections of values that fleet.yaml does not have.
 func (c *ServiceConfig) SelectEffective(fleet *spec.FleetConfig, zones []snapshot.Zone, service string) ServiceConfig {
 	// An exception keeps a committed value from the hosts of its layer, whatever fleet.yaml states.
@@ -136,7 +136,7 @@ func (c *ServiceConfig) SelectEffective(fleet *spec.FleetConfig, zones []snapsho
 			}
 			for _, zone := range listCurrentZones(setting, zones) {
 				setting.Zone = zone
-				selected = append(selected, setting)
+				selected = append(selected, setting.Declassify(fleet))
 			}
 		}
 		return selected
