@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -23,16 +24,26 @@ func newBackupCommand() *cobra.Command {
 		Use: "verify FILE", Short: "Check that a backup is intact and complete", Args: cobra.ExactArgs(1),
 		RunE: withBackupFile(backup.Verify),
 	}
-	var dataDirectory string
+	var dataDirectory, tokenPath string
 	restore := &cobra.Command{
 		Use: "restore FILE --data-dir DIRECTORY", Short: "Create one server's data directory from a backup", Args: cobra.ExactArgs(1),
 		Long: "Create one server's data directory from a backup.\n\n" +
 			"Stop all servers, move their data directories away, and restore the same file for each.\n" +
 			"Everything saved after the backup is lost. To repair a single server, start it with an\n" +
 			"empty data directory instead: it recovers from its peers.",
-		RunE: withBackupFile(func(path string) (backup.Summary, error) { return backup.Restore(path, dataDirectory) }),
+		RunE: withBackupFile(func(path string) (backup.Summary, error) {
+			if tokenPath == "" {
+				return backup.Restore(path, dataDirectory)
+			}
+			secret, err := os.ReadFile(tokenPath)
+			if err != nil {
+				return backup.Summary{}, spec.Errorf("", 0, "--operator-token-file: %v", err)
+			}
+			return backup.Restore(path, dataDirectory, strings.TrimSpace(string(secret)))
+		}),
 	}
 	restore.Flags().StringVar(&dataDirectory, "data-dir", "", "the server's data directory; it must contain no ledger")
+	restore.Flags().StringVar(&tokenPath, "operator-token-file", "", "a file with an operator token that the backup may lack; the same for each server")
 	cobra.CheckErr(restore.MarkFlagRequired("data-dir"))
 	return newCommandGroup("backup", "Back up and restore the ledger and snapshots", newBackupCreateCommand(), verify, restore)
 }
@@ -81,7 +92,7 @@ func createBackup(path string, writeArchive func(*os.File) error) (summary backu
 func withBackupFile(read func(path string) (backup.Summary, error)) runFunction {
 	return func(command *cobra.Command, arguments []string) error {
 		summary, err := read(arguments[0])
-		if errors.Is(err, backup.ErrInvalidArchive) || errors.Is(err, ledger.ErrAlreadyBootstrapped) {
+		if errors.Is(err, backup.ErrInvalidArchive) || errors.Is(err, ledger.ErrAlreadyBootstrapped) || errors.Is(err, ledger.ErrInvalid) {
 			return spec.Errorf(arguments[0], 0, "%v", err)
 		} else if err != nil {
 			return err

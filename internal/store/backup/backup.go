@@ -63,7 +63,8 @@ func Verify(path string) (Summary, error) {
 
 // Restore verifies the archive at path and creates one server's dataDirectory from it. The
 // directory must contain no ledger. A failed restore creates no ledger and can be repeated.
-func Restore(path, dataDirectory string) (Summary, error) {
+// operatorSecrets is that of ledger.Restore.
+func Restore(path, dataDirectory string, operatorSecrets ...string) (Summary, error) {
 	if _, err := Verify(path); err != nil {
 		return Summary{}, err
 	}
@@ -78,7 +79,7 @@ func Restore(path, dataDirectory string) (Summary, error) {
 		if err := blobs.Sync(); err != nil {
 			return err
 		}
-		return ledger.Restore(dataDirectory, state)
+		return ledger.Restore(dataDirectory, state, operatorSecrets...)
 	})
 }
 

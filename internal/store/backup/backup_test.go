@@ -87,3 +87,16 @@ func TestDamagedArchiveRestoresNothing(t *testing.T) {
 		testsupport.RequireNoError(t, ledger.CheckNotBootstrapped(directory))
 	}
 }
+
+func TestReplicasWithDifferentOperatorTokensFormNoCluster(t *testing.T) {
+	t.Parallel()
+	_, _, archive := createArchive(t, 1)
+	path, restored, secret := writeArchive(t, archive), ledgertest.New(t, 3), ledger.NewTokenSecret()
+	for index, secrets := range [][]string{{secret}, {secret}, nil} {
+		testsupport.RequireValue(backup.Restore(path, restored.Servers[index].DataDirectory, secrets...))
+		restored.StartServer(index)
+	}
+	testsupport.WaitUntil(t, "the replica reports the conflict", func() bool {
+		return strings.Contains(restored.Servers[2].Ledger.GetStatus().WaitingFor, "belongs to another cluster")
+	})
+}

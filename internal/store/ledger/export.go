@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kobaltline/twin/internal/push/rollout"
@@ -41,8 +43,9 @@ func ReadStopped(dataDirectory string, read func(*View) error) error {
 // Restore is Bootstrap with the content of a stream from View.WriteState. Replicas restored from
 // the same stream form a new cluster, which ignores the replicas of the original one. It starts
 // with a fleet-wide halt, because the stream lacks the halts and reverts that followed it.
-func Restore(dataDirectory string, input io.Reader) error {
-	return storage.Restore(getStorageOptions(dataDirectory), input, func(batch *storage.Batch, clusterID storage.ClusterID) error {
+// Each of operatorSecrets becomes an operator token, and must be the same for all replicas.
+func Restore(dataDirectory string, input io.Reader, operatorSecrets ...string) error {
+	return storage.Restore(getStorageOptions(dataDirectory), input, strings.Join(operatorSecrets, " "), func(batch *storage.Batch, clusterID storage.ClusterID) error {
 		// Each replica is restored by itself, so the halt takes its ID and its time from the stream.
 		tx := newTransaction(batch, time.Time{})
 		recording, _ := tx.GetLatestRecording()
@@ -50,11 +53,39 @@ func Restore(dataDirectory string, input io.Reader) error {
 		if event, found := getRecord[Event](tx.View, TableHistory, formatIndexKey(tx.getCounter(eventCounter))); found && event.Time.After(tx.now) {
 			tx.now = event.Time
 		}
+		for _, secret := range operatorSecrets {
+			if err := tx.addRestoredOperator(secret); err != nil {
+				return err
+			}
+		}
 		tx.renewHaltIDs(clusterID)
 		tx.putRecord(tableCounters, pendingRestoreCounter, 1)
 		_, err := applyHalt(tx, rollout.HaltRecord{ID: fmt.Sprintf("%s%x", rollout.RestoreHaltPrefix, clusterID[:8]), CreatedBy: restoreActor})
 		return err
 	})
+}
+
+// restoredOperatorName is the name of a token that Restore adds.
+const restoredOperatorName = "restored-operator"
+
+// tokenSecretPattern matches a result of NewTokenSecret.
+var tokenSecretPattern = regexp.MustCompile(`^twin_[A-Z2-7]{26,}$`)
+
+// addRestoredOperator gives access to a ledger whose operator tokens have all been replaced since its backup.
+// It neither renews nor promotes a token that the backup has.
+func (tx *transaction) addRestoredOperator(secret string) error {
+	if !tokenSecretPattern.MatchString(secret) {
+		return newRefusal(ErrInvalid, "the operator token must be `twin_` followed by at least 26 random characters of A-Z and 2-7")
+	}
+	hash := hashSecret(secret)
+	if id, isKnown := getRecord[string](tx.View, tableTokenHashes, hash); isKnown {
+		if token, isValid := tx.AuthenticateToken(secret); !isValid || token.Role != RoleOperator || !token.ExpiresAt.IsZero() {
+			return newRefusal(ErrInvalid, "the backup has the operator token as token %s, which is revoked, expires or has another role; use a new one", id)
+		}
+		return nil
+	}
+	_, err := applyCreateToken(tx, createTokenInput{ID: hashSecret(hash)[:tokenIDLength], Name: restoredOperatorName, Role: RoleOperator, Hash: hash})
+	return err
 }
 
 // renewHaltIDs replaces each halt in force by a copy with a new ID. It may have been resumed after the backup,

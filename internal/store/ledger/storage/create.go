@@ -24,8 +24,8 @@ func Create(options Options, clusterID ClusterID, initialize func(*Batch) error)
 
 // Restore is Create with the state from a stream of WriteState. The cluster ID is derived from the
 // stream, so that the replicas find each other and ignore the original's. It is provisional until Batch.CompleteClusterID.
-// amend then changes the state, and must be deterministic.
-func Restore(options Options, input io.Reader, amend func(*Batch, ClusterID) error) error {
+// amend then changes the state, and must be deterministic. The ID also covers amendmentID, which must identify any input of amend.
+func Restore(options Options, input io.Reader, amendmentID string, amend func(*Batch, ClusterID) error) error {
 	return createAtomically(options, func(store *Store) error {
 		staged, err := store.StageState(input)
 		if err != nil {
@@ -35,7 +35,7 @@ func Restore(options Options, input io.Reader, amend func(*Batch, ClusterID) err
 			return err
 		}
 		header := staged.header
-		seed := sha256.Sum256(slices.Concat([]byte("provisional"), header.ClusterID[:], encodePosition(header.Applied)))
+		seed := sha256.Sum256(slices.Concat([]byte("provisional"), header.ClusterID[:], encodePosition(header.Applied), []byte(amendmentID)))
 		clear(seed[clusterIDPrefixBytes:])
 		err = store.Apply(header.Applied, &TableSet{}, func(batch *Batch) error { return amend(batch, ClusterID(seed[:])) })
 		if err != nil {
