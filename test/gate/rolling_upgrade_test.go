@@ -126,19 +126,23 @@ func TestConfigOmitsNoValueWhileServersDifferInARollingUpgrade(t *testing.T) {
 	u.waitForStatus(testsupport.RequireValue(u.Client.ListRollouts(t.Context())).Rollouts[0].ID, api.RolloutComplete)
 	servers := u.ListProcesses(pki.RoleServer)
 	for _, server := range servers[:2] {
-		server.Stop()
-		server.Argv[0] = clustertest.BuildExecutable(t)
-		testsupport.RequireNoError(t, server.Start())
-		u.waitUntil("the server is ready", func() bool {
-			_, err := client.CallServer[any](t.Context(), u.Client, server.Address, http.MethodGet, "/readyz", nil)
-			return err == nil
-		})
+		u.upgradeServer(server)
 	}
 	servers[2].Stop()
 	config, err := client.Call[json.RawMessage](t.Context(), u.Client, http.MethodGet, "/v1/config", nil)
 	if !strings.Contains(string(config), `"`+upgradeKey+`":{"value":"v1"`) && !api.HasCode(err, api.CodeConflict) {
 		t.Errorf("config %.300s, error %v; expected the pushed value or a refusal", config, err)
 	}
+}
+
+func (u *rollingUpgrade) upgradeServer(server *localcluster.Process) {
+	server.Stop()
+	server.Argv[0] = clustertest.BuildExecutable(u)
+	testsupport.RequireNoError(u, server.Start())
+	u.waitUntil("the server is ready", func() bool {
+		_, err := client.CallServer[any](u.Context(), u.Client, server.Address, http.MethodGet, "/readyz", nil)
+		return err == nil
+	})
 }
 
 func startReleasedCluster(t *testing.T, seed uint64) *rollingUpgrade {

@@ -52,7 +52,7 @@ func (s *Server) listReplacedControllers(ctx context.Context, recording *snapsho
 	var committed []rollout.Setting
 	err := s.readLedger(ctx, func(view *ledger.View) error {
 		latest, _ = view.GetLatestRecording()
-		committed = view.GetServiceConfig("").Committed
+		committed = view.SelectSettingsInForce(view.GetServiceConfig("").Committed)
 		return nil
 	})
 	if err != nil || latest.ID == "" || len(latest.Controllers)+len(recording.ControllerDigests) == 0 {

@@ -141,7 +141,7 @@ func (s *Server) readCommitted(view *ledger.View) *committedConfigs {
 	}
 	committed := &committedConfigs{revision, mix.Configs{}}
 	for service, settings := range view.ScanCommitted() {
-		committed.configs[service] = rollout.ServiceConfig{Committed: settings}
+		committed.configs[service] = rollout.ServiceConfig{Committed: view.SelectSettingsInForce(settings)}
 	}
 	s.current.committed.Store(committed)
 	return committed

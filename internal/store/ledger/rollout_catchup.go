@@ -51,9 +51,14 @@ func (v *View) CheckCatchUpVerdicts(r *rollout.Rollout, builtIn BuiltInScenarios
 		return nil
 	}
 	_, required, err := v.decodePolicy(builtIn)
-	hasPassed := func(change, snapshotID string) bool { return v.checkVerdicts(change, snapshotID, required) == nil }
+	hasPassed := func(change, snapshotID string) bool {
+		// No record says which controllers a deleted snapshot had.
+		_, isStored := v.GetSnapshot(snapshotID)
+		return (isStored || len(v.ListQuarantines()) == 0) && v.checkVerdicts(change, snapshotID, required) == nil
+	}
 	for _, member := range v.ListCatchUpMembers(r) {
-		if !hasPassed(member.ChangeDigest, v.findLastStageSnapshot(&member)) && !hasPassed(member.CatchUpVerdicts.Change, member.CatchUpVerdicts.Snapshot) {
+		hasOwnVerdicts := hasPassed(member.ChangeDigest, v.findLastStageSnapshot(&member)) && v.checkUpgradeOfRollout(member.ID) == nil
+		if !hasOwnVerdicts && !hasPassed(member.CatchUpVerdicts.Change, member.CatchUpVerdicts.Snapshot) {
 			return newRefusal(ErrGateRefused, "rollout %s has not passed all scenarios that the policy now requires", member.ID)
 		}
 	}

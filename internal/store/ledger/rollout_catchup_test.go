@@ -28,3 +28,26 @@ func TestCatchUpUsesNoVerdictsUnderAnAlarm(t *testing.T) {
 	f.saveVerdicts(VerdictReport{Verdict: Verdict{Key: key, Result: ResultFail, Canonical: []byte("other verdict")}})
 	f.requireStage(r.ID, ErrGateRefused, "api-1")
 }
+
+func TestCatchUpUsesNoVerdictsOfADeletedSnapshotAfterAQuarantine(t *testing.T) {
+	f := newFileFleet(t, nil, "{}", "{}")
+	f.hosts[1].isOffline = true
+	r := f.getRollout(f.pushValue("mode", "1"))
+	f.pollHost(f.hosts[1])
+	f.requireError(commitCommand(f.stateMachine, deleteSnapshotCommand, r.Snapshot), nil)
+	f.requireError(readState(f.stateMachine, func(view *View) error { return view.CheckCatchUpVerdicts(r, testBuiltIn) }), nil)
+	f.requireError(commitCommand(f.stateMachine, quarantineCommand, Quarantine{Controller: "executable"}), nil)
+	f.requireStage(r.ID, ErrGateRefused, "api-1")
+}
+
+func TestCatchUpUsesNoVerdictsOfItsOwnQuarantinedController(t *testing.T) {
+	f := newFileFleet(t, nil, "{}")
+	r := f.getRollout(f.pushValue("mode", "1"))
+	f.updateState(func(tx *transaction) {
+		tx.putRolloutEdit(r.ID, RolloutEdit{Settings: []rollout.Setting{{Key: "controllers.repair", Value: `{"digest":"executable"}`}}})
+	})
+	for index, expected := range []error{nil, ErrGateRefused} {
+		f.requireError(commitCommand(f.stateMachine, quarantineCommand, Quarantine{Controller: []string{"other", "executable"}[index]}), nil)
+		f.requireError(readState(f.stateMachine, func(view *View) error { return view.CheckCatchUpVerdicts(r, testBuiltIn) }), expected)
+	}
+}

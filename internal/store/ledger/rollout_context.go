@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/kobaltline/twin/internal/push/rollout"
 )
@@ -48,13 +49,23 @@ func (v *View) hasContextChanged(r *rollout.Rollout) bool {
 	if r.ContextDigest != "" {
 		return r.ContextDigest != v.computeContextDigest(r.ID)
 	}
-	// The rollout started before version3, so any rollout that has acted since its end counts.
+	// The rollout started before version3, so any adoption and any rollout that has acted since its start counts.
+	for event := range v.ScanHistory("") {
+		if event.Kind == EventStarted && event.Rollout == r.ID {
+			break
+		}
+		service, _, _ := strings.Cut(event.Detail, ": ")
+		if event.Kind == EventAdopted && (service == "" || len(r.Services) == 0 || r.SharesService([]string{service})) {
+			return true
+		}
+	}
 	hasActedLater := func(other rollout.Rollout) bool {
 		sharesService := len(r.Services) == 0 || len(other.Services) == 0 || slices.ContainsFunc(other.Services, func(service string) bool {
 			_, found := slices.BinarySearch(r.Services, service)
 			return found
 		})
-		return sharesService && (other.EndSequence > r.EndSequence || !other.HasEnded() && other.CountStages() > 0)
+		hasEndedLater := other.EndSequence > r.EndSequence || other.ID != r.ID && other.EndedAt.After(r.StartedAt)
+		return sharesService && (hasEndedLater || !other.HasEnded() && other.CountStages() > 0)
 	}
 	for other := range scanRecords[rollout.Rollout](v, TableRollouts, "") {
 		if hasActedLater(other) {

@@ -11,11 +11,20 @@ import (
 // removeControllerCorrections keeps the controllers in force. version2 stored the corrections of reverted upgrades, but neither
 // applied nor expired them. It is part of the migration to version3, so its rules must never change.
 func (tx *transaction) removeControllerCorrections() {
-	isCorrection := func(setting rollout.Setting) bool {
-		return setting.Corrects != nil && strings.HasPrefix(setting.Key, spec.ControllerKeyPrefix)
-	}
-	if committed := tx.GetServiceConfig("").Committed; slices.ContainsFunc(committed, isCorrection) {
-		putList(tx, TableCommitted, "", slices.DeleteFunc(slices.Clone(committed), isCorrection))
+	if committed := tx.GetServiceConfig("").Committed; slices.ContainsFunc(committed, isControllerCorrection) {
+		putList(tx, TableCommitted, "", slices.DeleteFunc(slices.Clone(committed), isControllerCorrection))
 		tx.advanceCommittedRevision()
 	}
+}
+
+func isControllerCorrection(setting rollout.Setting) bool {
+	return setting.Corrects != nil && strings.HasPrefix(setting.Key, spec.ControllerKeyPrefix)
+}
+
+// SelectSettingsInForce returns committed without the settings that removeControllerCorrections has yet to remove.
+func (v *View) SelectSettingsInForce(committed []rollout.Setting) []rollout.Setting {
+	if v.HasVersion3() {
+		return committed
+	}
+	return slices.DeleteFunc(slices.Clone(committed), isControllerCorrection)
 }

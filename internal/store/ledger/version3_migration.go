@@ -52,6 +52,7 @@ func applyUpgradeToVersion3(tx *transaction, _ version3Input) (none struct{}, er
 	tx.markUnknownOriginals()
 	tx.rebuildReplacedLayers()
 	tx.rebuildBaselines()
+	tx.rebuildDependents()
 	tx.removeControllerCorrections()
 	return none, nil
 }

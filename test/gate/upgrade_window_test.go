@@ -1,0 +1,51 @@
+package gate
+
+import (
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
+)
+
+func TestControllerStaysInForceAfterAnUpgradeOfSomeServers(t *testing.T) {
+	u := startVersion2Cluster(t)
+	const controllers = "controllers: {autoscaler: {executable: ./scaler, args: [controller, serve, autoscaler]}}"
+	executable := testsupport.RequireValue(os.ReadFile(*releasedExecutable))
+	testsupport.RequireNoError(t, os.WriteFile(u.Directory.Join("fleet/scaler"), executable, 0o700))
+	testsupport.RequireNoError(t, u.runReleased("rehearse", u.writeFile("fleet/upgrade.yaml", "services: all\n"+controllers)))
+	rehearsalID := testsupport.RequireValue(u.Client.ListRehearsals(t.Context(), "", 1)).Rehearsals[0].ID
+	u.revertRollout(u.waitForStatus(u.startRollout(rehearsalID), api.RolloutComplete).ID)
+	u.writeFile("fleet/fleet.yaml", controllers)
+	testsupport.RequireNoError(t, u.runReleased("snapshot", "create", u.Directory.Join("fleet")))
+	hasExecutable := func() bool { return strings.Contains(u.runCommand("config", "export"), "./scaler") }
+	testsupport.AssertEqual(t, "the executable is in force under a6dcb8e", hasExecutable(), true)
+
+	servers := u.ListProcesses(pki.RoleServer)
+	for _, server := range servers[:2] {
+		u.upgradeServer(server)
+	}
+	servers[2].Stop()
+	testsupport.AssertEqual(t, "the executable is in force before ledger version 3", hasExecutable(), true)
+}
+
+func TestAdoptionThatIsRetriedAfterAnUpgradeActsOnce(t *testing.T) {
+	u := startVersion2Cluster(t)
+	u.waitForStatus(u.pushToWeb("set: {threads: 9}", "rollout: [{budget: 50%, bake: 0s}]"), api.RolloutComplete)
+	adoptEdit := func(content string) {
+		u.writeHostConfig(u.hosts["web"][0], content)
+		u.waitForDriftCount(1)
+		if status, body := u.sendWithKey("key", http.MethodPost, "/v1/config/adopt", `{"service": "web"}`); status != http.StatusOK && status != http.StatusConflict {
+			t.Fatalf("adoption = %d %s", status, body)
+		}
+	}
+	adoptEdit(`{"threads": 7}`)
+	u.waitForDriftCount(0)
+	u.upgradeAll()
+	adoptEdit(`{"threads": 8}`)
+	knownbug.Expect(t, "retry-across-upgrade-acts-twice", strings.Count(u.runCommand("history"), "adopted") == 2, "the retry adopts later drift")
+}
