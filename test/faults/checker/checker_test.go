@@ -8,7 +8,9 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/test/faults/history"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 // defects each extend or alter a correct history, so that exactly the expected check fails.
@@ -178,5 +180,27 @@ func TestFaultOfAWorkerExplainsTheAttemptLimit(t *testing.T) {
 	f.addFault("worker", -1, 1)
 	if report := f.checkHistory(); len(report.Violations) > 0 || report.Counts["rehearsals with outcome attempt limit"] != 1 {
 		t.Errorf("report = %+v; expected one rehearsal at its attempt limit and no violation", report)
+	}
+}
+
+func TestVerdictOfAChangeThatTheGateBuiltIsCompared(t *testing.T) {
+	for expectedViolationCount, traceSuffix := range []string{"", "0"} {
+		f := newFixture(t)
+		source, err := f.Snapshots[0].Generate(t.Context())
+		testsupport.RequireNoError(t, err)
+		fleet, err := rehearsal.NewFleet(source)
+		testsupport.RequireNoError(t, err)
+		change, err := spec.ParseChange("change", []byte("{name: catch-up, services: all, set: {cpu_cost: 1}}"))
+		testsupport.RequireNoError(t, err)
+		outcome, err := rehearsal.Executor{}.Evaluate(t.Context(), fleet, &change, &f.policy.Scenarios[0])
+		testsupport.RequireNoError(t, err)
+		outcome.Verdict.TraceDigest += traceSuffix
+		catchUp := api.Rehearsal{RehearsalSummary: f.result.RehearsalSummary, Verdicts: []api.Verdict{{Verdict: outcome.Verdict, Saved: true}}}
+		catchUp.ID, catchUp.Change, catchUp.ChangeName, catchUp.Submitter = "catch-up", change.Digest(), change.Name, history.GateSubmitter
+		f.addExchange(50, "GET /v1/rehearsals/catch-up", nil, catchUp)
+		f.addExchange(51, "GET /v1/rehearsals/catch-up/input", nil, api.RehearsalInput{Change: change})
+		if report := f.checkHistory(); len(report.Violations) != expectedViolationCount || report.Counts["verdicts"] != 2 {
+			t.Errorf("report = %+v; expected two verdicts and %d violations", report, expectedViolationCount)
+		}
 	}
 }

@@ -41,6 +41,11 @@ func (c *checker) indexRehearsals() {
 			c.requests[request.Change.Name], c.changes[request.Change.Digest()] = request, request.Change
 		}
 	}
+	for _, input := range listReplies[api.RehearsalInput](c, "GET /v1/rehearsals/*/input") {
+		if digest := input.document.Change.Digest(); c.changes[digest] == nil {
+			c.changes[digest] = &input.document.Change
+		}
+	}
 	for _, write := range c.listRequests("PUT /v1/policy") {
 		c.policies = append(c.policies, reply[spec.Policy]{write, decodeDocument[spec.Policy](c, write.Request)})
 	}

@@ -196,6 +196,12 @@ func (s *session) readAllRehearsals(ctx context.Context) error {
 		if _, err := s.waitForRehearsal(ctx, listed.ID); err != nil {
 			return err
 		}
+		// No client has the change of a catch-up or a revert, which the gate builds.
+		if listed.Submitter == history.GateSubmitter {
+			if _, err := call[api.RehearsalInput](ctx, s, http.MethodGet, "/v1/rehearsals/"+listed.ID+"/input", nil); err != nil {
+				return err
+			}
+		}
 	}
 	return err
 }
