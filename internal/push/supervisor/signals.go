@@ -72,12 +72,9 @@ func (q *signalQuery) readSignals(ctx context.Context) *rollout.Signals {
 			isUnmatched[host] = isUnmatched[host] || !hasControl || len(ids) == 1 || before[host][id] == nil
 		}
 	}
-	for _, rates := range groupReadingsByRank(signals.ErrorRates, before, earlier, current) {
-		lowerBaselines(rates, &q.agents, q.records)
-		for host, rate := range rates {
-			if isUnmatched[host] {
-				signals.ErrorRates[host] = selectLargerIncrease(signals.ErrorRates[host], rate)
-			}
+	for host, rate := range q.compareByRank(signals.ErrorRates, before, earlier, current) {
+		if isUnmatched[host] {
+			signals.ErrorRates[host] = selectLargerIncrease(signals.ErrorRates[host], rate)
 		}
 	}
 	if !slices.ContainsFunc(slices.Collect(maps.Keys(signals.ErrorRates)), q.isHost) {
@@ -98,27 +95,81 @@ func isControlReading(rate health.Reading, status rollout.HostStatus) bool {
 	return rate.IsKnown && (status == "" || status == rollout.HostBehind)
 }
 
-// rankKey identifies the values of one rank, from the largest down, on the hosts with seriesCount series.
+// rankKey identifies the readings of one rank on the hosts with seriesCount series.
 type rankKey struct{ rank, seriesCount int }
 
-// groupReadingsByRank returns the order statistics of each host's error rates, by host. They correspond across hosts and times
-// even if the labels do not, as with dynamic ports. IsKnown comes from hostRates.
-func groupReadingsByRank(hostRates map[string]health.Reading, before, earlier, current map[string]hostSeries) map[rankKey]map[string]health.Reading {
-	groups := map[rankKey]map[string]health.Reading{}
+// compareByRank returns each host's largest increase without matching labels across hosts, which dynamic ports prevent.
+// IsKnown comes from hostRates.
+func (q *signalQuery) compareByRank(hostRates map[string]health.Reading, before, earlier, current map[string]hostSeries) map[string]health.Reading {
+	byValue, byChange := map[string][]health.Reading{}, map[string][]health.Reading{}
 	for host, series := range current {
-		beforeRates, earlierRates := before[host].listLargestRates(len(series)), earlier[host].listLargestRates(len(series))
-		for rank, rate := range series.listLargestRates(len(series)) {
-			if len(earlier[host]) > 0 {
-				rate = min(rate, earlierRates[rank])
-			}
-			key := rankKey{rank, len(series)}
+		byValue[host] = listReadingsByValue(hostRates[host].IsKnown, before[host], earlier[host], series)
+		byChange[host] = listReadingsByChange(hostRates[host].IsKnown, before[host], earlier[host], series)
+	}
+	q.lowerRankedBaselines(byValue)
+	q.lowerRankedBaselines(byChange)
+	largest := map[string]health.Reading{}
+	for host, rates := range byValue {
+		largest[host] = rates[0]
+		var totalIncrease int64
+		for _, rate := range rates {
+			largest[host] = selectLargerIncrease(largest[host], rate)
+			totalIncrease += max(0, rate.After-rate.Before)
+		}
+		// A series that overtakes others spreads its increase over their ranks. Their total also bounds the error
+		// of byChange, which pairs a steady series with another host's recovering one if only that host had a spike.
+		for _, rate := range byChange[host] {
+			rate.Before = max(rate.Before, rate.After-totalIncrease)
+			largest[host] = selectLargerIncrease(largest[host], rate)
+		}
+	}
+	return largest
+}
+
+// lowerRankedBaselines applies lowerBaselines to each index of the hosts' readings.
+func (q *signalQuery) lowerRankedBaselines(readings map[string][]health.Reading) {
+	groups := map[rankKey]map[string]health.Reading{}
+	for host, rates := range readings {
+		for rank, rate := range rates {
+			key := rankKey{rank, len(rates)}
 			if groups[key] == nil {
 				groups[key] = map[string]health.Reading{}
 			}
-			groups[key][host] = health.Reading{IsKnown: hostRates[host].IsKnown, Before: beforeRates[rank], After: rate}
+			groups[key][host] = rate
 		}
 	}
-	return groups
+	for key, rates := range groups {
+		lowerBaselines(rates, &q.agents, q.records)
+		for host, rate := range rates {
+			readings[host][key.rank] = rate
+		}
+	}
+}
+
+// listReadingsByValue returns the order statistics of a host's error rates, which correspond across times even if the labels do not.
+func listReadingsByValue(isKnown bool, before, earlier, current hostSeries) (rates []health.Reading) {
+	beforeRates, earlierRates := before.listLargestRates(len(current)), earlier.listLargestRates(len(current))
+	for rank, rate := range current.listLargestRates(len(current)) {
+		if len(earlier) > 0 {
+			rate = min(rate, earlierRates[rank])
+		}
+		rates = append(rates, health.Reading{IsKnown: isKnown, Before: beforeRates[rank], After: rate})
+	}
+	return rates
+}
+
+// listReadingsByChange returns a reading of each series, from the largest decrease on, or nil if one has new labels.
+func listReadingsByChange(isKnown bool, before, earlier, current hostSeries) (rates []health.Reading) {
+	for id := range current {
+		if before[id] == nil {
+			return nil
+		}
+		rates = append(rates, newErrorReading(isKnown, id, before, earlier, current))
+	}
+	slices.SortFunc(rates, func(a, b health.Reading) int {
+		return cmp.Or(cmp.Compare(a.After-a.Before, b.After-b.Before), cmp.Compare(b.Before, a.Before))
+	})
+	return rates
 }
 
 // hostSeries holds the samples of one host's series, such as those of its ports.

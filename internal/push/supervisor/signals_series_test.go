@@ -8,9 +8,12 @@ import (
 	"testing"
 	"time"
 
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func TestSteadyErrorsOfOneSeriesHideNoIncreaseInAnother(t *testing.T) {
@@ -25,7 +28,7 @@ func TestSteadyErrorsOfOneSeriesHideNoIncreaseInAnother(t *testing.T) {
 	})
 }
 
-// readErrorRates takes the values by time, from "1" to "3", and by instance.
+// readErrorRates takes the values by time, from "1" to "3", and by instance. Host u is updated, and host o is its comparison group.
 func readErrorRates(t *testing.T, values map[string]map[string]string) map[string]health.Reading {
 	prometheus := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var series []string
@@ -39,6 +42,9 @@ func readErrorRates(t *testing.T, values map[string]map[string]string) map[strin
 		Signals: &spec.Signals{Prometheus: prometheus.URL, ErrorRate: "errors"},
 		isHost:  func(name string) bool { return len(name) == 1 }, before: time.Unix(1, 0), confirmedAt: time.Unix(2, 0), now: time.Unix(3, 0),
 	}
+	query.agents, query.records = *rollout.NewAgents(0), map[string]rollout.HostRecord{"u": {Status: rollout.HostConfirmed}}
+	query.agents.AddAgent(&twinv1.HostPresence{Host: "u", Service: "api"})
+	query.agents.AddAgent(&twinv1.HostPresence{Host: "o", Service: "api"})
 	return query.readSignals(t.Context()).ErrorRates
 }
 
@@ -55,4 +61,19 @@ func TestSeriesWithNewPortsAreComparedByRank(t *testing.T) {
 		increases[host] = rate.After - rate.Before
 	}
 	testsupport.AssertEqual(t, "increases", increases, map[string]int64{"a": 250_000, "b": 0, "c": 0, "d": 0})
+}
+
+func TestEndedSpikeOfAnotherHostIsNoIncreaseWithDynamicPorts(t *testing.T) {
+	before := map[string]string{"u:1": "0.25", "u:2": "0", "o:3": "0.25", "o:4": "0.5"}
+	after := map[string]string{"u:1": "0.25", "u:2": "0", "o:3": "0.25", "o:4": "0"}
+	rate := readErrorRates(t, map[string]map[string]string{"1": before, "2": after, "3": after})["u"]
+	testsupport.AssertEqual(t, "increase", rate.After-rate.Before, int64(0))
+}
+
+func TestSeriesThatOvertakesAnotherKeepsItsIncreaseWithNewPorts(t *testing.T) {
+	before, after := map[string]string{"a:1": "0", "a:2": "0.125"}, map[string]string{"a:3": "0.25", "a:4": "0.125"}
+	rate := readErrorRates(t, map[string]map[string]string{"1": before, "2": after, "3": after})["a"]
+	increase := rate.After - rate.Before
+	testsupport.AssertEqual(t, "at least half of the increase counts", increase >= 125_000, true)
+	knownbug.Expect(t, "dynamic-ports-understate-errors", increase < 250_000, fmt.Sprint("an increase of 250000 counts as ", increase))
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/kobaltline/twin/internal/push/health"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func TestEndedErrorSpikeLeavesTheBaseline(t *testing.T) {
@@ -106,17 +105,10 @@ func TestQueryErrorHasNoCredentials(t *testing.T) {
 }
 
 func TestEndedErrorSpikeLeavesTheBaselineWithDynamicPorts(t *testing.T) {
-	for _, secondRate := range []float64{0.25, 0.5, 0.75} {
+	for _, secondRate := range []float64{0.125, 0.25, 0.5, 0.75} {
 		rates := loadRatesAfterSpike(t, secondRate, "control:8", "control:9")
 		canary, control := rates["canary"], rates["control"]
 		testsupport.AssertEqual(t, fmt.Sprint("IsKnown and increases beside a rate of ", secondRate),
 			[]any{canary.IsKnown, canary.After - canary.Before, control.After - control.Before}, []any{true, int64(250_000), int64(0)})
 	}
-}
-
-func TestSeriesThatOvertakesAnotherKeepsItsIncreaseWithDynamicPorts(t *testing.T) {
-	rate := loadRatesAfterSpike(t, 0.125, "control:8", "control:9")["canary"]
-	increase := rate.After - rate.Before
-	testsupport.AssertEqual(t, "at least half of the increase counts", increase >= 125_000, true)
-	knownbug.Expect(t, "dynamic-ports-understate-errors", increase < 250_000, fmt.Sprint("an increase of 250000 counts as ", increase))
 }
