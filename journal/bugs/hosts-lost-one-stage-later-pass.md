@@ -1,7 +1,24 @@
-# hosts-lost-one-stage-later-pass (open)
+# hosts-lost-one-stage-later-pass
 
 - Found by an independent tester (a model).
 - Symptom: A value killed each host during the next stage. The rollout completed with 12 of 16 hosts dead.
-- Cause: Losses are compared within one stage, and equal stages then lose exactly half of the updated hosts.
-- Attempt: Counting all losses of updated hosts made TestNewLeaderKnowsInWhichStageHostsWereLost fail, which expects earlier losses not to count. Doing the same for the comparison group has not been tried.
-- Test: TestHostsThatVanishOneStageLaterReverseTheRollout, an expected failure.
+- Cause: Losses were compared within one stage, whose own hosts diluted them to half or less. A host that repair had reimaged no longer counted at all.
+- Fix: One more comparison, of the earlier stages' hosts with all others. The checkpoint carries each service's losses beyond the comparison group's rate
+  from stage to stage. Hosts whose agents did not shut down are tested against an assumed rate of 10%, so three suffice in a small service.
+  Rehearsals do not use it, so no verdict changes.
+- Failed attempts:
+  - Counting all losses of updated hosts broke TestNewLeaderKnowsInWhichStageHostsWereLost. Counting all of both groups was rejected: a new leader
+    knows the lost updated hosts from the ledger, but not the others that have left the recording.
+  - The pooled rate alone let one scaled-down canary reverse a rollout, because the comparison group's past losses are not in it: 8 of 600 instead of 6.
+  - With the stage's lost hosts in the comparison group, the value excused itself by killing them during the pause.
+- Measured in `test/stagesim` on the real traces:
+
+  | Wrong rollouts | Before | After |
+  |---|---|---|
+  | Hang after 13 minutes, one service, of 1,000 (seeds from 4000000) | 104 | 9 |
+  | Harmless, one service, of 3,000 (seeds from 31000000) | 32 | 32 |
+  | Harmless, all services of 4,000 hosts, of 600 (the same seeds, which also showed the second failed attempt) | 6 | 6 |
+
+  The documented allowance remains: half of the hosts, and any share while over 5% of the comparison group leaves too. A rollout also cannot see what happens after its last bake.
+- With 16 real agents that were killed 17 s after their reload, and bakes of 12 s, the rollout reverses in its second stage.
+- Tests: TestHostsThatVanishInALaterStageReverseTheRollout, TestEarlierHostsWithoutTheValueAreLostOnlyIfTheyHadVanished, TestLossesOfBothGroupsDoNotAddUp, and "late hang" in `test/stagesim`.

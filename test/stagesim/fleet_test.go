@@ -20,6 +20,7 @@ const (
 	effectCrash     effect = "crash"
 	effectCrashLoop effect = "crash loop"
 	effectHang      effect = "hang"
+	effectLateHang  effect = "late hang"
 	effectErrors    effect = "errors"
 	effectDoubleCPU effect = "double CPU"
 )
@@ -28,6 +29,8 @@ const (
 	startupTime = 30 * spec.Second
 	// Repair reimages a host that has been down for repairDelay.
 	repairDelay = 8 * spec.Minute
+	// lateHangDelay is longer than a bake.
+	lateHangDelay = 13 * spec.Minute
 )
 
 type service struct {
@@ -68,6 +71,8 @@ type fleet struct {
 	hosts    map[string]*host
 	// isStopped holds the hosts that were healthy when a scale-down shut them down.
 	isStopped map[string]bool
+	// hasHungLate holds the hosts that effectLateHang has hit.
+	hasHungLate map[string]bool
 }
 
 func (f *fleet) drawTrace() trace {
@@ -124,7 +129,11 @@ func (f *fleet) advance(step spec.Duration) (reimaged []string) {
 			f.scaleService(s)
 		}
 		for _, h := range s.hosts {
-			isBroken := (h.hasEffect(effectCrash) || h.hasEffect(effectHang)) && f.now >= h.appliedAt+repairDelay
+			if h.hasEffect(effectLateHang) && f.now >= h.appliedAt+lateHangDelay {
+				f.hasHungLate[h.Name] = true
+			}
+			isBroken := (h.hasEffect(effectCrash) || h.hasEffect(effectHang)) && f.now >= h.appliedAt+repairDelay ||
+				h.hasEffect(effectLateHang) && f.now >= h.appliedAt+lateHangDelay+repairDelay
 			if isBroken || h.hasMachineFailed && f.now >= h.recoveredAt {
 				h.hasMachineFailed, h.appliedAt, reimaged = false, 0, append(reimaged, h.Name)
 			}
@@ -144,7 +153,8 @@ func (f *fleet) advance(step spec.Duration) (reimaged []string) {
 func (h *host) hasEffect(value effect) bool { return h.appliedAt > 0 && h.service.effect == value }
 
 func (h *host) isConnected(now spec.Duration) bool {
-	return !h.hasMachineFailed && (!h.hasEffect(effectHang) || now < h.appliedAt+spec.Minute)
+	return !h.hasMachineFailed && (!h.hasEffect(effectHang) || now < h.appliedAt+spec.Minute) &&
+		(!h.hasEffect(effectLateHang) || now < h.appliedAt+lateHangDelay)
 }
 
 // getFailingTime returns how long the host has been down, and whether it is.

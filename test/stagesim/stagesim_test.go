@@ -33,6 +33,7 @@ var (
 // newSimulation returns the rollout of a value that has its effect on one random service, or on all if isEverywhere.
 func newSimulation(topology *snapshot.Fleet, traces [][sampleCount]float64, seed uint64, kind rolloutKind) *simulation {
 	s := &simulation{fleet: fleet{random: rand.New(rand.NewPCG(seed, 1)), traces: traces, hosts: map[string]*host{}, isStopped: map[string]bool{}}}
+	s.hasHungLate = map[string]bool{}
 	s.Policy, s.Limits = new(spec.NewDefaultPolicy()), &rollout.Limits{Services: map[string]rollout.ServiceLimits{}}
 	s.Rollout = &rollout.Rollout{Sequence: seed}
 	s.Rollout.Definition = rollout.Definition{ID: "r", Stages: new(spec.Change).GetStages(), Pusher: controller.PusherSettings{AutoRollback: true}}
@@ -72,6 +73,7 @@ type rolloutKind struct {
 type outcome struct {
 	*rollout.Rollout
 	effectStageCount int
+	lateHangCount    int
 	duration         spec.Duration
 }
 
@@ -87,7 +89,7 @@ func runRollouts(topology *snapshot.Fleet, traces [][sampleCount]float64, kind r
 		group.Go(func() error {
 			s := newSimulation(topology, traces, *firstSeed+uint64(index), kind)
 			s.run(step)
-			outcomes[index] = outcome{s.Rollout, s.effectStageCount, s.now}
+			outcomes[index] = outcome{s.Rollout, s.effectStageCount, len(s.hasHungLate), s.now}
 			return nil
 		})
 	}
@@ -95,7 +97,20 @@ func runRollouts(topology *snapshot.Fleet, traces [][sampleCount]float64, kind r
 	return outcomes
 }
 
-// checkOutcomes allows 1% of wrong ends. A harmful value must be reversed within maxStageCount stages that have its effect.
+// isWrong expects a harmful value to be reversed within maxStageCount stages that have its effect. A late hang
+// shows only after further stages, so it must be reversed if it hits over three hosts before the end.
+func (o *outcome) isWrong(value effect, maxStageCount int) bool {
+	switch value {
+	case effectNone:
+		return !o.HasEnded()
+	case effectLateHang:
+		return !o.IsReversing && o.lateHangCount > 3
+	default:
+		return !o.IsReversing || o.effectStageCount > maxStageCount
+	}
+}
+
+// checkOutcomes allows 1% of wrong ends.
 func checkOutcomes(t *testing.T, outcomes []outcome, value effect, maxStageCount int) {
 	var wrongCount int
 	var totalDuration spec.Duration
@@ -105,7 +120,7 @@ func checkOutcomes(t *testing.T, outcomes []outcome, value effect, maxStageCount
 		if o.IsReversing {
 			reversalsByStage[o.effectStageCount]++
 		}
-		if value == effectNone && !o.HasEnded() || value != effectNone && (!o.IsReversing || o.effectStageCount > maxStageCount) {
+		if o.isWrong(value, maxStageCount) {
 			wrongCount++
 			t.Logf("seed %d: %d stages in %v: %s%s%s", *firstSeed+uint64(index), o.CountStages(), o.duration, o.Outcome, o.Reason, o.WaitingFor)
 		}
@@ -122,7 +137,7 @@ func TestStagesPassHarmlessValuesAndStopHarmfulOnes(t *testing.T) {
 	options.CallCount = min(options.CallCount, options.ServiceCount*options.ServiceCount/10)
 	options.End = time.Date(2027, time.January, 1, 18, 0, 0, 0, time.UTC)
 	topology, traces := &testsupport.RequireValue(generator.Generate(t.Context(), options)).Fleet, loadTraces(*tracePath)
-	for _, value := range []effect{effectNone, effectCrash, effectCrashLoop, effectHang, effectErrors, effectDoubleCPU} {
+	for _, value := range []effect{effectNone, effectCrash, effectCrashLoop, effectHang, effectLateHang, effectErrors, effectDoubleCPU} {
 		t.Run("one service/"+string(value), func(t *testing.T) {
 			checkOutcomes(t, runRollouts(topology, traces, rolloutKind{value: value}), value, 2)
 		})

@@ -60,6 +60,26 @@ func (j *judge) checkService(index int, service *Evidence) {
 		// A caller without agents has only error rates.
 		j.checkErrorRate(&comparison{index, &service.Limits, family, cohorts[CohortEarlier], Totals{}, true})
 	}
+	if service.EarlierLosses.Count > 0 {
+		j.checkEarlierLosses(index, service)
+	}
+}
+
+// checkEarlierLosses compares the hosts of earlier stages with all others. A value that takes over a bake to
+// make a host vanish has not yet affected the current stage, whose hosts would dilute the share.
+func (j *judge) checkEarlierLosses(index int, service *Evidence) {
+	earlier, losses := &service.Cohorts[CohortEarlier], service.EarlierLosses
+	group := comparison{service: index, limits: &service.Limits, family: j.changed, control: service.Cohorts[CohortOther]}
+	staged := service.Cohorts[CohortStage]
+	if group.control.HostCount > 0 {
+		// The value can hit the stage's hosts during a pause. Only as the sole comparison group do their losses show a scale-down.
+		staged = Totals{HostCount: staged.HostCount - staged.LostCount}
+	}
+	group.control.addTotals(&staged)
+	group.updated = Totals{HostCount: earlier.HostCount - earlier.LostCount + losses.Count, LostCount: losses.Count}
+	group.family.hostCount += group.updated.HostCount - earlier.HostCount
+	// The comparison group lacks its losses before the current stage, so its rate can be too low.
+	j.checkLosses(&group, group.isSignificant(losses.Count, max(minLossRate, group.getLossRate())) || group.isSignificant(losses.AbruptCount, minLossRate))
 }
 
 func (j *judge) checkHosts(group *comparison) {
@@ -74,20 +94,27 @@ func (j *judge) checkHosts(group *comparison) {
 		failed.Decision = DecisionPause
 	}
 	j.recordMeasurement(CheckFailedHosts, failed)
+	j.checkLosses(group, group.isSignificant(updated.LostCount, group.getLossRate()))
+}
 
-	// A scale-down can remove any share of a service, so losses have no assumed rate. It may also prefer
-	// old hosts, which are updated first, so only the loss of most hosts counts, and only if few others left.
-	lost := group.measureShare(updated.LostCount, control.LostCount)
+// checkLosses objects only to the loss of most updated hosts, and only if few others left: a scale-down may prefer some hosts.
+func (j *judge) checkLosses(group *comparison, isSignificant bool) {
+	lost := group.measureShare(group.updated.LostCount, group.control.LostCount)
 	lost.Allowed = spec.One / 2
-	lossRate := group.getPooledRate(updated.LostCount + control.LostCount)
-	if !group.isCaller && control.HostCount < updated.HostCount {
-		// The last stages leave too few other hosts for any loss to be significant, so they count as equally many.
-		lossRate = max(1, (updated.LostCount+control.LostCount)*one/(2*updated.HostCount))
-	}
-	if lost.Measured > lost.Allowed && 20*control.LostCount <= control.HostCount && group.isSignificant(updated.LostCount, lossRate) {
+	if lost.Measured > lost.Allowed && 20*group.control.LostCount <= group.control.HostCount && isSignificant {
 		lost.Decision = j.decideExcess()
 	}
 	j.recordMeasurement(CheckLostHosts, lost)
+}
+
+// getLossRate returns the share of hosts that would be lost without the value. A scale-down can remove any share of a service.
+func (c *comparison) getLossRate() int64 {
+	lostCount := c.updated.LostCount + c.control.LostCount
+	if !c.isCaller && c.control.HostCount < c.updated.HostCount {
+		// The last stages leave too few other hosts for any loss to be significant, so they count as equally many.
+		return max(1, lostCount*one/(2*c.updated.HostCount))
+	}
+	return c.getPooledRate(lostCount)
 }
 
 // getFailureRate returns the share of the group's hosts that would fail without the value.

@@ -90,6 +90,15 @@ type Evidence struct {
 	// IsCaller marks a service that is not changed, and has a hard call to a changed one.
 	IsCaller bool
 	Cohorts  [cohortCount]Totals
+	// EarlierLosses is zero in a rehearsal, where no value makes a host vanish.
+	EarlierLosses Losses
+}
+
+// Losses counts the lost hosts of CohortEarlier, also those lost before the current stage, which Totals lacks.
+type Losses struct {
+	Count int64
+	// AbruptCount counts those among them whose agents did not shut down.
+	AbruptCount int64
 }
 
 // maxConfirmationDelay is how long a host must fail before its failure counts as confirmed.
@@ -139,7 +148,8 @@ func (e *Evidence) AddErrorRate(cohort Cohort, rate Reading) {
 // then measures whatever its own would.
 func (e *Evidence) isUneventful() bool {
 	staged := &e.Cohorts[CohortStage]
-	return !e.IsCaller && (staged.HostCount == 0 || staged.HealthyCount > 0) && !staged.hasEvents() && !e.Cohorts[CohortEarlier].hasEvents()
+	return !e.IsCaller && (staged.HostCount == 0 || staged.HealthyCount > 0) && !staged.hasEvents() && !e.Cohorts[CohortEarlier].hasEvents() &&
+		e.EarlierLosses.Count == 0
 }
 
 // hasEvents reports whether a host failed, was lost or has a reading.

@@ -42,6 +42,8 @@ type assessment struct {
 	isProven bool
 	// knownHosts holds, by name, the hosts of a catch-up stage that are known to be healthy, failing or down.
 	knownHosts map[string]health.Host
+	// excessLosses is Absences.Excess of the next stage.
+	excessLosses map[string]spec.Ratio
 }
 
 // evidenceBuilder converts the reports of hosts to the input of health.JudgeStage.
@@ -61,8 +63,9 @@ type evidenceBuilder struct {
 	latestTested stageEvidence
 	// latestRemaining is the same without the hosts that have shut down and left the recording.
 	latestRemaining stageEvidence
-	// knownHosts becomes assessment.knownHosts.
-	knownHosts map[string]health.Host
+	// knownHosts and excessLosses become those of the assessment.
+	knownHosts   map[string]health.Host
+	excessLosses map[string]spec.Ratio
 }
 
 // stageEvidence counts the updated hosts of the stage with the given index.
@@ -117,7 +120,7 @@ func (c *hostInventory) findOldestAnswer(watched []*serviceInventory) controller
 // assessStage needs the largest number of hosts that have confirmed the stage.
 func (b *evidenceBuilder) assessStage(watched []*serviceInventory, confirmedCount int) assessment {
 	evidence := make([]health.Evidence, len(watched))
-	b.knownHosts = map[string]health.Host{}
+	b.knownHosts, b.excessLosses = map[string]health.Host{}, map[string]spec.Ratio{}
 	var stagedCount, updatedCount, healthyCount, stagedUpCount, stagedHealthyCount int64
 	for index, service := range watched {
 		b.addService(&evidence[index], service)
@@ -136,7 +139,7 @@ func (b *evidenceBuilder) assessStage(watched []*serviceInventory, confirmedCoun
 		evidence[first].AddHost(health.Host{Cohort: health.CohortStage, State: health.StateLost}, b.stage.Bake)
 	}
 	result := assessment{Judgment: health.JudgeStage(b.stage, evidence), stage: b.stage, knownHosts: b.knownHosts, watched: watched, evidence: evidence}
-	result.suspects = encodeSuspects(result.Suspects, watched)
+	result.suspects, result.excessLosses = encodeSuspects(result.Suspects, watched), b.excessLosses
 	if b.stage.IsRepeat && b.hasUnresolvedDoubt() {
 		b.scaledDownCount = 0
 	}
@@ -193,6 +196,9 @@ func (b *evidenceBuilder) addService(evidence *health.Evidence, service *service
 	b.deferSharedRestarts(service)
 	b.dropDisturbedControls(service)
 	scaledDown := b.findScaledDownHosts(service)
+	if service.hasListedHost && !b.Rollout.HasEnded() {
+		evidence.EarlierLosses = b.countEarlierLosses(service, scaledDown)
+	}
 	for index, entry := range b.entries {
 		host := &service.hosts[index]
 		// A new host is compared with the past of the others. A scale-up would otherwise hide the CPU that caused it.
@@ -215,7 +221,7 @@ func (b *evidenceBuilder) addService(evidence *health.Evidence, service *service
 		if b.Rollout.HasEnded() && entry.Cohort == health.CohortStage && !isLost && entry.State != health.StateUnknown {
 			b.knownHosts[host.record.Name] = entry
 		}
-		// Losses are compared within one stage.
+		// The cohorts hold the losses of one stage.
 		isRecentLoss := entry.Cohort == health.CohortStage || host.agent == nil && host.stageCount == b.Rollout.CountStages()
 		_, isScaledDown := slices.BinarySearch(scaledDown, index)
 		if isScaledDown && entry.Cohort == health.CohortStage {

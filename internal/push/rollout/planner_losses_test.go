@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -233,14 +234,100 @@ func TestShutdownOfOnlyUpdatedHostsIsNoScaleDown(t *testing.T) {
 	testsupport.AssertEqual(t, "IsReversing", f.Rollout.IsReversing, true)
 }
 
-func TestHostsThatVanishOneStageLaterReverseTheRollout(t *testing.T) {
-	f := newTestFleet(t, 3)
-	f.Rollout.Services, f.Policy.MaxServicePercent = []string{"api"}, 100*spec.One
-	for stage := range 4 {
+// runWithLateLosses calls loseHost 30 s into each stage, for the hosts of the stage that is delay stages older.
+func (f *testFleet) runWithLateLosses(delay int, loseHost func(name string)) {
+	f.Rollout.Services, f.Policy.MaxServicePercent, f.isStopped = []string{"api"}, 100*spec.One, map[string]bool{}
+	for stage := 0; stage < 12 && !f.Rollout.IsReversing; stage++ {
 		f.runFor(30)
-		f.disconnectStages(stage)
+		for name, record := range f.Records {
+			if record.Stage == stage-delay && !f.Rollout.IsReversing {
+				loseHost(name)
+			}
+		}
 		f.runFor(92)
 	}
-	f.runFor(300)
-	knownbug.Expect(t, "hosts-lost-one-stage-later-pass", !f.Rollout.IsReversing, "9 of 12 updated hosts have vanished")
+}
+
+func TestHostsThatVanishInALaterStageReverseTheRollout(t *testing.T) {
+	for _, test := range []struct {
+		name                      string
+		budgets                   []int
+		delay, expectedStageCount int
+		isShutdown, hasNewLeaders bool
+	}{
+		{name: "equal stages", budgets: []int{3}, delay: 1, expectedStageCount: 2},
+		{name: "growing stages", budgets: []int{1, 2, 9}, delay: 1, expectedStageCount: 3},
+		{name: "single hosts", budgets: []int{1}, delay: 1, expectedStageCount: 4},
+		{name: "new leaders", budgets: []int{1}, delay: 1, expectedStageCount: 4, hasNewLeaders: true},
+		{name: "two stages later", budgets: []int{2}, delay: 2, expectedStageCount: 4},
+		{name: "evictions", budgets: []int{3}, delay: 1, expectedStageCount: 4, isShutdown: true},
+	} {
+		f := newTestFleet(t, test.budgets...)
+		f.runWithLateLosses(test.delay, func(name string) {
+			delete(f.agents, name)
+			if f.isStopped[name] = test.isShutdown; test.hasNewLeaders {
+				f.planner = nil
+			}
+		})
+		testsupport.AssertEqual(t, test.name, []any{f.Rollout.IsReversing, f.Rollout.ForwardStageCount}, []any{true, test.expectedStageCount})
+	}
+}
+
+func TestEarlierHostsWithoutTheValueAreLostOnlyIfTheyHadVanished(t *testing.T) {
+	for _, hasVanished := range []bool{false, true} {
+		f := newTestFleet(t, 6)
+		f.runFor(150)
+		connected := maps.Clone(f.agents)
+		if hasVanished {
+			f.disconnectStages(1)
+		}
+		f.runFor(30)
+		f.agents = connected
+		for name, record := range f.Records {
+			if record.Stage == 0 {
+				f.Records[name], _ = ApplyReport(f.Rollout, record, Report{})
+			}
+		}
+		f.runFor(1000)
+		testsupport.AssertEqual(t, "IsReversing", f.Rollout.IsReversing, hasVanished)
+	}
+}
+
+func TestLossesOfBothGroupsDoNotAddUp(t *testing.T) {
+	f := newTestFleet(t, 4)
+	f.Rollout.Services, f.Policy.MaxServicePercent = []string{"api"}, 100*spec.One
+	for index := range 60 {
+		f.connectHost("api", index)
+	}
+	// Each of the first stages loses a third of the hosts of either group.
+	for range 4 {
+		f.runFor(30)
+		countsByIsUpdated := map[bool]int{}
+		for _, name := range slices.Sorted(maps.Keys(f.agents)) {
+			isUpdated := f.Records[name].IsUpdated
+			if countsByIsUpdated[isUpdated]++; countsByIsUpdated[isUpdated]%3 == 2 {
+				delete(f.agents, name)
+			}
+		}
+		f.runFor(92)
+	}
+	f.planner = nil
+	f.runFor(1000)
+	testsupport.AssertEqual(t, "IsReversing and HasEnded", []bool{f.Rollout.IsReversing, f.Rollout.HasEnded()}, []bool{false, true})
+}
+
+func TestEvictionOfAllEarlierHostsReversesTheLastStage(t *testing.T) {
+	f := newTestFleet(t, 6)
+	f.runFor(400)
+	f.removeHosts("scale-down", func(record HostRecord) bool { return record.Stage < 3 })
+	f.runFor(400)
+	testsupport.AssertEqual(t, "IsReversing", f.Rollout.IsReversing, true)
+}
+
+func TestEvictionsInAllStagesReverseTheLastOne(t *testing.T) {
+	f := newTestFleet(t, 6)
+	f.runFor(400)
+	f.removeHosts("scale-down", func(record HostRecord) bool { return record.Zone != "0" })
+	f.runFor(400)
+	knownbug.Expect(t, "last-evictions-equal-scale-down", !f.Rollout.IsReversing, "16 of 24 hosts were evicted without replacements")
 }

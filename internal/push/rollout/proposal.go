@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // Checkpoint is the planner's state in the ledger, from which a new leader continues. Its
@@ -40,6 +41,8 @@ type Absences struct {
 	// Listed counts the hosts of earlier stages, and Other the remaining members of the recording.
 	Listed map[string]int `json:"listed,omitempty"`
 	Other  map[string]int `json:"other,omitempty"`
+	// Excess is the number of listed hosts that were lost beyond the rates of the comparison group. It can be fractional or negative.
+	Excess map[string]spec.Ratio `json:"excess,omitempty"`
 }
 
 // Action is what a Proposal asks of the ledger.

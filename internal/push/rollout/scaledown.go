@@ -22,10 +22,36 @@ func (b *evidenceBuilder) findScaledDownHosts(service *serviceInventory) (indexe
 			indexes = append(indexes, index)
 		}
 	}
-	if hasRemainingControl && !hasLostControl {
+	if !hasLostControl && (hasRemainingControl || b.isStageSpared(service, len(indexes))) {
 		return nil
 	}
 	return indexes[min(joinedCount, len(indexes)):]
+}
+
+// minSparingChance is the significance level of health's checks.
+const minSparingChance = 1.0 / 181
+
+// isStageSpared reports whether service has lost no host of the current stage, although removedCount random removals
+// would hit one. These hosts got the value last, so they stand in for a comparison group. Hosts that joined
+// during the rollout do not count, because a scale-down may prefer old ones.
+func (b *evidenceBuilder) isStageSpared(service *serviceInventory, removedCount int) bool {
+	chance, remainingCount, sparedCount := 1.0, 0, 0
+	for index, entry := range b.entries {
+		host := &service.hosts[index]
+		switch {
+		case host.agent == nil && entry.Cohort == health.CohortStage:
+			return false
+		case host.agent != nil && host.isOriginal:
+			remainingCount++
+			if entry.Cohort == health.CohortStage {
+				sparedCount++
+			}
+		}
+	}
+	for index := range sparedCount {
+		chance *= float64(remainingCount-index) / float64(remainingCount+removedCount-index)
+	}
+	return chance < minSparingChance
 }
 
 func (b *evidenceBuilder) isDecommissioned(host *observedHost) bool {

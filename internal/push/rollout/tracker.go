@@ -17,6 +17,8 @@ type observedHost struct {
 	report *twinv1.HealthReport
 	// stageCount is the number of stages that had started when the host was last connected.
 	stageCount int
+	// abruptLossStageCount is that number when the host last disconnected without a shutdown, or 0.
+	abruptLossStageCount int
 	// joinStageCount is that number when this planner first saw its agent.
 	joinStageCount int
 	// writeFailureStageCount is that number at the host's last failure to write a stage, or 0.
@@ -84,6 +86,8 @@ func (t *hostTracker) updateHosts(observation *Observation) {
 		}
 		if host.agent != nil {
 			host.stageCount, host.wasConnected, host.hasLeftRecording = r.CountStages(), true, false
+		} else if host.wasConnected && !t.agents.IsStopped[host.record.Name] {
+			host.abruptLossStageCount = host.stageCount
 		}
 	})
 	if t.firstStageCount == r.CountStages() && r.Checkpoint.Absences != nil {

@@ -1,0 +1,71 @@
+package rollout
+
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/health"
+)
+
+// lossCounts counts the hosts that a group had at the start of the current stage, and those among them that it has lost since.
+type lossCounts struct{ hostCount, lostCount int64 }
+
+// countEarlierLosses returns the hosts of earlier stages that service has lost in the current stage, and as many of those lost before as
+// the comparison group does not explain. It also sets the service's excessLosses. scaledDown is the result of findScaledDownHosts.
+func (b *evidenceBuilder) countEarlierLosses(service *serviceInventory, scaledDown []int) health.Losses {
+	var recent, past health.Losses
+	var updated, control lossCounts
+	var recentAbruptCount int64
+	stageCount := b.Rollout.CountStages()
+	for index, entry := range b.entries {
+		host := &service.hosts[index]
+		_, isScaledDown := slices.BinarySearch(scaledDown, index)
+		isEarlier, isOther := entry.Cohort == health.CohortEarlier, entry.Cohort == health.CohortOther
+		isLost := entry.State == health.StateLost || entry.State == health.StateReimaged
+		isAbrupt := !b.Agents.IsStopped[host.record.Name]
+		// An edit also removes the value, so a reimaged host counts only if it had vanished.
+		isRecent := host.agent == nil && host.stageCount == stageCount || host.abruptLossStageCount == stageCount
+		group := &updated
+		if isOther {
+			group = &control
+		}
+		switch {
+		case isScaledDown || isOther && !host.isOriginal && host.joinStageCount == stageCount:
+		case !isLost:
+			group.hostCount++
+		case isRecent:
+			group.hostCount, group.lostCount = group.hostCount+1, group.lostCount+1
+			if isEarlier {
+				addLoss(&recent, isAbrupt)
+			}
+			if isAbrupt && !isOther {
+				recentAbruptCount++
+			}
+		case isEarlier:
+			addLoss(&past, isAbrupt)
+		}
+	}
+	var excess spec.Ratio
+	if absences := b.Rollout.Checkpoint.Absences; absences != nil {
+		// Some of those hosts may have returned.
+		excess = min(absences.Excess[service.name], spec.Ratio(past.Count)*spec.One)
+	}
+	pastCount := max(0, int64((excess+spec.One/2)/spec.One))
+	if control.hostCount > 0 {
+		excess += spec.Ratio(updated.lostCount)*spec.One - spec.Ratio(updated.hostCount*control.lostCount)*spec.One/spec.Ratio(control.hostCount)
+	} else {
+		// Without a comparison group, an autoscaler's removals would add up.
+		excess += spec.Ratio(recentAbruptCount) * spec.One
+	}
+	if excess != 0 {
+		b.excessLosses[service.name] = excess
+	}
+	return health.Losses{Count: recent.Count + pastCount, AbruptCount: recent.AbruptCount + min(pastCount, past.AbruptCount)}
+}
+
+func addLoss(losses *health.Losses, isAbrupt bool) {
+	losses.Count++
+	if isAbrupt {
+		losses.AbruptCount++
+	}
+}
