@@ -72,3 +72,28 @@ func TestRevertThatARestoreLostCanBeRepeated(t *testing.T) {
 	c.revertRollout(id)
 	c.waitForDriftCount(0)
 }
+
+func TestRevertOfAPushOverALostRolloutRestoresItsValueAsDrift(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	hosts, backup := listHosts("api"), c.Directory.Join("backup.zip")
+	c.completeChange("set: {mode: slow}")
+	c.runCommand("backup", "create", backup)
+	c.completeChange("set: {mode: fast}")
+	c.agents[hosts[0]].Kill()
+	delete(c.agents, hosts[0])
+	c.restoreBackup(backup)
+	c.waitForDriftCount(hostsPerService - 1)
+	c.runCommand("rollout", "resume", "--all")
+	rehearsal := c.rehearseChange("set: {mode: faster, threads: 12}", fastPlan)
+	c.runCommand("approve", rehearsal.ID, "--reason", "the drift comes from a lost rollout")
+	id := c.startRollout(rehearsal.ID)
+	c.waitForStatus(id, api.RolloutComplete)
+	c.startAgent(hosts[0], "api")
+	c.waitForDriftCount(1)
+	c.revertRollout(id)
+	c.waitForValue("threads", "16", hosts...)
+	c.waitForValue("mode", "fast", hosts...)
+	c.waitForDriftCount(hostsPerService)
+	c.runCommand("config", "adopt", "api")
+	c.waitForDriftCount(0)
+}

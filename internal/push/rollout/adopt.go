@@ -44,10 +44,14 @@ func PlanAdoption(recording *Recording, service string, config *ServiceConfig, h
 		groups, behindHosts := map[adoptedValue]*adoptedGroup{}, map[string]behindValue{}
 		// peers holds the hosts that are not behind, by their desired value, and zoneValues the values that they keep, by zone.
 		peers, zoneValues := map[zoneValue][]string{}, map[string][]Value{}
+		isLost := slices.ContainsFunc(hosts, func(host HostConfig) bool { return host.Keys[key].IsWriteLost })
 		for index := range hosts {
 			host := &hosts[index]
 			_, isOverwritten := findParent(adoption.ResolveHost(host.Name, host.Zone), key)
 			value, needsSetting := desired[index].selectAdoptedValue(host, key, isOverwritten)
+			if isLost && host.IsJoinDeferred && !value.isPushed && !needsSetting {
+				continue // The host gets the committed value once it is verified.
+			}
 			if groups[value] == nil {
 				groups[value] = &adoptedGroup{hosts: map[string]int64{}, driftedHosts: map[string]int64{}}
 			}

@@ -32,7 +32,8 @@ func (h *reconciler) reconcileCommitted() {
 		h.lackingKeys, haltedEnd = append(h.lackingKeys, keys...), min(haltedEnd, skipped.EndSequence)
 	}
 	h.reopenHeldStages(skippedKeys, broughtKeys)
-	if len(exemptKeys)+len(h.lackingKeys) == 0 && !h.isBehind {
+	adoptedKeys := h.listLackingAdoptedKeys(exemptKeys)
+	if len(exemptKeys)+len(h.lackingKeys)+len(adoptedKeys) == 0 && !h.isBehind {
 		h.finishJoin()
 	}
 	h.isBehind = h.isBehind || len(pendingKeys) > 0 || len(exemptKeys) == 0 && len(h.lackingKeys) > 0
@@ -47,6 +48,7 @@ func (h *reconciler) reconcileCommitted() {
 		h.reconcileCatchUps(pendingKeys, haltedEnd)
 	}
 	h.recordLackingKeys()
+	h.permitAdoptedKeys(adoptedKeys)
 }
 
 // listLackingKeys returns the keys in which the host lacks its base config, by findSource. A key that no rollout can write becomes drift.

@@ -62,6 +62,8 @@ type KeyState struct {
 	DriftValue Value `json:"drift_value,omitempty"`
 	// IsWriteLost is true if the agent wrote DriftValue under a permit that a restore has discarded. It is false before ledger version 3.
 	IsWriteLost bool `json:"write_lost,omitempty"`
+	// Lost is the lost write that a rollout has overwritten. It is zero before ledger version 3.
+	Lost LostValue `json:"lost,omitzero"`
 	// IsSecret is true if the agent was told that the key is secret. It is false before ledger version 3.
 	IsSecret bool `json:"secret,omitempty"`
 	// Fallbacks is in rising order of Sequence. It is empty before ledger version 3.
@@ -120,6 +122,8 @@ type DesiredConfig struct {
 	expected map[string]Value
 	// required holds the keys of expected whose absence from the file is drift too.
 	required []string
+	// lost holds each KeyState.Lost of the host that is not zero.
+	lost map[string]LostValue
 }
 
 // HostResolver computes the desired config of one service's hosts.
@@ -155,9 +159,10 @@ func (r *HostResolver) ResolveHost(member Member) DesiredConfig {
 }
 
 // ResolveAgent is ResolveHost for a record that may be that of a controller's agent, which gets no secret
-// of the service's hosts.
+// of the service's hosts. It includes the host's lost values.
 func (r *HostResolver) ResolveAgent(host *HostConfig) DesiredConfig {
 	desired := r.ResolveHost(host.Member)
+	desired.lost = host.listLostValues()
 	if host.IsController {
 		maps.DeleteFunc(desired.pushed, func(key string, setting Setting) bool {
 			return isSecretSetting(r.fleet, setting) && !spec.IsControllerKey(key)
@@ -175,13 +180,13 @@ func (d *DesiredConfig) ListSettings() []Setting { return slices.Collect(maps.Va
 
 // findSetting returns the pushed setting of key. It may follow from that of a mapping of which key is a member.
 func (d *DesiredConfig) findSetting(key string) (setting Setting, isPushed bool) {
-	if setting, isPushed = d.pushed[key]; isPushed {
-		return setting, true
+	if setting, isPushed = d.pushed[key]; !isPushed {
+		if setting, isPushed = findParent(d.pushed, key); isPushed {
+			setting.Key, setting.Value, setting.Old = key, setting.Value.getMember(setting.Key, key), ""
+		}
 	}
-	if setting, isPushed = findParent(d.pushed, key); isPushed {
-		setting.Key, setting.Value, setting.Old = key, setting.Value.getMember(setting.Key, key), ""
-	}
-	return setting, isPushed
+	setting = d.lost[key].replaceSetting(key, setting)
+	return setting, setting.Key != ""
 }
 
 // GetSetting returns the setting that a key of host should have.

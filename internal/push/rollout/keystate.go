@@ -54,9 +54,11 @@ func (h *reconciler) observeKeys(previous *HostConfig, watched []string) {
 	if len(newKeys) > 0 {
 		h.updateFingerprints()
 	}
+	h.updateLostValues(newKeys)
 	for key, state := range h.host.Keys {
 		h.storeState(key, state)
 	}
+	h.releaseLostValues()
 	h.keepPartlyReplacedRollouts()
 }
 
@@ -96,6 +98,10 @@ func (h *reconciler) observeKnownKey(key string, previous *HostConfig) KeyState 
 	if isUnchanged && isHeld && !state.HasDrifted && h.getRollout(setting.Rollout).Sequence > h.getRollout(state.Rollout).Sequence {
 		// A rollout has set the value that the host had, which skips the missed ones without a write.
 		state.Fallbacks = h.addFallback(key, setting, setting.Rollout)
+	}
+	if !isUnchanged && isHeld {
+		// A lost write can have the value of a later rollout, whose revert must keep it.
+		state.IsWriteLost = state.Held != state.Permitted && h.isWriteLost(key, state)
 	}
 	if isUnchanged || isHeld {
 		return state
@@ -281,13 +287,16 @@ func (h *reconciler) storeState(key string, state KeyState) {
 	h.host.Keys[key] = state
 	isWriteLost := false
 	if h.desired.isHeld(&h.host, key) {
+		if (state.HasDrifted || state.IsWriteLost) && h.followsRestores(h.getRollout(setting.Rollout)) && h.isWriteLost(key, state) {
+			state.Lost = h.saveLostValue(key, state, setting)
+		}
 		state.HasDrifted, state.Rollout = h.desired.hasDrifted(&h.host, key), setting.Rollout
 		if !isPushed && held.part != "" {
 			state.Original = held.text // It has the current order of the members.
 		}
 		state.Fallbacks = h.selectFallbacks(state.Fallbacks, setting.Sequence)
 	} else if state.HasDrifted && h.hasWrittenValue(key, held.part.computeFingerprint()) {
-		isWriteLost = (state.IsWriteLost || state.Held != state.Permitted) && h.view.HasVersion3() && h.view.IsRestored()
+		isWriteLost = h.isWriteLost(key, state)
 		state = h.attributeUnknownWrite(key, held, state, isWriteLost)
 		if writtenAt := h.request.GetHeld()[key].GetWrittenUnixMs(); writtenAt > state.EditedUnixMilli && !held.isEdited && h.view.HasVersion3() {
 			state.EditedUnixMilli = writtenAt
@@ -319,14 +328,14 @@ func (h *reconciler) attributeUnknownWrite(key string, held heldValue, state Key
 		}
 	}
 	for _, layer := range h.config.Layers {
-		if layer.IsLocked && !layer.HasHost(h.host.Name) && hasHeldValue(layer.Settings) {
+		if layer.IsLocked && !layer.HasHost(h.host.Name) && hasHeldValue(layer.Settings) && !(isWriteLost && h.followsRestores(h.getRollout(layer.Rollout))) {
 			state.Rollout = layer.Rollout
 		}
 	}
 	desired, _ := h.desired.findSetting(key)
 	if r := h.getRollout(state.Rollout); r.IsReversing && r.Sequence > desired.Sequence {
 		// Any other value is that of a rollout after the backup, which the revert leaves in place.
-		if state.HasDrifted = isWriteLost && !hasHeldValue(h.view.ListRolloutSettings(r.ID, h.host.Service)); state.HasDrifted {
+		if state.HasDrifted = isWriteLost && (h.followsRestores(r) || !hasHeldValue(h.view.ListRolloutSettings(r.ID, h.host.Service))); state.HasDrifted {
 			state.Rollout = desired.Rollout
 		}
 	}

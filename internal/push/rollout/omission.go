@@ -12,9 +12,9 @@ import (
 type Omissions struct {
 	// Rollouts holds the sorted IDs of the stopped rollouts.
 	Rollouts []string
-	// Settings holds, by host, the values that replace theirs, with the highest Sequence.
+	// Settings holds, by host, the values that replace theirs and the lost values that the revert gives back, with the highest Sequence.
 	Settings map[string][]Setting
-	// NeedsRehearsal is true if there are such values, or if an earlier revert has left a host without a rollout.
+	// NeedsRehearsal is true if there are stopped rollouts, or if an earlier revert has left a host without a rollout.
 	NeedsRehearsal bool
 }
 
@@ -26,6 +26,13 @@ func PlanOmissions(view View, recording *Recording, r *Rollout, hosts []HostConf
 		for key, state := range host.Keys {
 			if holder := h.getRollout(state.Rollout); (holder.ID == r.ID || holder.IsReversing) && len(state.Fallbacks) > 0 {
 				settings[key], _ = h.findCommittedSetting(key, func(setting Setting) bool { return setting.Rollout != r.ID && setting.Sequence < holder.Sequence })
+			}
+		}
+		for _, key := range slices.Sorted(maps.Keys(host.Keys)) {
+			if lost := host.Keys[key].Lost; lost.Sequence == r.Sequence {
+				setting := Setting{Key: key, Value: lost.Value, IsSecret: lost.IsSecret, Sequence: math.MaxUint64}
+				omissions.Settings[host.Name] = append(omissions.Settings[host.Name], setting)
+				delete(settings, key)
 			}
 		}
 		var stoppedIDs []string

@@ -45,6 +45,8 @@ type View interface {
 	ListRolloutSettings(rolloutID, service string) []Setting
 	// IsRestored is true if the ledger descends from a backup.
 	IsRestored() bool
+	// CountRestoreHalts returns a number that rises with each restore, and is 0 before the first.
+	CountRestoreHalts() int
 	// ListRevertsAfterRestore returns the IDs of the recent rollouts that started before a restored backup, and were reverted after it.
 	ListRevertsAfterRestore() []string
 	// ListMigratedReverts returns the IDs of the reverted rollouts that started in ledger version 1, oldest first.

@@ -272,6 +272,10 @@ func (h *reconciler) addPermitStage(stage *twinv1.PermitStage) {
 // permitSetting adds the value of setting to the permit, for a stage of the rollout with stagingID. The zero setting stands for the host's own value.
 func (h *reconciler) permitSetting(key string, setting Setting, stagingID string) {
 	state := h.host.Keys[key]
+	if state.IsWriteLost && setting.Sequence > 0 {
+		state.Lost = h.saveLostValue(key, state, setting)
+	}
+	setting = state.Lost.replaceSetting(key, setting)
 	h.permitsSecret = h.permitsSecret || setting.Value != "" && isSecretSetting(&h.recording.Config, setting)
 	if setting.Key == "" {
 		setting = Setting{Value: state.Original}

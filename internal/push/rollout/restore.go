@@ -18,7 +18,7 @@ func IsRestoreHalt(halt *twinv1.Halt) bool { return strings.HasPrefix(halt.GetId
 type LostWrites struct {
 	// Host has such a value in Key, which is one of the rollout's, and the revert would write another key or host. Both are empty if there is none.
 	Host, Key string
-	// HasOtherKey is true if a host has such a value in a key that the rollout does not have.
+	// HasOtherKey is true if a host has such a value in a key that the rollout does not have, or in any key if the rollout started after the restore.
 	HasOtherKey bool
 }
 
@@ -33,7 +33,7 @@ func FindLostWrites(view View, recording *Recording, r *Rollout, hosts []HostCon
 		for _, key := range slices.Sorted(maps.Keys(host.Keys)) {
 			state := host.Keys[key]
 			isLost := state.IsWriteLost && desired.hasDrifted(&host, key)
-			if !overlapsHostKey(own, &host, key) {
+			if !overlapsHostKey(own, &host, key) || h.followsRestores(r) {
 				writes.HasOtherKey = writes.HasOtherKey || isLost
 				continue
 			}
@@ -76,7 +76,7 @@ func (h *reconciler) keepPartlyReplacedRollouts() {
 	for key, state := range h.host.Keys {
 		desired, _ := h.desired.findSetting(key)
 		r := h.getRollout(state.Rollout)
-		if state.HasDrifted || !r.IsReversing || r.Sequence <= desired.Sequence || h.desired.isHeld(&h.host, key) {
+		if state.HasDrifted || !r.IsReversing || r.Sequence <= desired.Sequence || h.desired.isHeld(&h.host, key) || h.followsRestores(r) {
 			continue
 		}
 		settings := h.view.ListRolloutSettings(r.ID, h.host.Service)
@@ -87,21 +87,92 @@ func (h *reconciler) keepPartlyReplacedRollouts() {
 	}
 }
 
-// ListLostSettings returns the settings of a layer that gives host those of its lost writes that a new rollout with settings would overwrite.
-func (c *ServiceConfig) ListLostSettings(host *HostConfig, settings []Setting) (lost []Setting) {
-	desired := (&HostResolver{config: *c, compared: map[string]Value{}}).ResolveHost(host.Member)
-	for _, key := range desired.listKeys(host) {
-		state, setting := host.Keys[key], Setting{Key: key}
-		hasDrifted := state.HasDrifted && !desired.isHeld(host, key)
-		// The setting of a mapping replaces those of its members, which follow it in this order.
-		isMember := slices.ContainsFunc(lost, func(parent Setting) bool { return ContainsKey(parent.Key, key) })
-		if isMember || hasDrifted && state.IsWriteLost && overlapsHostKey(settings, host, key) && len(c.ListLocks([]Setting{setting})) == 0 {
-			previous := desired.GetSetting(host, key)
-			if setting.Value, setting.IsSecret, setting.Rollout = previous.Value, previous.IsSecret, c.ResolveHost("", "")[key].Rollout; hasDrifted {
-				setting.Value = state.DriftValue
+// followsRestores reports whether r started after the ledger's last restore. No lost write is then r's own, or builds on r.
+func (b *grantBuilder) followsRestores(r *Rollout) bool {
+	return r.RestoreHaltCount > 0 && r.RestoreHaltCount == b.view.CountRestoreHalts()
+}
+
+// isWriteLost reports whether the agent wrote the value of key under a permit that a restore has discarded.
+func (h *reconciler) isWriteLost(key string, state KeyState) bool {
+	return (state.IsWriteLost || state.Held != state.Permitted) && h.hasWrittenValue(key, state.Held) && h.view.HasVersion3() && h.view.IsRestored()
+}
+
+// LostValue is a lost write that a rollout has overwritten. The host returns to it instead of any earlier setting, and it is then drift again.
+type LostValue struct {
+	Value    Value `json:"value,omitempty"`
+	IsSecret bool  `json:"secret,omitempty"`
+	// Rollout is KeyState.Rollout before the overwrite.
+	Rollout string `json:"rollout,omitempty"`
+	// Sequence is that of the setting that overwrote Value.
+	Sequence uint64 `json:"sequence"`
+}
+
+// replaceSetting gives the lost value to a setting of key that precedes the overwrite. The zero setting stands for the host's own value.
+func (v LostValue) replaceSetting(key string, setting Setting) Setting {
+	if setting.Sequence < v.Sequence {
+		setting.Key, setting.Value, setting.IsSecret = key, v.Value, setting.IsSecret || v.IsSecret
+	}
+	return setting
+}
+
+func (h *HostConfig) listLostValues() (values map[string]LostValue) {
+	for key, state := range h.Keys {
+		if state.Lost.Sequence > 0 {
+			if values == nil {
+				values = map[string]LostValue{}
 			}
-			lost = append(lost, setting)
+			values[key] = state.Lost
 		}
 	}
+	return values
+}
+
+// saveLostValue returns KeyState.Lost for a key whose lost write setting replaces. An adoption replaces it for good.
+func (h *reconciler) saveLostValue(key string, state KeyState, setting Setting) LostValue {
+	if setting.Sequence != h.getRollout(setting.Rollout).Sequence || setting.Sequence < state.Lost.Sequence {
+		return state.Lost
+	}
+	lost := LostValue{Value: h.decodeHeldValue(key).text, IsSecret: state.IsSecret || setting.IsSecret, Sequence: setting.Sequence}
+	if h.getRollout(state.Rollout).Sequence < setting.Sequence {
+		lost.Rollout = state.Rollout
+	}
 	return lost
+}
+
+// updateLostValues gives each of the sorted newKeys its part of a mapping's lost value, and drops the lost values of reverted rollouts.
+func (h *reconciler) updateLostValues(newKeys []string) {
+	for _, key := range newKeys {
+		if parentKey, found := h.host.findParentKey(key); found && h.host.Keys[parentKey].Lost.Sequence > 0 {
+			state := h.host.Keys[key]
+			state.Lost = h.host.Keys[parentKey].Lost
+			state.Lost.Value = state.Lost.Value.getMember(parentKey, key)
+			h.host.Keys[key] = state
+		}
+	}
+	for key, lost := range h.host.listLostValues() {
+		if !h.getRollout(lost.Rollout).IsReversing {
+			continue
+		}
+		reverted, found := h.findSettingIn(h.view.ListRolloutSettings(lost.Rollout, h.host.Service), key)
+		if state := h.host.Keys[key]; found && h.host.selectPart(key, reverted.Value) == h.host.selectPart(key, lost.Value) {
+			state.Lost = LostValue{}
+			h.host.Keys[key] = state
+		}
+	}
+	h.desired.lost = h.host.listLostValues()
+}
+
+// releaseLostValues drops the lost value of each key that has no value of the overwriting or a later rollout. If the file has it, it is a lost write again.
+func (h *reconciler) releaseLostValues() {
+	for key, lost := range h.host.listLostValues() {
+		state := h.host.Keys[key]
+		if h.getRollout(state.Rollout).Sequence >= lost.Sequence {
+			continue
+		}
+		if state.Lost = (LostValue{}); state.Held == h.host.selectPart(key, lost.Value).computeFingerprint() {
+			state.Rollout, state.HasDrifted, state.IsWriteLost = lost.Rollout, true, true
+		}
+		delete(h.desired.lost, key)
+		h.storeState(key, state)
+	}
 }

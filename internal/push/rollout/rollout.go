@@ -106,6 +106,8 @@ type Rollout struct {
 
 	// CatchUpVerdicts admits catch-up stages under a policy whose scenarios the last stage did not have.
 	CatchUpVerdicts VerdictSource `json:"catch_up_verdicts,omitzero"`
+	// RestoreHaltCount is the result of View.CountRestoreHalts at the start.
+	RestoreHaltCount int `json:"restore_halt_count,omitempty"`
 	// IsReopened is true if the rollout had ended before its revert.
 	IsReopened bool `json:"reopened,omitempty"`
 	// IsRevertRehearsed is true if the revert has passed with the values that the hosts then held.

@@ -109,3 +109,25 @@ func TestExcludedHostKeepsAllOfItsPreviousConfigOrNone(t *testing.T) {
 		f.assertState(f.hosts[0], expected, "")
 	}
 }
+
+func TestVerifiedHostCatchesUpWithAdoptedValues(t *testing.T) {
+	for _, isAdoptedFirst := range []bool{true, false} {
+		f := newFileFleet(t, nil, "{}", "{}")
+		f.pushLogin("1")
+		adoptLostWrite := func() {
+			f.applyLostWrite(f.hosts[0], "a", "1")
+			f.applyLostWrite(f.hosts[1], "a", "1")
+			f.adoptDrift()
+		}
+		if isAdoptedFirst {
+			adoptLostWrite()
+		}
+		h := f.addUnverifiedHost()
+		if f.pushLogin("2"); !isAdoptedFirst {
+			adoptLostWrite()
+		}
+		f.recording.AddMember(rollout.Member{Name: "api-new", Service: "api"})
+		f.assertState(h, `{"a":1,"password":2,"user":2}`, "")
+		f.assertWrites(h, "[r2+!]")
+	}
+}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -108,7 +109,84 @@ func TestRevertRestoresALostWriteThatItsRolloutOverwrote(t *testing.T) {
 				f.endRollout(id)
 			}
 			f.revertRollouts(id)
-			f.assertState(f.hosts[0], `{"db":{"password":2,"port":1}}`, "")
+			f.assertState(f.hosts[0], `{"db":{"password":2,"port":1}}`, "api-0 [db.password] []")
+		}
+	}
+}
+
+func TestLostWriteIsDriftAfterARollback(t *testing.T) {
+	// The push has a new value, the lost one, or that of the backup.
+	for _, value := range []rollout.Value{"3", "2", "1"} {
+		for _, isComplete := range []bool{false, true} {
+			for _, stagedCount := range []int{0, 2} {
+				t.Run(fmt.Sprint(value, " ", isComplete, " ", stagedCount), func(t *testing.T) {
+					f := newFileFleet(t, nil, "{}", "{}")
+					f.pushValue("a", "1")
+					f.applyLostWrite(f.hosts[0], "a", "2")
+					f.pollHosts()
+					f.applyLostWrite(f.hosts[1], "a", "2") // This host reports only after the start.
+					id := f.startSettings(rollout.Setting{Key: "a", Value: value}, rollout.Setting{Key: "b", Value: "3"})
+					if f.runStage(id, f.hosts[:stagedCount]); isComplete {
+						f.endRollout(id)
+					}
+					f.pollHosts()
+					f.revertRollouts(id)
+					for _, h := range f.hosts {
+						f.assertState(h, `{"a":2}`, "api-0 [a] []; api-1 [a] []")
+					}
+					f.adoptDrift()
+					f.assertState(f.addHost("api-new", "{}"), `{"a":2}`, "")
+				})
+			}
+		}
+	}
+}
+
+func TestLateLostWriteDoesNotConflictWithTheRevertOfALaterPush(t *testing.T) {
+	f := newFileFleet(t, nil, "{}", "{}")
+	for _, h := range f.hosts {
+		f.applyLostWrite(h, "a", "2")
+	}
+	late := f.hosts[1]
+	late.isOffline = true
+	id := f.pushKeys("3", "a", "b")
+	late.isOffline = false
+	f.assertState(late, `{"a":2,"b":3}`, "api-1 [a] []")
+	_, hosts := f.readHostConfigs()
+	key := readState(f.stateMachine, func(view *View) string { return rollout.FindLostWrites(view, f.recording, f.getRollout(id), hosts).Key })
+	testsupport.AssertEqual(t, "conflicting key", key, "")
+	f.revertRollouts(id)
+	for _, h := range f.hosts {
+		f.assertState(h, `{"a":2}`, "api-0 [a] []; api-1 [a] []")
+	}
+}
+
+func TestLostValueOutlastsLaterRolloutsAndAbsences(t *testing.T) {
+	for _, isOffline := range []bool{false, true} {
+		f := newFileFleet(t, nil, `{"db":{"port":0,"user":0}}`, `{"db":{"port":0,"user":0}}`)
+		h := f.hosts[1]
+		f.applyLostWrite(h, "db", `{"port":2,"user":2}`)
+		first, second := f.pushValue("db", `{"port":3}`), f.pushValue("db.user", "4")
+		testsupport.AssertEqual(t, "rehearsed values", len(f.planOmissions(f.getRollout(first)).Settings["api-1"]), 2)
+		h.isOffline = isOffline
+		f.revertRollouts(second, first)
+		h.isOffline = false
+		f.assertState(h, `{"db":{"port":2,"user":2}}`, "api-1 [db db.user] []")
+	}
+}
+
+func TestRevertReachesLostStagesAfterARevertedFix(t *testing.T) {
+	for _, order := range [][]string{{"r2", "r1"}, {"r1", "r2"}} {
+		f := newFileFleet(t, nil, "{}", "{}")
+		id := f.startSettings(rollout.Setting{Key: "a", Value: "1"})
+		f.runStage(id, f.hosts[:1])
+		f.applyLostWrite(f.hosts[1], "a", "1")
+		f.pollHosts()
+		f.requireError(commitCommand(f.stateMachine, abortRolloutCommand, Intervention{Rollout: id}), nil)
+		f.pushValue("a", "2")
+		f.revertRollouts(order...)
+		for _, h := range f.hosts {
+			f.assertState(h, "{}", "")
 		}
 	}
 }

@@ -1,14 +1,11 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/kobaltline/twin/internal/push/rollout"
@@ -100,6 +97,9 @@ func (v *View) FollowsRestore(event Event) bool {
 // IsRestored implements rollout.View.
 func (v *View) IsRestored() bool { return len(v.listBackupTimes()) > 0 }
 
+// CountRestoreHalts implements rollout.View.
+func (v *View) CountRestoreHalts() int { return len(v.listBackupTimes()) }
+
 // listBackupTimes returns the time of each backup from which the ledger was restored.
 func (v *View) listBackupTimes() (backupTimes []time.Time) {
 	for halt := range scanRecords[rollout.HaltRecord](v, TableHalts, rollout.RestoreHaltPrefix) {
@@ -130,41 +130,4 @@ func (v *View) ListRevertsAfterRestore() (ids []string) {
 func (v *View) ListRolloutSettings(rolloutID, service string) []rollout.Setting {
 	edit, _ := getRecord[RolloutEdit](v, tableRolloutEdits, rolloutID+keySeparator+service)
 	return edit.Settings
-}
-
-// adoptLostWrites gives layers to the values that hosts got after a restored backup and that edits overwrite, so that a revert restores them.
-func (tx *transaction) adoptLostWrites(edits []ServiceEdit) {
-	if !tx.HasVersion3() || !tx.IsRestored() {
-		return
-	}
-	drifted := map[string][]rollout.HostConfig{}
-	for name := range tx.ScanDriftedHosts() {
-		host, _ := tx.GetHostConfig(name)
-		drifted[host.Service] = append(drifted[host.Service], host)
-	}
-	getSequence := sync.OnceValue(func() uint64 {
-		tx.incrementCounter(mixRevisionCounter)
-		return tx.advanceSequence(rolloutSequenceCounter)
-	})
-	for _, edit := range edits {
-		for _, service := range edit.Services {
-			if len(drifted[service]) == 0 {
-				continue
-			}
-			config, layers := tx.GetServiceConfig(service), map[string]rollout.Layer{}
-			for _, host := range drifted[service] {
-				for _, setting := range config.ListLostSettings(&host, edit.Settings) {
-					id := fmt.Sprintf("%q %q %t", setting.Key, setting.Value, setting.IsSecret)
-					if setting.Sequence = getSequence(); layers[id].Hosts == nil {
-						layers[id] = rollout.Layer{Settings: []rollout.Setting{setting}, Hosts: map[string]int64{}}
-					}
-					layers[id].Hosts[host.Name] = cmp.Or(host.Keys[setting.Key].EditedUnixMilli, tx.now.UnixMilli())
-				}
-			}
-			for _, id := range slices.Sorted(maps.Keys(layers)) {
-				config.Layers = append(config.Layers, layers[id])
-			}
-			tx.putServiceConfig(service, config)
-		}
-	}
 }

@@ -98,7 +98,6 @@ func applyStartRollout(tx *transaction, start RolloutStart) (none struct{}, err 
 			tx.abortRollout(&superseded, definition.StartedBy, "superseded by rollout "+definition.ID)
 		}
 	}
-	tx.adoptLostWrites(start.Edits)
 	r := &rollout.Rollout{
 		Definition: definition, Approval: tx.consumeApproval(start.ApprovalKey), TargetHostCount: start.TargetHostCount,
 		Sequence: tx.advanceSequence(rolloutSequenceCounter), StartedAt: tx.now,
@@ -110,6 +109,7 @@ func applyStartRollout(tx *transaction, start RolloutStart) (none struct{}, err 
 	}
 	if tx.HasVersion3() {
 		r.ContextDigest = tx.computeContextDigest(r.ID)
+		r.RestoreHaltCount = tx.CountRestoreHalts()
 		r.IsVerified = len(start.ApprovalReasons) == 0
 		r.RehearsesCompletion = slices.ContainsFunc(start.Edits, ServiceEdit.replacesController)
 	}
