@@ -159,7 +159,7 @@ func (d *DesiredConfig) selectAdoptedValue(host *HostConfig, key string, isOverw
 		}
 		return adoptedValue{host.selectPart(key, mapping.getMember(enclosingKey, key)), true}, true
 	case d.hasDrifted(host, key):
-		return adoptedValue{host.GetDriftValue(key), isPushed || isOverwritten || !d.isHeld(host, key)}, true
+		return adoptedValue{host.GetDriftValue(key), isPushed || isOverwritten || !d.isHeld(host, key) || host.Keys[key].Image.IsPushed}, true
 	case isPushed || isOverwritten:
 		return adoptedValue{host.selectPart(key, d.getValue(host, key)), true}, isOverwritten
 	}

@@ -50,6 +50,8 @@ type KeyState struct {
 	// IsOriginalUnknown is true if ledger version 2 may have assumed Original, and the agent has not confirmed it.
 	// The host then returns to no value, which is drift if fleet.yaml states one.
 	IsOriginalUnknown bool `json:"original_unknown,omitempty"`
+	// Image is zero before ledger version 3.
+	Image ImageValue `json:"image,omitzero"`
 	// EditedUnixMilli is when the ledger saw the file change to Original or DriftValue, or zero, as always before ledger version 3.
 	EditedUnixMilli int64 `json:"edited_unix_ms,omitempty"`
 	// Held and Permitted are the fingerprints of the value in the file, and of the one in the last permit.
@@ -70,6 +72,14 @@ type KeyState struct {
 	Fallbacks []Fallback `json:"fallbacks,omitempty"`
 	// Transition belongs to the permit for the last request. It is zero before ledger version 3.
 	Transition Transition `json:"transition,omitzero"`
+}
+
+// ImageValue describes KeyState.Original of a host that joined with a pushed value in its file.
+type ImageValue struct {
+	// IsPushed is true if no record shows the host's own value. Original is then the pushed one, which is drift once no rollout gives the host a value.
+	IsPushed bool `json:"pushed,omitempty"`
+	// IsSecret is true if that value is secret. The agent drops its own mark when a revert writes it back.
+	IsSecret bool `json:"secret,omitempty"`
 }
 
 // Transition holds KeyState.Rollout for a host that has not applied a permit, and for one that has.
@@ -195,7 +205,7 @@ func (d *DesiredConfig) GetSetting(host *HostConfig, key string) Setting {
 	if !isPushed {
 		setting = Setting{Key: key, Value: cmp.Or(d.expected[key], host.Keys[key].Original)}
 	}
-	setting.Value, setting.IsSecret = host.selectPart(key, setting.Value), setting.IsSecret || host.Keys[key].IsSecret
+	setting.Value, setting.IsSecret = host.selectPart(key, setting.Value), setting.IsSecret || host.Keys[key].IsSecret || host.Keys[key].Image.IsSecret
 	return setting
 }
 
@@ -224,7 +234,7 @@ func (d *DesiredConfig) hasDrifted(host *HostConfig, key string) bool {
 	case isCompared && state.Held == expected.computeFingerprint():
 		return false
 	case d.isHeld(host, key):
-		return expected != "" && (state.Held != Value("").computeFingerprint() || state.IsOriginalUnknown || slices.Contains(d.required, key))
+		return state.Image.IsPushed || expected != "" && (state.Held != Value("").computeFingerprint() || state.IsOriginalUnknown || slices.Contains(d.required, key))
 	}
 	return state.HasDrifted
 }

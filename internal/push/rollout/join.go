@@ -18,6 +18,7 @@ func (h *reconciler) startJoin(previous *HostConfig) {
 	}
 	for key, state := range h.host.Keys {
 		state.Rollout, state.Fallbacks, state.Transition, state.Lost = "", nil, Transition{}, LostValue{}
+		state.Image = ImageValue{}
 		h.host.Keys[key] = state
 	}
 }

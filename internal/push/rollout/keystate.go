@@ -115,9 +115,12 @@ func (h *reconciler) observeKnownKey(key string, previous *HostConfig) KeyState 
 	case isManaged && previous.HasOpenPermit && state.Held == state.Permitted:
 		state.HasDrifted = false
 	case isReimaged && h.findImageRollout(key, held) != "":
-		state = KeyState{Original: state.Original, Held: state.Held, Rollout: h.findImageRollout(key, held)}
+		state = KeyState{Original: state.Original, Image: state.Image, Held: state.Held, Rollout: h.findImageRollout(key, held)}
 	case isReimaged || !isManaged && !isUnknownWrite:
-		state = KeyState{Original: held.text, Held: state.Held, Permitted: state.Permitted}
+		if held.part != h.host.selectPart(key, state.Original) {
+			state.Image = ImageValue{}
+		}
+		state = KeyState{Original: held.text, Image: state.Image, Held: state.Held, Permitted: state.Permitted}
 	default:
 		state.HasDrifted = true
 	}
@@ -210,16 +213,16 @@ func (h *reconciler) observeImage(key string, held heldValue) KeyState {
 		// The removal of a mapping has no old values of its members.
 		state.Original = given
 	}
-	if given == "" && !oldest.IsSecret && !oldest.IsOldUnknown && !h.host.IsController && (oldest.Old == "" || spec.IsBuiltInKey(key)) {
-		// fleet.yaml does not state the key, so only the files that the rollout overwrote show its old value.
-		if originals := h.listOverwrittenValues(oldest.Rollout, key); len(originals) > 0 {
+	// No snapshot has the old value of a secret, or of a key that fleet.yaml does not state. Only the files that the rollout overwrote show it.
+	if !oldest.IsOldUnknown && !h.host.IsController && (oldest.IsSecret || given == "" && (oldest.Old == "" || spec.IsBuiltInKey(key))) {
+		originals := h.listOverwrittenValues(oldest.Rollout, key)
+		// The secret of a single host may be its own credential.
+		if len(originals) > 1 || len(originals) == 1 && !oldest.IsSecret {
 			state.Original = findMajority(originals, held.text)
 		}
-	}
-	if oldest.IsSecret && !oldest.IsOldUnknown && !h.host.IsController {
-		// No snapshot has the old value of a secret. That of a single host may be its own credential.
-		if originals := h.listOverwrittenValues(oldest.Rollout, key); len(originals) > 1 {
-			state.Original = findMajority(originals, held.text)
+		isHeld := func(original Value) bool { return h.host.selectPart(key, original) == held.part }
+		if isHeld(state.Original) && len(originals) > 0 && !slices.ContainsFunc(originals, isHeld) && h.view.HasVersion3() {
+			state.Image = ImageValue{IsPushed: true, IsSecret: history[index].IsSecret}
 		}
 	}
 	return state
@@ -236,7 +239,7 @@ func (h *reconciler) listOverwrittenValues(rolloutID, key string) (originals []V
 			}
 			isRead[name] = true
 			other, _ := h.view.GetHostConfig(name)
-			if state, found := other.Keys[key]; found && other.Service == h.host.Service && name != h.host.Name {
+			if state, found := other.Keys[key]; found && !state.Image.IsPushed && other.Service == h.host.Service && name != h.host.Name {
 				if originals = append(originals, state.Original); len(originals) == maxHostCount {
 					return originals
 				}

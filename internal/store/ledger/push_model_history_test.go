@@ -124,6 +124,7 @@ func (m *historyModel) runToEnd(r *historyRollout) {
 func (m *historyModel) revertChange(r *historyRollout) bool {
 	var err error = ErrRevertNeedsVerdicts
 	omissions := m.planOmissions(m.getRollout(r.id))
+	restored := readState(m.stateMachine, func(view *View) rollout.ServiceConfig { return view.GetRestoredConfigs(r.id)["api"] })
 	if !omissions.NeedsRehearsal {
 		err = commitCommand(m.stateMachine, revertRolloutCommand, Intervention{Rollout: r.id, Halts: []string{r.haltID}})
 	}
@@ -140,7 +141,10 @@ func (m *historyModel) revertChange(r *historyRollout) bool {
 	m.recordRehearsedStates()
 	for index, h := range m.hosts {
 		if isRehearsed {
-			m.recordRehearsedRevert(r, m.oracleHosts[index], h.readLeaves(), omissions.Settings[h.request.GetHost()])
+			// The server rehearses the revert with the aborted values that it gives back, and then with the omissions.
+			host := m.oracleHosts[index]
+			overrides := slices.Collect(maps.Values(restored.ResolveHost(host.name, host.zone)))
+			m.recordRehearsedRevert(r, host, h.readLeaves(), append(overrides, omissions.Settings[host.name]...))
 		}
 	}
 	return true
@@ -312,8 +316,8 @@ func TestRevertOfAnAbortedRolloutGivesARehearsedState(t *testing.T) {
 }
 
 func TestHostsGetOnlyRehearsedStates(t *testing.T) {
-	// In the further history, a revert omits rollouts on a host that is still joining.
-	for _, seed := range append(listModelSeeds(5), 400234) {
+	// In the further histories, a revert omits rollouts on a host that is still joining, and on one that gets back an aborted value.
+	for _, seed := range append(listModelSeeds(5), 400234, 700340) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			seeds := drawOperationSeeds(seed)
