@@ -331,7 +331,7 @@ func (h *reconciler) attributeUnknownWrite(key string, held heldValue, state Key
 		}
 	}
 	for _, layer := range h.config.Layers {
-		if layer.IsLocked && !layer.HasHost(h.host.Name) && hasHeldValue(layer.Settings) && !(isWriteLost && h.followsRestores(h.getRollout(layer.Rollout))) {
+		if layer.IsLocked && !layer.HasHost(h.host.Name) && hasHeldValue(layer.Settings) && (!isWriteLost || !h.followsRestores(h.getRollout(layer.Rollout))) {
 			state.Rollout = layer.Rollout
 		}
 	}
