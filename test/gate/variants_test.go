@@ -196,3 +196,11 @@ func TestRecordingDoesNotReflectAnAbortedValueAfterAnEdit(t *testing.T) {
 		return push.Set["first_load"] != "" && push.RemovedUnixMilli > editedAt.Add(time.Minute).UnixMilli() // A snapshot rounds it up to a sample.
 	}), false)
 }
+
+func TestRevertIsRehearsedAfterFleetYAMLChangesACaller(t *testing.T) {
+	c, saving := startClusterWithSaving(t)
+	c.storeRecordingWithCaller(snapshottest.Service{CPU: 1}, "services: {web: {call_factor: 3}}")
+	c.assertRefusal("its revert was rehearsed", "rollout", "revert", saving)
+	c.storeRecordingWithCaller(snapshottest.Service{CPU: 1}, "services: {web: {threads: 3}}")
+	c.revertRollout(saving)
+}

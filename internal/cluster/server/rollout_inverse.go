@@ -27,17 +27,14 @@ func (l *leaderState) invertRollout(ctx context.Context, pinned pinnedConfig, ro
 	} else if err != nil { // An unreadable change must not prevent its revert.
 		original.change = &spec.Change{}
 	}
-	started, err := l.topologies.getTopology(ctx, reverted.Snapshot)
-	if err != nil { // A prune may have deleted it.
-		started = recording
-	}
+	current := l.newRevertContext(ctx, reverted, recording)
 	err = l.readLedger(ctx, func(view *ledger.View) error {
 		policy, err := l.readPolicy(view)
 		if err != nil {
 			return err
 		}
 		edits := view.ListRolloutEdits(rolloutID)
-		updateOldDefaults(edits, &started.Config, &pinned.Config)
+		updateOldDefaults(edits, current.started, &pinned.Config)
 		if inverse, err = mix.InvertRollout(&recording.Fleet, reverted, edits); err != nil {
 			return err
 		}
@@ -48,8 +45,11 @@ func (l *leaderState) invertRollout(ctx context.Context, pinned pinnedConfig, ro
 		if inverse = pinned.Config.PinEnvelope(inverse, envelope); isUnmodelledChange(&pinned.Config, inverse) {
 			inverse.Accept = selectAcceptances(&recording.Fleet, original.change)
 		}
+		later := mix.LaterChanges{HasConnectedService: current.hasConnectedChange(view, policy.Envelope)}
 		for _, edit := range edits {
-			mix.AddRestoredCosts(inverse, &pinned.Fleet, reverted, edit, view.GetServiceConfig(edit.Service), policy.Envelope)
+			config := view.GetServiceConfig(edit.Service)
+			later.HasGivenValue = current.hasRestatedKey(edit.Service, config)
+			mix.AddRestoredCosts(inverse, &pinned.Fleet, reverted, edit, config, policy.Envelope, later)
 		}
 		return nil
 	})

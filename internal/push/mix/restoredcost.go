@@ -10,15 +10,36 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
+// LaterChanges says what has changed since a rollout's start, apart from the committed settings of one of its services.
+type LaterChanges struct {
+	// HasGivenValue is true after a change of a modelled key of that service in fleet.yaml.
+	HasGivenValue bool
+	// HasConnectedService is true after a modelled change of a service that calls connect with it.
+	HasConnectedService bool
+}
+
+// ComputeRestoredCPUCost returns the factor on the CPU of service that the revert of r's opaque keys was measured to have. It returns 0
+// without a measurement, and for a recording that began before r completed, which has samples with the restored cost.
+func ComputeRestoredCPUCost(fleet *snapshot.Fleet, r *rollout.Rollout, service string) spec.Ratio {
+	cost := r.Checkpoint.CPUCosts[service]
+	if cost.Factor <= 0 || r.CompletedAt.After(fleet.SampleTime(0)) {
+		return 0
+	}
+	return spec.One * spec.One / cost.Factor
+}
+
 // AddRestoredCosts extends inverse, which undoes r, by the CPU and the startup time that the opaque keys of edit were measured to save.
-// It omits a saving within tolerance, and one on which no later modelled setting of config can depend.
-func AddRestoredCosts(inverse *spec.Change, fleet *snapshot.Fleet, r *rollout.Rollout, edit ledger.RolloutEdit, config rollout.ServiceConfig, tolerance spec.Envelope) {
+// It omits a saving within tolerance, and one on which neither a later modelled setting of config nor later can depend.
+func AddRestoredCosts(
+	inverse *spec.Change, fleet *snapshot.Fleet, r *rollout.Rollout, edit ledger.RolloutEdit, config rollout.ServiceConfig, tolerance spec.Envelope, later LaterChanges,
+) {
 	isLater := func(setting rollout.Setting) bool {
 		return hasEffect(&fleet.Config, setting.Key) && setting.Corrects == nil && setting.CommittedAt.After(r.CompletedAt)
 	}
 	isOpaque := func(setting rollout.Setting) bool { return fleet.Config.IsOpaque(setting.Key) }
+	hasOwnChange := later.HasGivenValue || slices.ContainsFunc(config.Committed, isLater)
 	if _, isRecorded := fleet.FindService(edit.Service); !isRecorded || !inverse.TargetsService(edit.Service) ||
-		!slices.ContainsFunc(edit.Settings, isOpaque) || !slices.ContainsFunc(config.Committed, isLater) {
+		!slices.ContainsFunc(edit.Settings, isOpaque) || !hasOwnChange && !later.HasConnectedService {
 		return
 	}
 	added := spec.ScopedEdit{Services: spec.ServiceSet{Names: []string{edit.Service}}, Edit: spec.Edit{Multiply: map[string]spec.Ratio{}}}
@@ -33,11 +54,10 @@ func AddRestoredCosts(inverse *spec.Change, fleet *snapshot.Fleet, r *rollout.Ro
 			added.Multiply[key] = factor * spec.One / cmp.Or(envelope, spec.One)
 		}
 	}
-	addFactor("startup_time", computeRestoredStartupFactor(fleet, r, edit, config), tolerance.StartupTime, inverse.Envelope.StartupTime)
-	// A recording that began before r has samples with the restored cost.
-	if cost := r.Checkpoint.CPUCosts[edit.Service]; cost.Factor > 0 && !r.CompletedAt.After(fleet.SampleTime(0)) {
-		addFactor("cpu_cost", spec.One*spec.One/cost.Factor, tolerance.CPUCost, inverse.Envelope.CPUCost)
+	if hasOwnChange {
+		addFactor("startup_time", computeRestoredStartupFactor(fleet, r, edit, config), tolerance.StartupTime, inverse.Envelope.StartupTime)
 	}
+	addFactor("cpu_cost", ComputeRestoredCPUCost(fleet, r, edit.Service), tolerance.CPUCost, inverse.Envelope.CPUCost)
 	if len(added.Multiply) > 0 {
 		inverse.Edits = append(inverse.Edits, added)
 	}

@@ -34,7 +34,7 @@ func TestARevertRestoresTheMeasuredCostsThatALaterSettingMayNotBear(t *testing.T
 		edit := ledger.RolloutEdit{Service: "api", Settings: []rollout.Setting{{Key: "version", Old: "2", Value: "3"}}, Replaced: []rollout.Setting{replaced}}
 		inverse := recording.Config.PinEnvelope(testsupport.RequireValue(InvertRollout(&recording.Fleet, r, []ledger.RolloutEdit{edit})), envelope)
 		config := rollout.ServiceConfig{Committed: []rollout.Setting{{Key: test.laterKey, CommittedAt: recording.SampleTime(20)}}}
-		AddRestoredCosts(inverse, &recording.Fleet, r, edit, config, envelope)
+		AddRestoredCosts(inverse, &recording.Fleet, r, edit, config, envelope, LaterChanges{})
 		testsupport.RequireNoError(t, recording.NewChangeValidator().ValidateChange(inverse))
 		testsupport.AssertEqual(t, fmt.Sprint("factors of ", test), fmt.Sprint(inverse.GetEdit("api", "").Multiply), test.expected)
 	}
@@ -65,7 +65,21 @@ func TestARevertRestoresTheLastEarlierStartupTimeOnce(t *testing.T) {
 			config.Committed = append(config.Committed, slow)
 		}
 		inverse := testsupport.RequireValue(InvertRollout(&recording.Fleet, r, []ledger.RolloutEdit{edit}))
-		AddRestoredCosts(inverse, &recording.Fleet, r, edit, config, spec.Envelope{})
+		AddRestoredCosts(inverse, &recording.Fleet, r, edit, config, spec.Envelope{}, LaterChanges{})
 		testsupport.AssertEqual(t, fmt.Sprint("factors of ", test), fmt.Sprint(inverse.GetEdit("api", "").Multiply), test.expected)
+	}
+}
+
+func TestARevertRestoresTheMeasuredCostsAfterAChangeOfACallerOrOfFleetYAML(t *testing.T) {
+	recording := newRecording(t)
+	r := &rollout.Rollout{CompletedAt: recording.SampleTime(0), Checkpoint: rollout.Checkpoint{CPUCosts: map[string]rollout.CPUCost{"api": {Factor: spec.One / 2}}}}
+	replaced := rollout.Setting{Key: "version", Baseline: rollout.Baseline{StartupTime: rollout.StartupTime{Mean: 40 * spec.Second, Stated: 20 * spec.Second}}}
+	edit := ledger.RolloutEdit{Service: "api", Settings: []rollout.Setting{{Key: "version", Old: "2", Value: "3"}}, Replaced: []rollout.Setting{replaced}}
+	for later, expected := range map[LaterChanges]string{
+		{}: "map[]", {HasConnectedService: true}: "map[cpu_cost:2]", {HasGivenValue: true}: "map[cpu_cost:2 startup_time:2]",
+	} {
+		inverse := testsupport.RequireValue(InvertRollout(&recording.Fleet, r, []ledger.RolloutEdit{edit}))
+		AddRestoredCosts(inverse, &recording.Fleet, r, edit, rollout.ServiceConfig{}, spec.Envelope{}, later)
+		testsupport.AssertEqual(t, fmt.Sprint("factors after ", later), fmt.Sprint(inverse.GetEdit("api", "").Multiply), expected)
 	}
 }
