@@ -82,6 +82,7 @@ func TestPushKeepsTheOrderOfPlainNames(t *testing.T) {
 		{"jobs: [{name: a, host: b}]", "jobs: [{host: c, name: d}, {name: a, host: b}]", `"set"`},
 		{"jobs: [{name: a, host: b}, {host: c, name: d}]", "jobs: [{name: a, host: b}, {host: e, name: d}]", `"set"`},
 		{"jobs: [{name: a, host: b}, {host: c, name: d}]", "jobs: [{name: a, host: b}, {host: c, name: d, port: 1}]", `"set"`},
+		{"jobs: [{name: a, host: b, port: 1}, {host: c, name: d}]", "jobs: [{name: a, host: b}, {host: c, name: d}]", `"set"`},
 		{"{parse: {a: 1}, check: b}", "{parse: {b: 1}, check: b}", `"set"`},
 		{"{parse: false, check: false, emit: c}", "{parse: {b: 1}, check: {b: 1}, emit: c}", `"set"`},
 		{"{a: {k: 1}, b: {k: 1, m: 2}}", "{a: &x {k: 1}, b: {<<: *x, m: 3}}", `"set":{"b.m":3}`},

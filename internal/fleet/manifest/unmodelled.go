@@ -35,7 +35,35 @@ const (
 	// roleOwnPods affects the pods of the field's object, and roleOtherPods those of another.
 	roleOwnPods
 	roleOtherPods
+	// roleConstraint restricts the nodes of pods, and roleSpread distributes pods over nodes or zones.
+	roleConstraint
+	roleSpread
+	// roleInjectedLimit is a limit of a sidecar that a service mesh injects.
+	roleInjectedLimit
 )
+
+// podFieldRoles has the fields that place pods or size an injected sidecar. The first match holds.
+var podFieldRoles = []struct {
+	pattern *regexp.Regexp
+	role    capacityRole
+}{
+	{regexp.MustCompile(`\.nodeSelector\.(beta\.)?kubernetes\.io/os$`), roleNone},
+	{regexp.MustCompile(`\.(nodeName$|nodeSelector\.|affinity\.(node|pod)Affinity\.)`), roleConstraint},
+	// A required anti-affinity also limits the count of pods to that of nodes or zones.
+	{regexp.MustCompile(`\.affinity\.podAntiAffinity\.required`), roleOwnPods},
+	{regexp.MustCompile(`\.(topologySpreadConstraints$|affinity\.podAntiAffinity\.)`), roleSpread},
+	{regexp.MustCompile(`\.annotations\.(sidecar\.istio\.io/proxy(CPU|Memory)Limit|config\.linkerd\.io/proxy-(cpu|memory)-limit)$`), roleInjectedLimit},
+	{regexp.MustCompile(`\.annotations\.(sidecar\.istio\.io/proxyCPU|config\.linkerd\.io/proxy-cpu-request)$`), roleOwnPods},
+}
+
+func findPodFieldRole(path string) capacityRole {
+	for _, candidate := range podFieldRoles {
+		if candidate.pattern.MatchString(path) {
+			return candidate.role
+		}
+	}
+	return roleNone
+}
 
 func (o object) getCapacityRole(path string) capacityRole {
 	switch {
@@ -50,6 +78,8 @@ func (o object) getCapacityRole(path string) capacityRole {
 		return roleOtherPods
 	case capacityPathPattern.MatchString(path) && o.refersToWorkload():
 		return roleOtherPods
+	case findPodFieldRole(path) != roleNone && (o.isWorkload() || o.mayRunPods()):
+		return findPodFieldRole(path)
 	case o.isWorkload():
 		if strings.HasPrefix(path, podPath+"resources.") {
 			return roleOwnPods
@@ -80,11 +110,18 @@ func mayCutCapacity(before, after *Workload, name string) bool {
 	// A missing or invalid number counts as 0.
 	oldNumber, hadNumber := parseQuantity(formatScalar(before.fields[name]))
 	newNumber, _ := parseQuantity(formatScalar(after.fields[name]))
+	_, existed := before.otherObjects[newField.object]
+	_, exists := after.otherObjects[newField.object]
+	hasRunningPods := existed || !exists
 	switch role := max(oldField.role, newField.role); role {
 	case roleOwnPods:
-		_, existed := before.otherObjects[newField.object]
-		_, exists := after.otherObjects[newField.object]
-		return existed || !exists
+		return hasRunningPods
+	case roleConstraint:
+		return hasRunningPods && hasContent(after.fields[name])
+	case roleSpread:
+		return hasContent(before.fields[name])
+	case roleInjectedLimit: // Without the annotation, the mesh's default holds.
+		return hasRunningPods && (!hadNumber || newNumber < oldNumber)
 	case roleQuota:
 		return after.fields[name] != nil && (!hadNumber || newNumber < oldNumber)
 	case roleProbeTime:
@@ -94,6 +131,12 @@ func mayCutCapacity(before, after *Workload, name string) bool {
 	default:
 		return role == roleOtherPods
 	}
+}
+
+// hasContent is false for a missing value and an empty list.
+func hasContent(value any) bool {
+	items, isList := value.([]any)
+	return value != nil && (!isList || len(items) > 0)
 }
 
 // shortensSidecarProbe is false for the main container, whose probes are modelled, and whose fields have names without a prefix.

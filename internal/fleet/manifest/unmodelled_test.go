@@ -287,3 +287,25 @@ func TestAutoscalerOfOnlyMemoryIsNotEnabled(t *testing.T) {
 		{testDeployment + memory, testDeployment + testAutoscaler, `"set":{"autoscaler.enabled":true`},
 	})
 }
+
+func TestDiffNamesEditsOfPlacementAndOfInjectedSidecars(t *testing.T) {
+	const zone, spread = "nodeSelector: {topology.kubernetes.io/zone: a}, ", "topologySpreadConstraints: [{maxSkew: 1}], "
+	const affinity = "affinity: {nodeAffinity: {requiredDuringSchedulingIgnoredDuringExecution: {nodeSelectorTerms: [{}]}}}, "
+	formatDeployment := func(annotations, fields string) string {
+		return formatObject("apps/v1", "Deployment", "selector: {}, template: {metadata: {annotations: {"+annotations+"}}, spec: {"+fields+"containers: [{name: cart}]}}")
+	}
+	for _, test := range []struct{ from, to, expected string }{
+		{"", zone, "pod.nodeSelector.topology.kubernetes.io/zone"},
+		{"", affinity, "pod.affinity.nodeAffinity.requiredDuringSchedulingIgnoredDuringExecution.nodeSelectorTerms"},
+		{spread, "", "pod.topologySpreadConstraints"},
+		{zone + affinity, "", ""},
+		{"topologySpreadConstraints: [], ", spread, ""},
+		{"", "nodeSelector: {kubernetes.io/os: linux}, tolerations: [{key: a}], ", ""},
+	} {
+		assertUnmodelledFields(t, formatDeployment("", test.from), formatDeployment("", test.to), test.expected)
+	}
+	const limit = "sidecar.istio.io/proxyCPULimit"
+	for annotation, expected := range map[string]string{limit + ": 10m": "pod.metadata.annotations." + limit, "a: b": "pod.metadata.annotations." + limit, limit + ": '2'": ""} {
+		assertUnmodelledFields(t, formatDeployment(limit+": '1'", ""), formatDeployment(annotation, ""), expected)
+	}
+}

@@ -130,3 +130,28 @@ func TestLongerIntervalMayMissAShortLivedPod(t *testing.T) {
 		testsupport.RequireNoError(t, err)
 	}
 }
+
+func TestTaintedNodeHasSparesOnlyIfAllWorkloadsTolerateIt(t *testing.T) {
+	taints := map[string]string{
+		"tolerated": `key="pool",effect="NoSchedule"`, "preferred": `key="spot",effect="PreferNoSchedule"`,
+		"dedicated": `key="gpu",effect="NoSchedule"`, "unreachable": `key="node.kubernetes.io/unreachable",effect="NoExecute"`,
+	}
+	url := startPrometheusWith(t, func(minute int) map[string]float64 {
+		values := map[string]float64{}
+		for namespace, labels := range taints {
+			node, otherNode := namespace, namespace
+			if namespace == "dedicated" || namespace == "preferred" {
+				otherNode = "full"
+			}
+			maps.Copy(values, testPod{namespace, "web-0", "StatefulSet/web", node, 0.5, 0, -10, 999, -1}.scrapePod(minute))
+			maps.Copy(values, testPod{namespace, "db-0", "StatefulSet/db", otherNode, 0.5, 0, -10, 999, -1}.scrapePod(minute))
+			values[`__name__="kube_node_status_allocatable",resource="cpu",node="`+node+`"`] = 4.5
+			values[`__name__="kube_node_spec_taint",node="`+node+`",`+labels] = 1
+		}
+		return values
+	})
+	for namespace, expected := range map[string]int{"tolerated": 2, "preferred": 3, "dedicated": 0, "unreachable": 0} {
+		imported := testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset, o.Selector = PresetKubernetes, `namespace="`+namespace+`"` }))
+		testsupport.AssertEqual(t, namespace, len(imported.Snapshot.Spares), expected)
+	}
+}

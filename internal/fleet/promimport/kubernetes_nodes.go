@@ -52,6 +52,10 @@ func (c *cluster) listNodeQueries(selector string, offset scrapeOffset) []invent
 		{"node", "max_over_time(timestamp(kube_node_labels{$selector})[6h:1m])", c.addNode},
 		{"node", offset.applyTo(`max by (node) (kube_node_status_allocatable{resource="cpu",$selector}) unless on (node) kube_node_spec_unschedulable{$selector} == 1`),
 			func(labels model.Metric, cores float64) { c.freeCores[labels["node"]] = cores }},
+		{"node", offset.applyTo(`max by (node, key, value, effect) (kube_node_spec_taint{effect=~"NoSchedule|NoExecute",$selector})`),
+			func(labels model.Metric, _ float64) {
+				c.nodeTaints[labels["node"]] = append(c.nodeTaints[labels["node"]], taint{labels["key"], labels["value"], labels["effect"]})
+			}},
 		{"node", `sum by (node) ((` + byContainer + offset.applyTo(`(kube_pod_container_resource_requests{resource="cpu",$selector}) or `) +
 			byContainer + offset.applyTo(`(kube_pod_init_container_resource_requests{resource="cpu",$selector}) and on (namespace, pod, container) `) + isSidecar +
 			`) unless on (namespace, pod) ` + hasEnded + `)`,
@@ -66,4 +70,35 @@ func (c *cluster) addNode(labels model.Metric, lastSeen float64) {
 	if lastSeen > c.nodeLastSeen[node] {
 		c.nodeLabels[node], c.nodeLastSeen[node] = labels, lastSeen
 	}
+}
+
+// taint keeps the pods that do not tolerate it from being scheduled on a node.
+type taint struct{ key, value, effect model.LabelValue }
+
+// conditionTaintPattern matches the taints of a failing or draining node, whose pods predate them.
+var conditionTaintPattern = regexp.MustCompile(`^(node\.(cloudprovider\.)?kubernetes\.io/|ToBeDeletedByClusterAutoscaler$|karpenter\.sh/disrupt)`)
+
+// findToleratedTaints returns the taints under which every workload but the DaemonSets has had a pod. Any service can take a spare.
+func (c *cluster) findToleratedTaints() map[taint]bool {
+	workloadCount, counts := 0, map[taint]int{}
+	for id, source := range c.workloads {
+		if id.kind == "DaemonSet" || len(source.pods) == 0 {
+			continue
+		}
+		workloadCount++
+		isCounted := map[taint]bool{}
+		for _, member := range source.pods {
+			for _, current := range c.nodeTaints[member.node] {
+				if !isCounted[current] {
+					isCounted[current] = true
+					counts[current]++
+				}
+			}
+		}
+	}
+	isTolerated := map[taint]bool{}
+	for current, count := range counts {
+		isTolerated[current] = count == workloadCount && !conditionTaintPattern.MatchString(string(current.key))
+	}
+	return isTolerated
 }

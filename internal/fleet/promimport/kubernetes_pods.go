@@ -434,9 +434,11 @@ func (c *cluster) addFreeCapacity(fleet *snapshot.Fleet) {
 	}
 	meanRequest := float64(requestedMillicores) / millicoresPerCore / float64(len(c.listPods()))
 	spareCounts, isCounted := make([]int, len(fleet.Zones)), map[model.LabelValue]bool{}
+	isTolerated := c.findToleratedTaints()
+	isUntolerated := func(current taint) bool { return !isTolerated[current] }
 	for _, service := range fleet.Services {
 		for _, slot := range service.Slots {
-			if node := c.nodesByHost[slot.Name]; !isCounted[node] {
+			if node := c.nodesByHost[slot.Name]; !isCounted[node] && !slices.ContainsFunc(c.nodeTaints[node], isUntolerated) {
 				isCounted[node] = true
 				spareCounts[slot.Zone] += int(max(c.freeCores[node], 0) / meanRequest)
 			}

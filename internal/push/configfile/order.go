@@ -17,8 +17,8 @@ func listNames(mapping *yaml.Node) (names []string) {
 	return names
 }
 
-// copyMemberOrder orders each mapping in value, whose members are sorted, as its old version in previous if that has the same names,
-// or else as an equal one, the first with its names, or the first with most of them. Names that this one lacks come last.
+// copyMemberOrder orders each mapping in value, whose members are sorted, as an equal one in previous, the first with its names, or the
+// first with most of them. If that would move a name of its old version, it has that version's order. Other names come last.
 func copyMemberOrder(value, previous *yaml.Node) {
 	formatNames := func(mapping *yaml.Node) string {
 		return fmt.Sprintf("%q", slices.Sorted(slices.Values(listNames(mapping))))
@@ -48,10 +48,11 @@ func copyMemberOrder(value, previous *yaml.Node) {
 			return
 		}
 		template := cmp.Or(templates[formatTypedValue(node)], templates[formatNames(node)])
-		if formatNames(old) == formatNames(node) {
+		if template == nil {
+			template = findClosestMapping(distinctTemplates, node)
+		}
+		if !preservesOrder(template, old, node) {
 			template = old
-		} else if template == nil {
-			template = findClosestMapping(append([]*yaml.Node{old}, distinctTemplates...), node)
 		}
 		indexes, pairs := indexNames(template), slices.Collect(slices.Chunk(node.Content, 2))
 		getRank := func(pair []*yaml.Node) int { return cmp.Or(indexes[pair[0].Value], math.MaxInt) }
@@ -64,6 +65,21 @@ func copyMemberOrder(value, previous *yaml.Node) {
 		}
 	}
 	sortMembers(value, previous)
+}
+
+// preservesOrder reports whether template has the names that old and node share, in the order of old.
+func preservesOrder(template, old, node *yaml.Node) bool {
+	templateIndexes, nodeIndexes, lastIndex := indexNames(template), indexNames(node), 0
+	for _, name := range listNames(old) {
+		if nodeIndexes[name] == 0 {
+			continue
+		}
+		if templateIndexes[name] <= lastIndex {
+			return false
+		}
+		lastIndex = templateIndexes[name]
+	}
+	return true
 }
 
 // selectSameKind returns old, or an empty node of the kind of node if old is nil or of another kind.

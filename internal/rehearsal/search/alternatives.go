@@ -132,17 +132,17 @@ func interpolateValue(key string, from, to spec.Value, share float64) spec.Value
 // those that differ from the change's. isCurrent reports that all of those equal the current ones.
 func interpolateChange(change *spec.Change, currentValues []spec.Settings, share float64) (_ *spec.Change, description string, isCurrent bool) {
 	var phrases []string
-	index, isCurrent := 0, true
+	index, isCurrent, isFixed := 0, true, findFixedKeys(change.ListKeys())
 	interpolated := change.MapEdits(func(edit spec.Edit) spec.Edit {
 		edit.Set, edit.Multiply = maps.Clone(edit.Set), maps.Clone(edit.Multiply)
 		for key, current := range currentValues[index] {
-			if value := interpolateValue(key, current, edit.Set[key], share); !spec.EqualValues(key, value, edit.Set[key]) {
+			if value := interpolateValue(key, current, edit.Set[key], share); !isFixed[key] && !spec.EqualValues(key, value, edit.Set[key]) {
 				phrases = append(phrases, fmt.Sprintf("%s: %s instead of %s", key, value, edit.Set[key]))
 				edit.Set[key], isCurrent = value, isCurrent && spec.EqualValues(key, value, current)
 			}
 		}
 		for key, factor := range edit.Multiply {
-			if nearer := interpolateRatio(spec.One, factor, share); nearer != factor {
+			if nearer := interpolateRatio(spec.One, factor, share); !isFixed[key] && nearer != factor {
 				phrases = append(phrases, fmt.Sprintf("%s times %s instead of %s", key, nearer, factor))
 				edit.Multiply[key], isCurrent = nearer, isCurrent && nearer == spec.One
 			}
@@ -166,20 +166,20 @@ func listNearerValues(change *spec.Change, currentValues []spec.Settings, maxSha
 	return alternatives
 }
 
-// listSubsets returns change without each of its keys, if it has a few.
+// listSubsets returns change without each of its keys and those that depend on it, if it has a few.
 func listSubsets(change *spec.Change) (alternatives []api.Suggestion) {
 	const maxKeyCount = 16
 	keys := change.ListKeys()
 	if len(keys) < 2 || len(keys) > maxKeyCount {
 		return nil
 	}
-	for _, omitted := range keys {
+	for _, omitted := range groupDependentKeys(keys) {
 		subset := change.MapEdits(func(edit spec.Edit) spec.Edit {
-			return edit.FilterKeys(func(key string) bool { return key != omitted })
+			return edit.FilterKeys(func(key string) bool { return !slices.Contains(omitted, key) })
 		})
 		subset.Edits = slices.DeleteFunc(subset.Edits, func(edit spec.ScopedEdit) bool { return edit.IsEmpty() })
-		if parsed := reparseChange(subset); parsed != nil { // That also removes the services without an edit.
-			alternatives = append(alternatives, api.Suggestion{Kind: api.SuggestSubset, Description: "Omit " + omitted, Change: parsed})
+		if parsed := reparseChange(subset); parsed != nil && len(groupDependentKeys(parsed.ListKeys())) > 0 { // That also removes the services without an edit.
+			alternatives = append(alternatives, api.Suggestion{Kind: api.SuggestSubset, Description: "Omit " + strings.Join(omitted, ", "), Change: parsed})
 		}
 	}
 	return alternatives
