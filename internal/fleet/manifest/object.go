@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"reflect"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,6 +33,12 @@ type object struct {
 
 const omittedNamespacePath = "metadata.omits_namespace"
 
+// descriptiveAnnotationPattern matches the annotations without a prefix, which Kubernetes reserves for users, and those of status,
+// catalogs and deployment tools.
+var descriptiveAnnotationPattern = regexp.MustCompile(`^[^/]*$|^(checksum|(kubectl|deployment|app|config|pv)\.kubernetes\.io)/|` +
+	`(^|\.)(helm\.sh|argocd\.argoproj\.io|fluxcd\.io|kapp\.k14s\.io|backstage\.io|a8r\.io|config\.kubernetes\.io)/|` +
+	`/(change-cause|description|owner|team|conditions|current-metrics|neg-status)$`)
+
 func (o object) hasType() bool { return o.kind != "" && getMember[string](o.tree, "apiVersion") != "" }
 
 func (o object) wrapError(err error) error {
@@ -40,13 +48,18 @@ func (o object) wrapError(err error) error {
 	return spec.Errorf(o.file, 0, "%s %q: %v", o.kind, o.Name, err)
 }
 
-// newFieldSet returns the object's fields, without its identity, metadata and status.
+// newFieldSet returns the object's fields, without its identity and status. Of its metadata, it has the annotations that a controller may act on.
 func (o object) newFieldSet() *fieldSet {
 	tree := map[string]any{}
 	for name, member := range o.tree {
 		if name != "kind" && name != "metadata" && name != "status" {
 			tree[name] = member
 		}
+	}
+	annotations := maps.Clone(getMember[map[string]any](o.tree, "metadata", "annotations"))
+	maps.DeleteFunc(annotations, func(name string, _ any) bool { return descriptiveAnnotationPattern.MatchString(name) })
+	if len(annotations) > 0 && !o.isWorkload() {
+		tree["metadata.annotations"] = annotations
 	}
 	if o.omitsNamespace {
 		tree[omittedNamespacePath] = true

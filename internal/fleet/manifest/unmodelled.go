@@ -69,6 +69,8 @@ func (o object) getCapacityRole(path string) capacityRole {
 	switch {
 	case path == omittedNamespacePath: // The object may move.
 		return roleOtherPods
+	case strings.HasPrefix(path, "metadata.annotations.autoscaling."): // such as KEDA's paused-replicas
+		return roleOtherPods
 	case !strings.HasPrefix(path, "spec.") || slices.Contains([]string{"Job", "CronJob", "ScaledJob", "Pod"}, o.kind):
 	case o.kind == "VerticalPodAutoscaler" && getMember[string](o.tree, "spec", "updatePolicy", "updateMode") == "Off":
 	case o.kind == "ResourceQuota" && strings.HasPrefix(path, "spec.hard."):
@@ -213,6 +215,27 @@ func listFirstSidecarProbes(before, after *Workload) (names []string) {
 	return names
 }
 
+// gatesReadiness reports whether a probe keeps a container from being ready while its process starts.
+func (w *Workload) gatesReadiness(containerPrefix string) bool {
+	return hasTree(w.fields, containerPrefix+"readinessProbe") || hasTree(w.fields, containerPrefix+"startupProbe")
+}
+
+// LacksReadinessProbe reports whether the manifests have the workload's pods, and the main container is ready as soon as it runs.
+func (w *Workload) LacksReadinessProbe() bool {
+	return w.hasPods && !w.gatesReadiness("") && (w.isMainStated || !slices.ContainsFunc(w.listContainerPrefixes(probePattern), w.gatesReadiness))
+}
+
+// listRemovedReadinessProbes returns those of a container that may be the main one. An update then does not wait for its start.
+func listRemovedReadinessProbes(before, after *Workload) (names []string) {
+	for _, prefix := range before.listContainerPrefixes(probePattern) {
+		mayBeMain := after.fields[prefix+"name"] != nil && (prefix == "" || !after.isMainStated)
+		if mayBeMain && before.gatesReadiness(prefix) && !after.gatesReadiness(prefix) {
+			names = append(names, "the missing "+prefix+"readinessProbe")
+		}
+	}
+	return names
+}
+
 // addReadinessDelay reports the readiness and startup probes that have become slower. Only the fleet knows whether that exceeds the envelope.
 func (d *difference) addReadinessDelay(before, after *Workload) {
 	const tickSeconds = 10 // The verdict accepts such a delay in any fleet.
@@ -249,7 +272,7 @@ func (d *difference) addUnmodelledFields(before, after *Workload) {
 	if !slices.ContainsFunc(names, probeTimePattern.MatchString) {
 		names = append(names, listFirstSidecarProbes(before, after)...)
 	}
-	names = append(names, listUtilizedRequests(before, after)...)
+	names = slices.Concat(names, listUtilizedRequests(before, after), listRemovedReadinessProbes(before, after))
 	// Kubernetes requires a selector, so an object without one is a patch, which can omit the main container.
 	isLowered := func(key string) bool { return d.Multiply[key] != 0 && d.Multiply[key] < spec.One }
 	hasGain := isLowered(cpuCostKey) || d.Multiply[memoryLimitKey] > spec.One || d.Multiply[spec.InjectedRequestKey] > spec.One

@@ -309,3 +309,29 @@ func TestDiffNamesEditsOfPlacementAndOfInjectedSidecars(t *testing.T) {
 		assertUnmodelledFields(t, formatDeployment(limit+": '1'", ""), formatDeployment(annotation, ""), expected)
 	}
 }
+
+func TestRemovalOfTheLastReadinessGateIsNamed(t *testing.T) {
+	const readiness, startup = "readinessProbe: {tcpSocket: {port: 80}}, ", "startupProbe: {tcpSocket: {port: 80}}, "
+	formatDeployment := func(probes, sidecar string) string {
+		return formatObject("apps/v1", "Deployment", "selector: {}, template: {spec: {containers: [{"+probes+"name: cart}, "+sidecar+"]}}")
+	}
+	assertUnmodelledFields(t, formatDeployment(readiness, ""), formatDeployment("", ""), "the missing readinessProbe")
+	assertUnmodelledFields(t, formatDeployment(readiness+startup, ""), formatDeployment(startup, ""), "")
+	assertUnmodelledFields(t, formatDeployment("", "{"+readiness+"name: proxy}"), formatDeployment("", ""), "")
+}
+
+func TestDiffHasTheAnnotationsThatControllersActOn(t *testing.T) {
+	annotate := func(text, annotation string) string {
+		return strings.Replace(text, "name: cart}", "name: cart, annotations: {"+annotation+"}}", 1)
+	}
+	const paused = "autoscaling.keda.sh/paused-replicas"
+	scaler, ingress := formatObject("keda.sh/v1alpha1", "ScaledObject", "maxReplicaCount: 9"), formatObject("networking.k8s.io/v1", "Ingress", "")
+	assertUnmodelledFields(t, scaler, annotate(scaler, paused+": '0'"), "scaledobject.cart.metadata.annotations."+paused)
+	assertUnmodelledFields(t, ingress, annotate(ingress, "nginx.ingress.kubernetes.io/limit-rps: '1'"), "")
+	for _, text := range []string{ingress, formatObject("apps/v1", "Deployment", "")} {
+		change, err := computeDiff(t, text, annotate(text, "note: a, argocd.argoproj.io/sync-wave: '1', kubernetes.io/change-cause: b"), "cart")
+		if change != nil || err != nil {
+			t.Errorf("descriptive annotations give the change %v and the error %v; expected neither", change, err)
+		}
+	}
+}

@@ -257,3 +257,13 @@ func TestRecordedCountDecidesAnUpdateStrategy(t *testing.T) {
 		testsupport.AssertEqual(t, "restart_overlaps with "+limit, string(config.Imported["web"]["restart_overlaps"]), expected)
 	}
 }
+
+func TestImportReportsAMissingReadinessProbe(t *testing.T) {
+	url := startPrometheusWith(t, testPod{"shop", "web-0", "StatefulSet/web", "n1", 0.5, 1, -10, 999, -1}.scrapePod)
+	for probe, expected := range map[string]bool{"livenessProbe": true, "readinessProbe": false, "startupProbe": false} {
+		manifest := "{apiVersion: apps/v1, kind: StatefulSet, metadata: {name: web}, spec: {template: {spec: {containers: [{name: app, " + probe + ": {timeoutSeconds: 1}}]}}}}"
+		path := writeTestFile(t, t.TempDir(), "web.yaml", manifest)
+		imported := testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset, o.ManifestPath = PresetKubernetes, path })).Snapshot.Config.Imported
+		testsupport.AssertEqual(t, probe, imported["web"]["pod.lacks_readiness_probe"] == "true", expected)
+	}
+}

@@ -57,6 +57,9 @@ func (r *recording) addClusterSettings(c *cluster, manifests manifest.Workloads)
 				source.targetNames = model.LabelValues{"custom"}
 			}
 			startupDeadline = stated.GetLatestReadySeconds()
+			if stated.LacksReadinessProbe() {
+				settings[spec.MissingReadinessProbeKey] = "true"
+			}
 			source.targetContainer = cmp.Or(source.targetContainer, model.LabelValue(stated.GetTargetContainer()))
 			if stated.HasPods() {
 				isSidecar = stated.IsSidecar

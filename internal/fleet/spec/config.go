@@ -138,6 +138,9 @@ const (
 	AddedReadinessDelayKey = "pod.added_readiness_delay"
 )
 
+// MissingReadinessProbeKey is the opaque key with which an import reports that a pod is ready as soon as it runs, so that startup_time measures nothing.
+const MissingReadinessProbeKey = "pod.lacks_readiness_probe"
+
 // FollowsNodesKey is the opaque key with which an import reports that a service has one pod on each node.
 const FollowsNodesKey = "pod.follows_nodes"
 

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -40,9 +39,9 @@ func CheckEdit(oldContent, newContent []byte, values map[string]string) error {
 		case actual.path != expectedLeaves[key].path:
 			return fmt.Errorf("a change cannot hold the key %q, because hosts would receive it in another spelling: nested as %s instead of %s",
 				key, actual.path, expectedLeaves[key].path)
-		case actual.value != expectedLeaves[key].value && strings.Contains(expectedLeaves[key].value, rawTemplatePrefix):
-			return fmt.Errorf("a change cannot hold the new value of %q, because hosts would receive its ERB template in double quotes; "+
-				"write it in double quotes, with only single ones inside", key)
+		case actual.value != expectedLeaves[key].value && strings.Contains(actual.value+expectedLeaves[key].value, rawTemplatePrefix):
+			return fmt.Errorf("a change cannot hold the new value of %q, because hosts would receive its ERB template, placeholder or symbol in other quotes; "+
+				"keep the quotes of the one that it replaces, and write a new one in double quotes, with only single ones inside", key)
 		case actual.value != expectedLeaves[key].value:
 			return fmt.Errorf("a change cannot hold the new value of %q, because hosts would receive its names or items with other types; "+
 				"quote the names that are not strings, and write a number that YAML readers disagree on, such as 1e-5, as 1.0e-5", key)
@@ -83,12 +82,8 @@ func (d *Document) indexLeaves(values map[string]string) map[string]leaf {
 	return leaves
 }
 
-// rawTemplatePrefix marks, in a result of formatTypedValue, an ERB template whose type or code would change in double quotes.
+// rawTemplatePrefix marks, in a result of formatTypedValue, a scalar that isRawTemplate accepts.
 const rawTemplatePrefix = "\x00template "
-
-// templatePattern matches an ERB tag, but no format directive such as <%PRI%> or <%-5level>. A comma or a comment can end
-// the scalar before the end of an expression's tag.
-var templatePattern = regexp.MustCompile(`(?s)<%=|<%-?(?:[\s#]|(?:if|unless|case)\b).*%>`)
 
 // formatTypedValue returns a text that is equal for equal values, whatever the order of their members.
 func formatTypedValue(node *yaml.Node) string {
@@ -109,8 +104,8 @@ func formatTypedValue(node *yaml.Node) string {
 	if node.Style == 0 && node.ShortTag() == floatTag && ambiguousNumberPattern.MatchString(node.Value) {
 		return "number or string " + node.Value
 	}
-	if templatePattern.MatchString(node.Value) && (node.Style == 0 || node.Style != yaml.DoubleQuotedStyle && strings.ContainsAny(node.Value, `"\`)) {
-		return fmt.Sprintf("%s%q", rawTemplatePrefix, node.Value)
+	if isRawTemplate(node) {
+		return fmt.Sprintf("%s%d%q", rawTemplatePrefix, node.Style, node.Value)
 	}
 	var decoded any
 	_ = node.Decode(&decoded) // parseContent has accepted the scalar.

@@ -4,6 +4,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 func TestCheckEditRefusesATemplateThatQuotingWouldChange(t *testing.T) {
@@ -18,4 +20,31 @@ func TestCheckEditRefusesATemplateThatQuotingWouldChange(t *testing.T) {
 			t.Errorf("the error for %s is %v; expectsRefusal is %t", spelling, err, expectsRefusal)
 		}
 	}
+}
+
+func TestTemplateKeepsItsQuotesOrIsRefused(t *testing.T) {
+	for _, test := range []struct {
+		oldText, newText, value string
+		expectsRefusal          bool
+	}{
+		{"\n  - limit: ${A}\n    host: a", "\n  - limit: ${A}\n    host: b", `[{"host":"b","limit":"${A}"}]`, false},
+		{"\n  - ${A}\n  - '${B}'", "\n  - ${A}\n  - '${C}'\n  - ${A}", `["${A}","${C}","${A}"]`, false},
+		{"${PORT:-80}", "${PORT:-81}", `"${PORT:-81}"`, false},
+		{":debug", ":info", `":info"`, false},
+		{`<%= ENV["A"] %>`, `<%= ENV["B"] %>`, `"<%= ENV[\"B\"] %>"`, false},
+		{"${A}", `"${B}"`, `"${B}"`, true},
+		{"80", "${PORT}", `"${PORT}"`, true},
+		{"80", `"${PORT}"`, `"${PORT}"`, false},
+		{"80", "${PORT:80}", `"${PORT:80}"`, false},
+		{"a", "http://${HOST}/a", `"http://${HOST}/a"`, false},
+		{"a", ":8080", `":8080"`, false},
+	} {
+		err := CheckEdit([]byte("key: "+test.oldText), []byte("key: "+test.newText), map[string]string{"key": test.value})
+		if (err != nil) != test.expectsRefusal {
+			t.Errorf("the error for %q is %v; expectsRefusal is %t", test.newText, err, test.expectsRefusal)
+		}
+	}
+	document := testsupport.RequireValue(Read(createFile(t, "a.yaml", "a:\n  - ${A}\n")))
+	testsupport.RequireNoError(t, document.WriteValues(map[string]string{"a": `["${A}","b"]`}))
+	testsupport.AssertEqual(t, "content", string(document.content), "a:\n  - ${A}\n  - \"b\"\n")
 }

@@ -30,7 +30,7 @@ func (e *Evaluation) listManifestMarkers() (unverified unverifiedList) {
 			unverified.addKeys(e.getServiceName(group.Service), e.listEffectiveKeys(group), inactiveReason)
 		}
 		for _, listKeys := range []func(*scenario.Effect) ([]string, string){
-			e.listReadinessDelays, e.listKeysWithUnknownLiveness, e.listKeysWithUnknownScaling, e.listKeysWithEarlierGain,
+			e.listReadinessDelays, e.listKeysWithUnknownLiveness, e.listKeysWithUnmeasuredStart, e.listKeysWithUnknownScaling, e.listKeysWithEarlierGain,
 		} {
 			keys, reason := listKeys(group)
 			unverified.addKeys(e.getServiceName(group.Service), keys, reason)

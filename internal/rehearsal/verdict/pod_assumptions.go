@@ -47,6 +47,21 @@ func (e *Evaluation) listKeysWithUnknownLiveness(group *scenario.Effect) (keys [
 	return keys, "a start outlasts repair's deadline, and the recording does not show how early a process passes the probe"
 }
 
+// listKeysWithUnmeasuredStart returns the keys that shorten repair's deadline for a start whose length the recording does not show.
+func (e *Evaluation) listKeysWithUnmeasuredStart(group *scenario.Effect) (keys []string, reason string) {
+	config, name, before, after := &e.prepared.Snapshot.Config, e.getServiceName(group.Service), group.Before, group.After
+	isShorter := after.Repair.GetStartupDeadline() < before.Repair.GetStartupDeadline() || !before.Repair.Enabled
+	if config.Imported[name][spec.MissingReadinessProbeKey] == "" || config.Services[name]["startup_time"] != "" || !after.Repair.Enabled || !isShorter {
+		return nil, ""
+	}
+	for _, edit := range listModelledEdits(config, group) {
+		if strings.HasPrefix(edit.builtInKey, "repair.") {
+			keys = append(keys, edit.key)
+		}
+	}
+	return keys, "it shortens the time for a start, and without a readiness probe the recording does not show how long one takes; state startup_time in fleet.yaml"
+}
+
 // listKeysWithUnknownScaling returns the keys whose effect depends on an autoscaler's metric that the model lacks.
 func (e *Evaluation) listKeysWithUnknownScaling(group *scenario.Effect) (keys []string, reason string) {
 	before, after := group.Before, group.After

@@ -94,3 +94,22 @@ func TestCutOfACPULimitCausesNoOscillation(t *testing.T) {
 		t.Errorf("%v fail", result.failed)
 	}
 }
+
+func TestShorterDeadlineForAnUnmeasuredStartIsUnverified(t *testing.T) {
+	const imported = "imported: {db: {startup_time: 1s, repair.startup_grace: 2m, pod.lacks_readiness_probe: true}}"
+	for _, test := range []struct {
+		config, set  string
+		isUnverified bool
+	}{
+		{imported, "repair.startup_grace: 80s", true},
+		{imported, "repair.startup_grace: 3m", false},
+		{imported, "image: next", false},
+		{imported + ", services: {db: {startup_time: 30s}}", "repair.startup_grace: 80s", false},
+	} {
+		fleet := newShop(t, 12, 0.2, "{"+test.config+"}")
+		result := rehearseChange(t, fleet, parseChange(fleet, "services: [db], set: {"+test.set+"}"), "no-fault")
+		if strings.Contains(fmt.Sprint(result.Unverified), "without a readiness probe") != test.isUnverified {
+			t.Errorf("%+v: unverified is %+v", test, result.Unverified)
+		}
+	}
+}
