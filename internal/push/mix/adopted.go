@@ -1,8 +1,8 @@
 package mix
 
 import (
+	"math"
 	"slices"
-	"strings"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -10,10 +10,21 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// RecoverAdoptedLayers returns, by service, the values of single hosts that the snapshot of a rollout's first stage pins for the keys of adoptions.
+// AdoptedLayers is what is known of the single hosts' adopted values that a rollout of ledger version 2 replaced.
+type AdoptedLayers struct {
+	// ByService holds the recovered values.
+	ByService map[string][]rollout.Layer
+	// Gaps holds those that may have existed, and that no record has.
+	Gaps []AdoptionGap
+}
+
+// AdoptionGap is a key whose adopted value is unknown. Host is empty if the hosts are unknown too.
+type AdoptionGap struct{ Service, Host, Key string }
+
+// RecoverAdoptedLayers reads the values of the keys of adoptions from pinned, which is the snapshot of a rollout's first stage, or nil if none is left.
 // A snapshot has no secret value.
-func RecoverAdoptedLayers(view *ledger.View, rolloutID string, pinned *snapshot.Fleet, adoptions []ledger.PastAdoption) map[string][]rollout.Layer {
-	layers := map[string][]rollout.Layer{}
+func RecoverAdoptedLayers(view *ledger.View, rolloutID string, pinned *snapshot.Fleet, adoptions []ledger.PastAdoption) AdoptedLayers {
+	recovered := AdoptedLayers{ByService: map[string][]rollout.Layer{}}
 	r, _ := view.GetRollout(rolloutID)
 	var abortedIDs []string
 	for event := range view.ScanHistory("") {
@@ -22,34 +33,89 @@ func RecoverAdoptedLayers(view *ledger.View, rolloutID string, pinned *snapshot.
 		}
 	}
 	for _, edit := range view.ListRolloutEdits(rolloutID) {
-		pushes := slices.DeleteFunc(slices.Clone(pinned.Mix.Pushes), func(push snapshot.Push) bool { return push.Service != edit.Service })
-		if r.Approval != nil && slices.Contains(r.Approval.DriftedServices, edit.Service) {
-			pushes = trimDrift(pushes)
+		switch {
+		case slices.ContainsFunc(edit.ReplacedLayers, func(layer rollout.Layer) bool { return layer.Rollout == "" }):
+		case pinned == nil:
+			for _, setting := range edit.Settings {
+				if mayHaveAdoptedLayer(view, abortedIDs, &edit, adoptions, setting.Key) {
+					recovered.Gaps = append(recovered.Gaps, AdoptionGap{Service: edit.Service, Key: setting.Key})
+				}
+			}
+		default:
+			hadDrift := r.Approval != nil && slices.Contains(r.Approval.DriftedServices, edit.Service)
+			recovered.readPushes(view, abortedIDs, &edit, adoptions, pinned, hadDrift)
 		}
-		for index, push := range pushes {
-			for _, name := range push.Hosts {
-				host, _ := view.GetHostConfig(name)
-				for _, key := range push.ListKeys() {
-					setting := rollout.Setting{Key: key, Old: rollout.GetGivenValue(&pinned.Config, edit.Service, key), Sequence: findAdoptionSequence(adoptions, edit.Service, key)}
-					if setting.Sequence > 0 && !overridesKey(pushes[index+1:], host.Member, key) && completeAdoptedSetting(&setting, push.Set[key], &host, &edit) &&
-						!isAbortedValue(view, abortedIDs, host.Member, setting) {
+	}
+	return recovered
+}
+
+func (a *AdoptedLayers) readPushes(view *ledger.View, abortedIDs []string, edit *ledger.RolloutEdit, adoptions []ledger.PastAdoption, pinned *snapshot.Fleet, hadDrift bool) {
+	pushes := slices.DeleteFunc(slices.Clone(pinned.Mix.Pushes), func(push snapshot.Push) bool { return push.Service != edit.Service })
+	driftIndex := len(pushes)
+	for hadDrift && driftIndex > 0 && mayBeDrift(pushes[driftIndex-1]) {
+		driftIndex--
+	}
+	for index, push := range pushes {
+		for _, name := range push.Hosts {
+			host, _ := view.GetHostConfig(name)
+			for _, key := range push.ListKeys() {
+				setting := rollout.Setting{Key: key, Old: rollout.GetGivenValue(&pinned.Config, edit.Service, key), Sequence: findAdoptionSequence(adoptions, edit.Service, key)}
+				if setting.Sequence == 0 || overridesKey(pushes[min(index+1, driftIndex):driftIndex], host.Member, key) {
+					continue
+				}
+				isGap := false
+				if value := push.Set[key]; value == spec.RedactedValue || IsSecretReference(value) {
+					isGap = !isPlaceholderOfOther(view, abortedIDs, value)
+				} else if completeAdoptedSetting(&setting, value, &host, edit) && !isAbortedValue(view, abortedIDs, host.Member, setting) {
+					if index < driftIndex {
 						// A sequence is at least the Unix time in milliseconds.
 						layer := rollout.Layer{Settings: []rollout.Setting{setting}, Hosts: map[string]int64{name: int64(setting.Sequence)}}
-						layers[edit.Service] = append(layers[edit.Service], layer)
+						a.ByService[edit.Service] = append(a.ByService[edit.Service], layer)
 					}
+					// An adopted value has the one of fleet.yaml as its previous value, if that states one.
+					isGap = index >= driftIndex && setting.Old == "" && setting.Corrects == nil
+				}
+				isReplaced := func(own rollout.Setting) bool {
+					return rollout.ContainsKey(own.Key, key) && (own.Zone == "" || own.Zone == host.Zone)
+				}
+				if isGap && host.Service == edit.Service && slices.ContainsFunc(edit.Settings, isReplaced) && mayHaveAdoptedLayer(view, abortedIDs, edit, adoptions, key) {
+					a.Gaps = append(a.Gaps, AdoptionGap{edit.Service, name, key})
 				}
 			}
 		}
 	}
-	return layers
 }
 
-// trimDrift removes the pushes that may be drift: the last ones, if each has one host and no previous value.
-func trimDrift(pushes []snapshot.Push) []snapshot.Push {
-	for len(pushes) > 0 && len(pushes[len(pushes)-1].Hosts) == 1 && pushes[len(pushes)-1].Previous.IsEmpty() {
-		pushes = pushes[:len(pushes)-1]
+// mayBeDrift reports whether push has the form of drift: one host, no previous value, and no recording that reflects it.
+func mayBeDrift(push snapshot.Push) bool {
+	return len(push.Hosts) == 1 && push.Previous.IsEmpty() && push.AppliedUnixMilli == 0
+}
+
+// isPlaceholderOfOther reports whether value is the result of maskSecret for drift, or for one of the rollouts with abortedIDs.
+func isPlaceholderOfOther(view *ledger.View, abortedIDs []string, value spec.Value) bool {
+	isMaskOf := func(sequence uint64) bool {
+		return maskSecret(rollout.Setting{IsSecret: true, Sequence: sequence}, "null").Decode() == value
 	}
-	return pushes
+	return isMaskOf(math.MaxUint64) || slices.ContainsFunc(abortedIDs, func(id string) bool {
+		aborted, _ := view.GetRollout(id)
+		return isMaskOf(aborted.Sequence)
+	})
+}
+
+// mayHaveAdoptedLayer reports whether edit may have replaced an adopted value of key or of a member, which a host does not return to by itself.
+// A later commit of the key had deleted such a value, and that of a never pushed key is the host's own.
+func mayHaveAdoptedLayer(view *ledger.View, abortedIDs []string, edit *ledger.RolloutEdit, adoptions []ledger.PastAdoption, key string) bool {
+	overlapsKey := func(other string) bool { return rollout.ContainsKey(other, key) || rollout.ContainsKey(key, other) }
+	isPushed := func(setting rollout.Setting) bool { return setting.Corrects == nil && overlapsKey(setting.Key) }
+	wasPushed := slices.ContainsFunc(edit.Replaced, isPushed) ||
+		slices.ContainsFunc(abortedIDs, func(id string) bool { return slices.ContainsFunc(view.ListRolloutSettings(id, edit.Service), isPushed) })
+	return wasPushed && slices.ContainsFunc(adoptions, func(adoption ledger.PastAdoption) bool {
+		return adoption.Service == edit.Service && slices.ContainsFunc(adoption.Keys, func(adopted string) bool {
+			return overlapsKey(adopted) && !slices.ContainsFunc(edit.Replaced, func(setting rollout.Setting) bool {
+				return setting.Zone == "" && setting.Sequence > adoption.Sequence && (rollout.ContainsKey(setting.Key, adopted) || rollout.ContainsKey(setting.Key, key))
+			})
+		})
+	})
 }
 
 // isAbortedValue reports whether one of the rollouts with abortedIDs has listed host and has the value of setting.
@@ -80,7 +146,7 @@ func overridesKey(pushes []snapshot.Push, host rollout.Member, key string) bool 
 	})
 }
 
-// completeAdoptedSetting gives setting a pinned value, as an adoption did. It returns false for a placeholder, and for a value that the revert restores anyway.
+// completeAdoptedSetting gives setting a pinned value, as an adoption did. It returns false for a value that the revert restores anyway.
 func completeAdoptedSetting(setting *rollout.Setting, value spec.Value, host *rollout.HostConfig, edit *ledger.RolloutEdit) bool {
 	if value != "" {
 		setting.Value = rollout.NewValue(value)
@@ -92,5 +158,5 @@ func completeAdoptedSetting(setting *rollout.Setting, value spec.Value, host *ro
 	if (!isRestored || restored.Corrects != nil) && rollout.EqualValues(setting.Key, host.Keys[setting.Key].Original, setting.Value) {
 		setting.Corrects = new(setting.Old)
 	}
-	return value != spec.RedactedValue && !strings.HasPrefix(string(value), ledger.SecretPrefix) && (!isRestored || restored.Value != setting.Value)
+	return !isRestored || restored.Value != setting.Value
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func TestRevertOfARolloutOfVersion2RestoresTheValueOfAnAbortedOne(t *testing.T) {
@@ -83,12 +82,4 @@ func TestRevertOfARolloutOfVersion2RestoresRecoveredLayers(t *testing.T) {
 	f.assertState(f.hosts[2], `{"mode":7}`, "")
 	config, _ := f.readHostConfigs()
 	testsupport.AssertEqual(t, "layer count", len(config.Layers), 1)
-}
-
-func TestRevertOfARolloutOfVersion2RestoresAnAdoptedHostValueThatNoSnapshotHas(t *testing.T) {
-	f, later := completeOverAdoptedValue(t)
-	h := f.hosts[2]
-	f.revertRollouts(later)
-	f.runCatchUps()
-	knownbug.Expect(t, "upgraded-revert-loses-host-values", h.readFile() == `{"mode":1}`, "the host gets the committed value instead of its adopted one")
 }
