@@ -13,7 +13,7 @@ import (
 const ExclusionError = "its service is unverified and has secret values, so it gets no config; " +
 	"store a recording that lists it in that service, or restart its agent with a certificate whose --services name it"
 
-// verifyService updates HostConfig.IsServiceUnverified. A host that recordings no longer list stays verified.
+// verifyService updates HostConfig.IsServiceUnverified. A host that recordings no longer list stays verified, unlike a spare.
 func (h *reconciler) verifyService() {
 	member, isRecorded := h.recording.findMachine(h.host.Name)
 	switch {
@@ -23,7 +23,20 @@ func (h *reconciler) verifyService() {
 		h.host.IsServiceUnverified = true
 	case h.request.GetCertificateScope() == twinv1.CertificateScope_CERTIFICATE_SCOPE_UNSPECIFIED && h.recording.ID != "":
 		h.host.IsServiceUnverified = false
+	case !h.host.IsServiceUnverified && !h.host.IsController:
+		machine, _, _ := strings.Cut(h.host.Name, "/")
+		h.host.IsServiceUnverified = h.host.Service != "" && slices.ContainsFunc(h.recording.Spares, func(spare string) bool { return spare == h.host.Name || spare == machine })
 	}
+}
+
+// releaseOriginal gives a verified host its ImageValue.WithheldOriginal, unless the revert has passed it.
+func (h *reconciler) releaseOriginal(state KeyState) KeyState {
+	if withheld := state.Image.WithheldOriginal; withheld != "" && !h.host.IsServiceUnverified {
+		if state.Image.WithheldOriginal = ""; state.Rollout != "" {
+			state.Original, state.Image = withheld, ImageValue{}
+		}
+	}
+	return state
 }
 
 func (h *reconciler) isServiceCertified() bool {
