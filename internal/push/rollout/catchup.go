@@ -188,10 +188,19 @@ func (h *reconciler) isExemptFromBudgets(key string, source *Rollout) bool {
 func (h *reconciler) findSource(key string) *Rollout {
 	setting, isPushed := h.base.findSetting(key)
 	last := h.getRollout(h.host.Keys[key].Rollout)
-	if (last.IsReversing || !last.HasEnded() || !isPushed && h.hasLeftZone(last, key)) && last.Sequence > setting.Sequence {
+	if (last.IsReversing || !last.HasEnded() || !isPushed && h.hasLeftZone(last, key)) && last.Sequence > setting.Sequence && !h.isImageAhead(last, key) {
 		return last
 	}
 	return h.getRollout(setting.Rollout)
+}
+
+// isImageAhead reports whether a joining host has the value of the unfinished rollout r only from its image. The join replaces it like any other.
+func (h *reconciler) isImageAhead(r *Rollout, key string) bool {
+	if h.host.JoinRevision == 0 || r.HasEnded() || h.hasWritten(key) || !h.view.HasVersion3() {
+		return false
+	}
+	_, hasRecord := h.view.GetRolloutHost(r.ID, h.host.Name)
+	return !hasRecord
 }
 
 // hasLeftZone reports whether the completed rollout r gave key a value in another zone than the host's recorded one. That zone must still

@@ -1,0 +1,35 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kobaltline/twin/internal/push/rollout"
+)
+
+func TestNewHostGetsTheCommittedConfigIfItsImageHasValuesOfAnUnfinishedRollout(t *testing.T) {
+	const base, committed = `{"a":0,"b":0,"c":0}`, `{"a":1,"b":1,"c":0}`
+	for _, image := range []string{base, `{"a":0,"b":2,"c":2}`} {
+		for _, phase := range []string{"running", "halted", "reverting"} {
+			t.Run(fmt.Sprint(image, phase), func(t *testing.T) {
+				f := newFileFleet(t, nil, base, base)
+				f.pushKeys("1", "a", "b")
+				id := f.startSettings(rollout.Setting{Key: "a", Value: "0"}, rollout.Setting{Key: "b", Value: "2"}, rollout.Setting{Key: "c", Value: "2"})
+				f.runStage(id, f.hosts[:1])
+				switch phase {
+				case "halted":
+					f.haltRollout(id)
+				case "reverting":
+					f.requireError(f.startRevert(id), nil)
+				}
+				h := f.addHost("api-new", image)
+				f.assertState(h, committed, "")
+				if phase == "halted" {
+					f.resumeRollout(id)
+				}
+				f.revertRollouts(id, "r1")
+				f.assertState(h, base, "")
+			})
+		}
+	}
+}
