@@ -35,9 +35,9 @@ const (
 	// roleOwnPods affects the pods of the field's object, and roleOtherPods those of another.
 	roleOwnPods
 	roleOtherPods
-	// roleConstraint restricts the nodes of pods, and roleSpread distributes pods over nodes or zones.
+	// roleConstraint restricts the nodes of pods, and the pods rely on a roleRequired field: it spreads them, or gives them traffic.
 	roleConstraint
-	roleSpread
+	roleRequired
 	// roleInjectedLimit is a limit of a sidecar that a service mesh injects.
 	roleInjectedLimit
 )
@@ -51,7 +51,7 @@ var podFieldRoles = []struct {
 	{regexp.MustCompile(`\.(nodeName$|nodeSelector\.|affinity\.(node|pod)Affinity\.)`), roleConstraint},
 	// A required anti-affinity also limits the count of pods to that of nodes or zones.
 	{regexp.MustCompile(`\.affinity\.podAntiAffinity\.required`), roleOwnPods},
-	{regexp.MustCompile(`\.(topologySpreadConstraints$|affinity\.podAntiAffinity\.)`), roleSpread},
+	{regexp.MustCompile(`\.(topologySpreadConstraints$|affinity\.podAntiAffinity\.)`), roleRequired},
 	{regexp.MustCompile(`\.annotations\.(sidecar\.istio\.io/proxy(CPU|Memory)Limit|config\.linkerd\.io/proxy-(cpu|memory)-limit)$`), roleInjectedLimit},
 	{regexp.MustCompile(`\.annotations\.(sidecar\.istio\.io/proxyCPU|config\.linkerd\.io/proxy-cpu-request)$`), roleOwnPods},
 }
@@ -69,6 +69,8 @@ func (o object) getCapacityRole(path string) capacityRole {
 	switch {
 	case path == omittedNamespacePath: // The object may move.
 		return roleOtherPods
+	case path == "kind" && o.kind == "Service": // The field differs only if the object is added or removed.
+		return roleRequired
 	case strings.HasPrefix(path, "metadata.annotations.autoscaling."): // such as KEDA's paused-replicas
 		return roleOtherPods
 	case !strings.HasPrefix(path, "spec.") || slices.Contains([]string{"Job", "CronJob", "ScaledJob", "Pod"}, o.kind):
@@ -120,7 +122,7 @@ func mayCutCapacity(before, after *Workload, name string) bool {
 		return hasRunningPods
 	case roleConstraint:
 		return hasRunningPods && hasContent(after.fields[name])
-	case roleSpread:
+	case roleRequired:
 		return hasContent(before.fields[name])
 	case roleInjectedLimit: // Without the annotation, the mesh's default holds.
 		return hasRunningPods && (!hadNumber || newNumber < oldNumber)

@@ -335,3 +335,11 @@ func TestDiffHasTheAnnotationsThatControllersActOn(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovalOfAServiceIsNamed(t *testing.T) {
+	deployment := formatObject("apps/v1", "Deployment", "replicas: 2")
+	exposed := deployment + "\n---\n" + formatObject("v1", "Service", "type: ClusterIP")
+	assertUnmodelledFields(t, exposed, deployment, "service.cart.kind")
+	assertUnmodelledFields(t, deployment, exposed, "")
+	assertUnmodelledFields(t, exposed, strings.Replace(exposed, "ClusterIP", "NodePort", 1), "")
+}

@@ -3,6 +3,7 @@ package promimport
 import (
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -154,4 +155,18 @@ func TestTaintedNodeHasSparesOnlyIfAllWorkloadsTolerateIt(t *testing.T) {
 		imported := testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset, o.Selector = PresetKubernetes, `namespace="`+namespace+`"` }))
 		testsupport.AssertEqual(t, namespace, len(imported.Snapshot.Spares), expected)
 	}
+}
+
+func TestDaemonSetsDoNotShrinkTheRequestOfASpare(t *testing.T) {
+	url := startPrometheusWith(t, func(minute int) map[string]float64 {
+		values := testPod{"shop", "web-0", "StatefulSet/web", "n1", 0.5, 0, -10, 999, -1}.scrapePod(minute)
+		for name, value := range (testPod{"shop", "proxy-0", "DaemonSet/proxy", "n1", 0.01, 0, -10, 999, -1}).scrapePod(minute) {
+			if values[name] = value; strings.Contains(name, "resource_requests") {
+				values[name] = 0.01
+			}
+		}
+		values[`__name__="kube_node_status_allocatable",resource="cpu",node="n1"`] = 3.5
+		return values
+	})
+	testsupport.AssertEqual(t, "spare count", len(testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset = PresetKubernetes })).Snapshot.Spares), 2)
 }

@@ -426,13 +426,22 @@ func (c *cluster) buildStream(labels model.Metric, values []float32, unit float6
 func (c *cluster) addFreeCapacity(fleet *snapshot.Fleet) {
 	const millicoresPerCore = 1000
 	requestedMillicores := 0 // an integer, so that the order of the sum does not matter
-	for _, source := range c.listPods() {
+	var pods []*pod
+	for id, source := range c.workloads {
+		if id.kind != "DaemonSet" { // Its pods take no spares.
+			pods = append(pods, source.pods...)
+		}
+	}
+	if len(pods) == 0 {
+		pods = c.listPods()
+	}
+	for _, source := range pods {
 		requestedMillicores += int(math.Round(source.cpuRequest * millicoresPerCore))
 	}
 	if requestedMillicores == 0 {
 		return
 	}
-	meanRequest := float64(requestedMillicores) / millicoresPerCore / float64(len(c.listPods()))
+	meanRequest := float64(requestedMillicores) / millicoresPerCore / float64(len(pods))
 	spareCounts, isCounted := make([]int, len(fleet.Zones)), map[model.LabelValue]bool{}
 	isTolerated := c.findToleratedTaints()
 	isUntolerated := func(current taint) bool { return !isTolerated[current] }

@@ -32,3 +32,21 @@ func TestServiceHasEitherABuiltInKeyOrItsEscapedForm(t *testing.T) {
 		}
 	}
 }
+
+func TestSectionIsNoSwitch(t *testing.T) {
+	for _, test := range []struct {
+		fleet, set     string
+		expectsRefusal bool
+	}{
+		{"{}", "autoscaler: false", true},
+		{"{}", "Repair: 'off'", true},
+		{"{}", "platform: true", false},
+		{"{keys: {repair: {}}}", "repair: false", false},
+	} {
+		fleet := testsupport.RequireValue(ParseFleetConfig("", []byte(test.fleet)))
+		change := testsupport.RequireValue(ParseChange("", []byte("{services: [cart], set: {"+test.set+"}}")))
+		if err := fleet.CheckNewChange(&change); (err != nil) != test.expectsRefusal {
+			t.Errorf("%+v: the error is %v", test, err)
+		}
+	}
+}

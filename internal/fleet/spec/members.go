@@ -86,6 +86,9 @@ func (f *FleetConfig) CheckNewChange(c *Change) error {
 			if len(edit.Zones) > 0 && len(serviceKeys) > 0 {
 				return Errorf(source.file, source.keyLines[key], "%s has one value for a whole service, so an edit of %s cannot have zones", serviceKeys[0], key)
 			}
+			if switchKey := normalizeName(key) + ".enabled"; keysByName[switchKey] != nil && f.isUndeclaredSwitch(key, edit.Set[key]) {
+				return Errorf(source.file, source.keyLines[key], "%s is a section of keys; did you mean %q? If not, declare it as `%[1]s: {}`", key, switchKey)
+			}
 			for _, parent := range listKeyAndParents(key)[1:] {
 				if slices.ContainsFunc(editsByKey[parent], func(other *ScopedEdit) bool { return contradictsMember(other, parent, edit, key) }) {
 					return Errorf(source.file, source.keyLines[key],
@@ -95,6 +98,13 @@ func (f *FleetConfig) CheckNewChange(c *Change) error {
 		}
 	}
 	return nil
+}
+
+// isUndeclaredSwitch reports whether key is not declared, and value is a boolean in any spelling.
+func (f *FleetConfig) isUndeclaredSwitch(key string, value Value) bool {
+	_, isDeclared := f.Keys[key]
+	_, err := parseBoolean(strings.Trim(string(value), `"`))
+	return !isDeclared && err == nil
 }
 
 // contradictsMember reports whether the edit of a mapping should remove a member that the merged edit would keep.
