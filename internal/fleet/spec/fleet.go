@@ -110,6 +110,11 @@ func (f *FleetConfig) UnmarshalJSON(data []byte) (err error) {
 	return err
 }
 
+// namesBuiltInSinceModelVersion6 holds the built-in keys that a stored configuration may have as undeclared application keys.
+var namesBuiltInSinceModelVersion6 = []string{
+	"assumed_cpu_cores", "injected_cpu_request", "live_before_ready", "missing_call_share", "repair.startup_timeout", "sidecar_cpu_ratio",
+}
+
 // UnmarshalStored decodes the configuration of a snapshot. Its settings skip the checks of a user's file, which
 // a later release may tighten and which every worker would repeat. Resolve still refuses an invalid value.
 func (f *FleetConfig) UnmarshalStored(data []byte) error {
@@ -127,12 +132,19 @@ func (f *FleetConfig) UnmarshalStored(data []byte) error {
 	if err := json.Unmarshal(data, &stored); err != nil {
 		return err
 	}
-	// An earlier release may have declared a key that is now built in. Its values count if they suit that key.
+	// An earlier release may have had an application key whose name is now built in. Its values count if they suit that key.
+	names := slices.Clone(namesBuiltInSinceModelVersion6)
 	for name := range stored.Keys {
-		if key := keysByName[name]; key != nil {
+		if keysByName[normalizeName(name)] != nil {
 			delete(stored.Keys, name)
-			for _, settings := range append(slices.Collect(maps.Values(stored.Services)), stored.Defaults) {
-				if _, err := key.normalizeValue(string(settings[name])); err != nil {
+			names = append(names, name)
+		}
+	}
+	layers := slices.AppendSeq(slices.AppendSeq([]Settings{stored.Defaults, stored.ImportedDefaults}, maps.Values(stored.Services)), maps.Values(stored.Imported))
+	for _, name := range names {
+		for _, settings := range layers {
+			if value, found := settings[name]; found && keysByName[name] != nil {
+				if _, err := keysByName[name].normalizeValue(string(value)); err != nil {
 					delete(settings, name)
 				}
 			}

@@ -68,3 +68,11 @@ func TestRevertOfARolloutOfVersion2NeedsVerdictsAfterAChangeDuringIt(t *testing.
 		f.requireUnrehearsedRevert(id, expected)
 	}
 }
+
+func TestRolloutThatSpansTheUpgradeRehearsesItsCompletion(t *testing.T) {
+	f := newFileFleet(t, nil, "{}")
+	id := f.startSettings(rollout.Setting{Key: "a", Value: "1"})
+	f.runStage(id, f.hosts)
+	f.repeatUpgrade(id)
+	testsupport.AssertEqual(t, "the completion needs verdicts", f.getRollout(id).NeedsVerdicts(&rollout.Proposal{Action: rollout.ActionFinish}), true)
+}

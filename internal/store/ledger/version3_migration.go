@@ -54,5 +54,7 @@ func applyUpgradeToVersion3(tx *transaction, _ version3Input) (none struct{}, er
 	tx.rebuildBaselines()
 	tx.rebuildDependents()
 	tx.removeControllerCorrections()
+	// version2 did not record which completions the verdicts of their last stage do not cover.
+	tx.requestCompletionRehearsals(&rollout.Definition{})
 	return none, nil
 }
