@@ -314,3 +314,21 @@ func (a *Adoption) addKey(template Setting, groups map[adoptedValue]*adoptedGrou
 		}
 	}
 }
+
+// ClearAdoptedDrift ends the drift of each key in which host holds a setting from minSequence on, and reports whether there is one.
+// The host's next report would, but a later rollout may have replaced the setting by then.
+func (c *ServiceConfig) ClearAdoptedDrift(host *HostConfig, minSequence uint64) (isChanged bool) {
+	desired := DesiredConfig{pushed: c.ResolveHost(host.Name, host.Zone)}
+	for key, state := range host.Keys {
+		setting, _ := desired.findSetting(key)
+		if !state.HasDrifted || setting.Sequence < minSequence || !desired.isHeld(host, key) {
+			continue
+		}
+		state.HasDrifted, state.DriftValue, state.IsWriteLost, state.Lost, state.Rollout = false, "", false, LostValue{}, ""
+		if setting.Corrects == nil {
+			state.Rollout = setting.Rollout
+		}
+		host.Keys[key], isChanged = state, true
+	}
+	return isChanged
+}

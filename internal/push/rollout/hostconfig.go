@@ -241,6 +241,14 @@ func (d *DesiredConfig) hasDrifted(host *HostConfig, key string) bool {
 	return state.HasDrifted
 }
 
+// isOwnValueStated reports whether host has its own value of key and never had a permit for another, and fleet.yaml states that value.
+func (d *DesiredConfig) isOwnValueStated(host *HostConfig, key string) bool {
+	state := host.Keys[key]
+	expected, isCompared := d.expected[key]
+	return isCompared && state.Rollout == "" && state.Permitted == "" && !state.IsWriteLost &&
+		state.Held == expected.computeFingerprint() && state.Held == host.selectPart(key, state.Original).computeFingerprint()
+}
+
 // GetDriftValue returns the value of a key that CompareHost lists as drifted.
 func (h *HostConfig) GetDriftValue(key string) Value {
 	if state := h.Keys[key]; state.HasDrifted {

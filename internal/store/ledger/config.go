@@ -316,6 +316,7 @@ func applyAdopt(tx *transaction, input adoptInput) (none adoptOutput, err error)
 		}
 	}
 	revision, sequence := tx.advanceCommittedRevision(), tx.advanceSequence(rolloutSequenceCounter)
+	firstSequence := sequence
 	tx.requestCompletionRehearsals(&rollout.Definition{IsUnmodelled: len(adoption.Committed) == 0})
 	for index := range adoption.Committed {
 		setting := &adoption.Committed[index]
@@ -347,6 +348,7 @@ func applyAdopt(tx *transaction, input adoptInput) (none adoptOutput, err error)
 	tx.putServiceConfig(adoption.Service, config)
 	tx.recordEvent(Event{Kind: EventAdopted, Actor: input.Operator, Detail: adoption.Service + ": " + strings.Join(adoption.Keys, ", ")})
 	if tx.HasVersion3() {
+		tx.clearAdoptedDrift(adoption.Service, &config, firstSequence)
 		return adoptOutput{adoption.Keys}, nil
 	}
 	return none, nil

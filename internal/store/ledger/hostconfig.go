@@ -133,6 +133,20 @@ func applyUpdateHosts(tx *transaction, updates []rollout.HostUpdate) (refusedHos
 	return refusedHosts, nil
 }
 
+// clearAdoptedDrift applies ServiceConfig.ClearAdoptedDrift to the hosts of service.
+func (tx *transaction) clearAdoptedDrift(service string, config *rollout.ServiceConfig, minSequence uint64) {
+	for _, host := range slices.Collect(tx.scanServiceHosts(service)) {
+		if !host.HasDrift() || !config.ClearAdoptedDrift(&host, minSequence) {
+			continue
+		}
+		host.Revision++
+		tx.putRecord(TableHostConfigs, host.Name, host)
+		if !host.HasDrift() {
+			tx.batch.Delete(tableDriftIndex, host.Name)
+		}
+	}
+}
+
 // removeFromService takes a host that now runs another service out of the rollouts of its previous one.
 func (tx *transaction) removeFromService(host rollout.Member) {
 	tx.batch.Delete(tableServiceHosts, host.Service+keySeparator+host.Name)

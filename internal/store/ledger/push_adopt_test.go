@@ -3,10 +3,12 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 func TestHostThatIsBehindFollowsAnAdoptedValue(t *testing.T) {
@@ -83,4 +85,37 @@ func TestOneEditedHostDoesNotSpreadAnotherZonesValue(t *testing.T) {
 	f.adoptDrift()
 	f.recording.AddMember(rollout.Member{Name: "api-new", Service: "api", Zone: "zone-1"})
 	f.assertState(f.addHost("api-new", `{"mode":0}`), `{"mode":0}`, "")
+}
+
+func TestAbsentHostCatchesUpAfterItsDriftHasEnded(t *testing.T) {
+	const edited = `{"mode":5}`
+	for name, test := range map[string]struct {
+		isPushed, isAdopted bool
+		editedCount         int
+	}{
+		"committed value": {true, true, 3}, "value of one host": {true, true, 1}, "own value": {false, true, 3}, "corrected fleet.yaml": {false, false, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFileFleet(t, spec.Settings{"mode": "0"}, `{"mode":0}`, `{"mode":0}`, `{"mode":0}`)
+			if test.isPushed {
+				f.pushValue("mode", "1")
+			}
+			for _, h := range f.hosts[:test.editedCount] {
+				f.writeFile(h, edited)
+			}
+			f.pollHosts()
+			h := f.hosts[0]
+			if h.isOffline = true; test.isAdopted {
+				f.adoptDrift()
+			} else {
+				f.recording.Config.Defaults["mode"] = "5"
+			}
+			id := f.pushValue("mode", "2")
+			h.isOffline = false
+			testsupport.AssertEqual(t, "drift before the host's report", strings.Contains(f.describeDifferences(), "[mode] []"), !test.isAdopted)
+			f.assertState(h, `{"mode":2}`, "")
+			f.revertRollouts(id)
+			f.assertState(h, edited, "")
+		})
+	}
 }
