@@ -52,7 +52,7 @@ var keyDependencies = []keyDependency{
 	{keys: []string{"warmup_time"}, settings: []string{"warmup_cpu_cost"}},
 	{keys: []string{"reload", "restart_overlaps", "restart_waits_for_ready"}, settings: []string{"startup_time"}},
 	{keys: []string{"call_factor", "cold_call_factor", "request_timeout", "membership_push", "drain_time"}, telemetry: telemetryCalls},
-	{keys: []string{"request_timeout"}, settings: []string{"max_retries"}, telemetry: telemetryCalleeLatency},
+	{keys: []string{"request_timeout"}, settings: []string{"max_retries", "request_timeout"}, telemetry: telemetryCalleeLatency},
 	{
 		keys: []string{"max_retries", "retry_budget"}, settings: []string{"max_retries", "retry_budget", "request_timeout"},
 		telemetry: telemetryCalls, faults: callFailures,

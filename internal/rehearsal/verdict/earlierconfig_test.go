@@ -204,3 +204,30 @@ services: {db: {cache: 1, startup_time: 30s}}`)
 		}
 	}
 }
+
+func TestATimeoutIsUnverifiedUnlessTheRecordedOneIsKnown(t *testing.T) {
+	newFleet := func(configYAML string) *rehearsal.Fleet {
+		metrics := []snapshot.MetricsPoint{{RequestsPerSecond: 5 * spec.One, LatencyP50Millis: 3500 * spec.One}}
+		return testsupport.RequireValue(rehearsal.NewFleet(snapshottest.New(t, snapshottest.Fleet{
+			Services: []snapshottest.Service{{Name: "db", HostCount: 6, CPU: 0.2, Metrics: metrics}, {Name: "web", HostCount: 6, CPU: 0.2}},
+			Calls:    []snapshottest.Call{{Caller: "web", Callee: "db", Share: 1}}, ConfigYAML: configYAML,
+		})))
+	}
+	unstated, recordedPush := newFleet("defaults: {max_retries: 2}"), newPush("web", "request_timeout", "5m")
+	recordedPush.AppliedUnixMilli = 1
+	for _, test := range []struct {
+		name        string
+		fleet       *rehearsal.Fleet
+		timeout     string
+		isPlainPass bool
+	}{
+		{"no old value", unstated, "2s", false},
+		{"a push after the recording", derivePushes(unstated, newPush("web", "request_timeout", "5m")), "2s", false},
+		{"a raise of such a push", derivePushes(unstated, newPush("web", "request_timeout", "5m")), "6m", true},
+		{"a push before the recording", derivePushes(unstated, recordedPush), "4m", true},
+		{"a stated value", newFleet("defaults: {max_retries: 2, request_timeout: 5m}"), "4m", true},
+	} {
+		result := rehearseChange(t, test.fleet, parseChange(test.fleet, "services: [web], set: {request_timeout: "+test.timeout+"}"), "steady-state")
+		testsupport.AssertEqual(t, "plain pass with "+test.name, result.isPlainPass(), test.isPlainPass)
+	}
+}

@@ -19,8 +19,8 @@ const maxUnverifiedServiceCount = 10
 // relativeKeys have a default that is right by definition: it is the recording.
 var relativeKeys = []string{"cpu_cost", "call_factor", "memory_cost", "memory_limit"}
 
-// The recording is fitted to concurrencyKey, so the effect of a new value depends on the old one.
-const concurrencyKey = "concurrency"
+// The recording is fitted to fittedKeys, so the effect of a new value depends on the recorded one.
+var fittedKeys = []string{"concurrency", "request_timeout"}
 
 // modelledEdit is one key of a change, with a built-in key or a controller's own setting of one service whose value it alters.
 type modelledEdit struct {
@@ -180,7 +180,7 @@ func listDefaults(prepared *model.Prepared, effect *scenario.Effect, keys []stri
 	fleet := &prepared.Snapshot.Fleet
 	name := fleet.Services[effect.Service].Name
 	keys = slices.DeleteFunc(keys, func(key string) bool {
-		return effect.Edit.Set[key] != "" && key != concurrencyKey || fleet.Config.Defaults[key] != "" || fleet.Config.Services[name][key] != ""
+		return effect.Edit.Set[key] != "" && !slices.Contains(fittedKeys, key) || fleet.Config.Defaults[key] != "" || fleet.Config.Services[name][key] != ""
 	})
 	if len(keys) == 0 {
 		return nil
@@ -189,11 +189,22 @@ func listDefaults(prepared *model.Prepared, effect *scenario.Effect, keys []stri
 	values, _ := fleet.Config.ResolveValues(name, prepared.GetInferred(effect.Service), fleet.ListCurrentEdits(name, nil)...)
 	slices.Sort(keys)
 	for _, key := range slices.Compact(keys) {
-		if setting := values[key]; setting.Origin == spec.OriginDefault {
+		setting := values[key]
+		if setting.Origin != spec.OriginDefault && lowersFittedKey(effect, key) { // The recording may precede the push of the current value.
+			recorded, _ := fleet.Config.ResolveValues(name, prepared.GetInferred(effect.Service), fleet.ListRecordedEdits(name, nil, 0)...)
+			setting = recorded[key]
+		}
+		if setting.Origin == spec.OriginDefault {
 			defaults = append(defaults, fmt.Sprintf("%s (assumed %s)", key, setting.Value))
 		}
 	}
 	return defaults
+}
+
+// lowersFittedKey reports whether effect lowers key, and that is one of fittedKeys. effect may lack its configs.
+func lowersFittedKey(effect *scenario.Effect, key string) bool {
+	before, after := effect.Before, effect.After
+	return before != nil && (key == "concurrency" && after.Concurrency < before.Concurrency || key == "request_timeout" && after.RequestTimeout < before.RequestTimeout)
 }
 
 // listUntestedKeys returns the keys of a group whose runs cannot show the harm that the snapshot leaves open.
