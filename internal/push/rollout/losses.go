@@ -16,7 +16,7 @@ func (b *evidenceBuilder) countEarlierLosses(service *serviceInventory, scaledDo
 	var recent, past health.Losses
 	var updated, control lossCounts
 	var recentAbruptCount int64
-	stageCount := b.Rollout.CountStages()
+	stageCount, areReimagesShared := b.Rollout.CountStages(), b.haveControlsReturned(service)
 	for index, entry := range b.entries {
 		host := &service.hosts[index]
 		_, isScaledDown := slices.BinarySearch(scaledDown, index)
@@ -24,7 +24,7 @@ func (b *evidenceBuilder) countEarlierLosses(service *serviceInventory, scaledDo
 		isLost := entry.State == health.StateLost || entry.State == health.StateReimaged
 		isAbrupt := !b.Agents.IsStopped[host.record.Name]
 		// An edit also removes the value, so a reimaged host counts only if it had vanished.
-		isRecent := host.agent == nil && host.stageCount == stageCount || host.abruptLossStageCount == stageCount
+		isRecent := host.agent == nil && host.stageCount == stageCount || host.abruptLossStageCount == stageCount && !areReimagesShared
 		group := &updated
 		if isOther {
 			group = &control
@@ -61,6 +61,21 @@ func (b *evidenceBuilder) countEarlierLosses(service *serviceInventory, scaledDo
 		b.excessLosses[service.name] = excess
 	}
 	return health.Losses{Count: recent.Count + pastCount, AbruptCount: recent.AbruptCount + min(pastCount, past.AbruptCount)}
+}
+
+// haveControlsReturned reports whether over 5% of the comparison group vanished during the current stage and are connected again.
+// Those hosts may have been reimaged, which shows only on a host that had the value.
+func (b *evidenceBuilder) haveControlsReturned(service *serviceInventory) bool {
+	connectedCount, returnedCount := 0, 0
+	for index, entry := range b.entries {
+		if host := &service.hosts[index]; entry.Cohort == health.CohortOther && host.agent != nil {
+			connectedCount++
+			if host.abruptLossStageCount == b.Rollout.CountStages() {
+				returnedCount++
+			}
+		}
+	}
+	return 20*returnedCount > connectedCount
 }
 
 func addLoss(losses *health.Losses, isAbrupt bool) {

@@ -273,6 +273,14 @@ func TestHostsThatVanishInALaterStageReverseTheRollout(t *testing.T) {
 	}
 }
 
+func (f *testFleet) reimageFirstStage() {
+	for name, record := range f.Records {
+		if record.Stage == 0 {
+			f.Records[name], _ = ApplyReport(f.Rollout, record, Report{})
+		}
+	}
+}
+
 func TestEarlierHostsWithoutTheValueAreLostOnlyIfTheyHadVanished(t *testing.T) {
 	for _, hasVanished := range []bool{false, true} {
 		f := newTestFleet(t, 6)
@@ -283,14 +291,23 @@ func TestEarlierHostsWithoutTheValueAreLostOnlyIfTheyHadVanished(t *testing.T) {
 		}
 		f.runFor(30)
 		f.agents = connected
-		for name, record := range f.Records {
-			if record.Stage == 0 {
-				f.Records[name], _ = ApplyReport(f.Rollout, record, Report{})
-			}
-		}
+		f.reimageFirstStage()
 		f.runFor(1000)
 		testsupport.AssertEqual(t, "IsReversing", f.Rollout.IsReversing, hasVanished)
 	}
+}
+
+func TestReimagingOfBothGroupsReversesNothing(t *testing.T) {
+	f := newTestFleet(t, 6)
+	f.runFor(150)
+	connected := maps.Clone(f.agents)
+	// A host without a record has stage 0 too.
+	maps.DeleteFunc(f.agents, func(name string, _ *twinv1.HostPresence) bool { return f.Records[name].Stage == 0 })
+	f.runFor(30)
+	f.agents = connected
+	f.reimageFirstStage()
+	f.runFor(1000)
+	testsupport.AssertEqual(t, "IsReversing and HasEnded", []bool{f.Rollout.IsReversing, f.Rollout.HasEnded()}, []bool{false, true})
 }
 
 func TestLossesOfBothGroupsDoNotAddUp(t *testing.T) {
