@@ -7,15 +7,19 @@ import (
 	"github.com/kobaltline/twin/internal/push/health"
 )
 
-// lossCounts counts the hosts that a group had at the start of the current stage, and those among them that it has lost since.
-type lossCounts struct{ hostCount, lostCount int64 }
+// lossCounts counts the hosts that a group had at the start of the current stage, those among them that it has lost since,
+// and those of the latter whose agents shut down.
+type lossCounts struct{ hostCount, lostCount, stoppedCount int64 }
+
+func (c *lossCounts) removeStoppedHosts() {
+	*c = lossCounts{hostCount: c.hostCount - c.stoppedCount, lostCount: c.lostCount - c.stoppedCount}
+}
 
 // countEarlierLosses returns the hosts of earlier stages that service has lost in the current stage, and as many of those lost before as
 // the comparison group does not explain. It also sets the service's excessLosses. scaledDown is the result of findScaledDownHosts.
 func (b *evidenceBuilder) countEarlierLosses(service *serviceInventory, scaledDown []int) health.Losses {
 	var recent, past health.Losses
 	var updated, control lossCounts
-	var recentAbruptCount int64
 	stageCount, areReimagesShared := b.Rollout.CountStages(), b.haveControlsReturned(service)
 	for index, entry := range b.entries {
 		host := &service.hosts[index]
@@ -38,8 +42,8 @@ func (b *evidenceBuilder) countEarlierLosses(service *serviceInventory, scaledDo
 			if isEarlier {
 				addLoss(&recent, isAbrupt)
 			}
-			if isAbrupt && !isOther {
-				recentAbruptCount++
+			if !isAbrupt {
+				group.stoppedCount++
 			}
 		case isEarlier:
 			addLoss(&past, isAbrupt)
@@ -51,12 +55,12 @@ func (b *evidenceBuilder) countEarlierLosses(service *serviceInventory, scaledDo
 		excess = min(absences.Excess[service.name], spec.Ratio(past.Count)*spec.One)
 	}
 	pastCount := max(0, int64((excess+spec.One/2)/spec.One))
-	if control.hostCount > 0 {
-		excess += spec.Ratio(updated.lostCount)*spec.One - spec.Ratio(updated.hostCount*control.lostCount)*spec.One/spec.Ratio(control.hostCount)
-	} else {
-		// Without a comparison group, an autoscaler's removals would add up.
-		excess += spec.Ratio(recentAbruptCount) * spec.One
+	// Shutdowns that do not spare a comparison group are a scale-down, even if no recording shows it yet.
+	if control.stoppedCount > 0 || control.hostCount == 0 {
+		updated.removeStoppedHosts()
+		control.removeStoppedHosts()
 	}
+	excess += spec.Ratio(updated.lostCount)*spec.One - spec.Ratio(updated.hostCount*control.lostCount)*spec.One/spec.Ratio(max(1, control.hostCount))
 	if excess != 0 {
 		b.excessLosses[service.name] = excess
 	}

@@ -310,6 +310,22 @@ func TestReimagingOfBothGroupsReversesNothing(t *testing.T) {
 	testsupport.AssertEqual(t, "IsReversing and HasEnded", []bool{f.Rollout.IsReversing, f.Rollout.HasEnded()}, []bool{false, true})
 }
 
+func TestShutdownsInBothGroupsDoNotCountInLaterStages(t *testing.T) {
+	f := newTestFleet(t, 6, 1, 1, 6)
+	f.Policy.MaxServicePercent, f.isStopped = 100*spec.One, map[string]bool{}
+	f.runFor(150)
+	hasRemovedControl := map[string]bool{}
+	for _, name := range slices.Sorted(maps.Keys(f.agents)) {
+		record, service := f.Records[name], f.agents[name].GetService()
+		if record.Stage == 0 && (record.IsUpdated || !hasRemovedControl[service]) {
+			delete(f.agents, name)
+			f.isStopped[name], hasRemovedControl[service] = true, hasRemovedControl[service] || !record.IsUpdated
+		}
+	}
+	f.runFor(1000)
+	testsupport.AssertEqual(t, "IsReversing and HasEnded", []bool{f.Rollout.IsReversing, f.Rollout.HasEnded()}, []bool{false, true})
+}
+
 func TestLossesOfBothGroupsDoNotAddUp(t *testing.T) {
 	f := newTestFleet(t, 4)
 	f.Rollout.Services, f.Policy.MaxServicePercent = []string{"api"}, 100*spec.One
