@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"reflect"
 	"regexp"
 	"slices"
@@ -56,8 +55,13 @@ func (o object) newFieldSet() *fieldSet {
 			tree[name] = member
 		}
 	}
-	annotations := maps.Clone(getMember[map[string]any](o.tree, "metadata", "annotations"))
-	maps.DeleteFunc(annotations, func(name string, _ any) bool { return descriptiveAnnotationPattern.MatchString(name) })
+	annotations := map[string]any{}
+	for name, value := range getMember[map[string]any](o.tree, "metadata", "annotations") {
+		if prefix, suffix, _ := strings.Cut(name, "/"); !descriptiveAnnotationPattern.MatchString(name) {
+			// With its dots, router.tls.options would be a member of router.tls. No annotation's name has a colon.
+			annotations[prefix+"/"+strings.ReplaceAll(suffix, ".", ":")] = value
+		}
+	}
 	if len(annotations) > 0 && !o.isWorkload() {
 		tree["metadata.annotations"] = annotations
 	}

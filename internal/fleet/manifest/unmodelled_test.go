@@ -328,6 +328,7 @@ func TestDiffHasTheAnnotationsThatControllersActOn(t *testing.T) {
 	scaler, ingress := formatObject("keda.sh/v1alpha1", "ScaledObject", "maxReplicaCount: 9"), formatObject("networking.k8s.io/v1", "Ingress", "")
 	assertUnmodelledFields(t, scaler, annotate(scaler, paused+": '0'"), "scaledobject.cart.metadata.annotations."+paused)
 	assertUnmodelledFields(t, ingress, annotate(ingress, "nginx.ingress.kubernetes.io/limit-rps: '1'"), "")
+	assertUnmodelledFields(t, ingress, annotate(ingress, "traefik.io/router.tls: 'true', traefik.io/router.tls.options: a"), "")
 	for _, text := range []string{ingress, formatObject("apps/v1", "Deployment", "")} {
 		change, err := computeDiff(t, text, annotate(text, "note: a, argocd.argoproj.io/sync-wave: '1', kubernetes.io/change-cause: b"), "cart")
 		if change != nil || err != nil {

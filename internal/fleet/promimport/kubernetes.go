@@ -55,6 +55,7 @@ type cluster struct {
 	nodeLastSeen    map[model.LabelValue]float64 // the time of nodeLabels, in Unix seconds
 	freeCores       map[model.LabelValue]float64 // by node
 	nodeTaints      map[model.LabelValue][]taint
+	isSchedulable   map[model.LabelValue]bool // by node, whatever its taints
 	nodesByHost     map[string]model.LabelValue
 	// deferredCPU holds the series that count only if another pod shows their container to be a sidecar.
 	deferredCPU model.Matrix
@@ -276,7 +277,7 @@ func fetchCluster(ctx context.Context, server *server) (*cluster, error) {
 		server: server, pods: map[objectID][]*pod{}, workloads: map[workloadID]*workload{}, deployments: map[objectID]workloadID{},
 		autoscalers: map[objectID]*workload{}, nodeLabels: map[model.LabelValue]model.Metric{}, freeCores: map[model.LabelValue]float64{},
 		nodesByHost: map[string]model.LabelValue{}, nodeLastSeen: map[model.LabelValue]float64{}, workloadsByName: map[objectID][]*workload{},
-		nodeTaints: map[model.LabelValue][]taint{},
+		nodeTaints: map[model.LabelValue][]taint{}, isSchedulable: map[model.LabelValue]bool{},
 	}
 	outages, hasRecentScrape, err := server.fetchOutages(ctx)
 	if err != nil {

@@ -149,6 +149,7 @@ func TestTaintedNodeHasSparesOnlyIfAllWorkloadsTolerateIt(t *testing.T) {
 			values[`__name__="kube_node_status_allocatable",resource="cpu",node="`+node+`"`] = 4.5
 			values[`__name__="kube_node_spec_taint",node="`+node+`",`+labels] = 1
 		}
+		values[`__name__="kube_node_status_allocatable",resource="cpu",node="full"`] = 2
 		return values
 	})
 	for namespace, expected := range map[string]int{"tolerated": 2, "preferred": 3, "dedicated": 0, "unreachable": 0} {
@@ -166,6 +167,25 @@ func TestDaemonSetsDoNotShrinkTheRequestOfASpare(t *testing.T) {
 			}
 		}
 		values[`__name__="kube_node_status_allocatable",resource="cpu",node="n1"`] = 3.5
+		return values
+	})
+	testsupport.AssertEqual(t, "spare count", len(testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset = PresetKubernetes })).Snapshot.Spares), 2)
+}
+
+func TestRemovedNodeAndSystemPodsLeaveATaintedPoolItsSpares(t *testing.T) {
+	url := startPrometheusWith(t, func(minute int) map[string]float64 {
+		values := map[string]float64{
+			`__name__="kube_node_status_allocatable",resource="cpu",node="pool"`:      3.5,
+			`__name__="kube_node_status_allocatable",resource="cpu",node="system"`:    1,
+			`__name__="kube_node_spec_taint",node="pool",key="a",effect="NoSchedule"`: 1,
+		}
+		for _, source := range []testPod{
+			{"shop", "web-0", "StatefulSet/web", "pool", 0.5, 0, -10, 999, -1},
+			{"shop", "db-0", "StatefulSet/db", "removed", 0.5, 0, -10, 300, -1},
+			{"kube-system", "dns-0", "StatefulSet/dns", "system", 0.5, 0, -10, 999, -1},
+		} {
+			maps.Copy(values, source.scrapePod(minute))
+		}
 		return values
 	})
 	testsupport.AssertEqual(t, "spare count", len(testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset = PresetKubernetes })).Snapshot.Spares), 2)

@@ -51,7 +51,9 @@ func (c *cluster) listNodeQueries(selector string, offset scrapeOffset) []invent
 	return []inventoryQuery{
 		{"node", "max_over_time(timestamp(kube_node_labels{$selector})[6h:1m])", c.addNode},
 		{"node", offset.applyTo(`max by (node) (kube_node_status_allocatable{resource="cpu",$selector}) unless on (node) kube_node_spec_unschedulable{$selector} == 1`),
-			func(labels model.Metric, cores float64) { c.freeCores[labels["node"]] = cores }},
+			func(labels model.Metric, cores float64) {
+				c.freeCores[labels["node"]], c.isSchedulable[labels["node"]] = cores, true
+			}},
 		{"node", offset.applyTo(`max by (node, key, value, effect) (kube_node_spec_taint{effect=~"NoSchedule|NoExecute",$selector})`),
 			func(labels model.Metric, _ float64) {
 				c.nodeTaints[labels["node"]] = append(c.nodeTaints[labels["node"]], taint{labels["key"], labels["value"], labels["effect"]})
@@ -78,11 +80,13 @@ type taint struct{ key, value, effect model.LabelValue }
 // conditionTaintPattern matches the taints of a failing or draining node, whose pods predate them.
 var conditionTaintPattern = regexp.MustCompile(`^(node\.(cloudprovider\.)?kubernetes\.io/|ToBeDeletedByClusterAutoscaler$|karpenter\.sh/disrupt)`)
 
-// findToleratedTaints returns the taints under which every workload but the DaemonSets has had a pod. Any service can take a spare.
+// findToleratedTaints returns the taints under which every workload has had a pod, because any service can take a spare.
+// It ignores DaemonSets, the cluster's own workloads, and those whose nodes are all gone, since their taints are unknown.
 func (c *cluster) findToleratedTaints() map[taint]bool {
 	workloadCount, counts := 0, map[taint]int{}
 	for id, source := range c.workloads {
-		if id.kind == "DaemonSet" || len(source.pods) == 0 {
+		hasKnownNode := slices.ContainsFunc(source.pods, func(member *pod) bool { return c.isSchedulable[member.node] })
+		if id.kind == "DaemonSet" || id.Namespace == "kube-system" || !hasKnownNode {
 			continue
 		}
 		workloadCount++

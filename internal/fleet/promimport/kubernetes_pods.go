@@ -443,8 +443,13 @@ func (c *cluster) addFreeCapacity(fleet *snapshot.Fleet) {
 	}
 	meanRequest := float64(requestedMillicores) / millicoresPerCore / float64(len(pods))
 	spareCounts, isCounted := make([]int, len(fleet.Zones)), map[model.LabelValue]bool{}
-	isTolerated := c.findToleratedTaints()
-	isUntolerated := func(current taint) bool { return !isTolerated[current] }
+	isTolerated, untoleratedKeys := c.findToleratedTaints(), map[string]bool{}
+	isUntolerated := func(current taint) bool {
+		if _, hasWorkload := isTolerated[current]; hasWorkload && !isTolerated[current] {
+			untoleratedKeys[string(current.key)] = true
+		}
+		return !isTolerated[current]
+	}
 	for _, service := range fleet.Services {
 		for _, slot := range service.Slots {
 			if node := c.nodesByHost[slot.Name]; !isCounted[node] && !slices.ContainsFunc(c.nodeTaints[node], isUntolerated) {
@@ -453,6 +458,7 @@ func (c *cluster) addFreeCapacity(fleet *snapshot.Fleet) {
 			}
 		}
 	}
+	c.server.warnAboutNames("taints whose nodes give no spares, because some workloads may not tolerate them (see --selector)", slices.Collect(maps.Keys(untoleratedKeys)))
 	for zone, count := range spareCounts {
 		addZoneSpares(fleet, zone, min(count, len(c.pods)*maxSparePercent/100/len(spareCounts)), "free-capacity")
 	}
