@@ -14,6 +14,7 @@ import (
 // RolloutHistory is the part of ledger.View that ReadPast uses.
 type RolloutHistory interface {
 	GetRollout(id string) (rollout.Rollout, bool)
+	GetHostConfig(host string) (rollout.HostConfig, bool)
 	ListAbortedRollouts(since time.Time) []rollout.Rollout
 	ListCompletedRollouts(since time.Time) []rollout.Rollout
 	ListRevertedRollouts(since time.Time) []rollout.Rollout

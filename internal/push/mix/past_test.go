@@ -24,6 +24,7 @@ type fakeHistory struct {
 	// others holds the complete and the unfinished rollouts.
 	others     []rollout.Rollout
 	stageHosts [][]string
+	hosts      map[string]rollout.HostConfig
 }
 
 func (h *fakeHistory) GetRollout(id string) (rollout.Rollout, bool) {
@@ -33,6 +34,11 @@ func (h *fakeHistory) GetRollout(id string) (rollout.Rollout, bool) {
 		}
 	}
 	return rollout.Rollout{}, false
+}
+
+func (h *fakeHistory) GetHostConfig(name string) (rollout.HostConfig, bool) {
+	host, found := h.hosts[name]
+	return host, found
 }
 
 func (h *fakeHistory) ListCompletedRollouts(time.Time) []rollout.Rollout {
@@ -154,6 +160,28 @@ func TestRecordingReflectsUncommittedAndSupersededValues(t *testing.T) {
 		for sample, expected := range map[int]bool{19: false, 20: true, 50: name != "superseded"} {
 			cost := testsupport.RequireValue(pinned.Config.Resolve("api", spec.Inferred{}, pinned.ListRecordedEdits("api", host, sample)...)).MemoryCost
 			testsupport.AssertEqual(t, fmt.Sprint(name, ": the host has the value at sample ", sample), cost == 2*spec.One, expected)
+		}
+	}
+}
+
+func TestRecordingReflectsASupersededValueOnlyUntilItsEdit(t *testing.T) {
+	recording := newRecording(t)
+	fleet, host := &recording.Fleet, &recording.Services[0].Slots[0].Host
+	for editedSample, lastSample := range map[int]int{10: 49, 30: 29, 55: 49} {
+		layer := rollout.Layer{
+			Rollout: "r", Hosts: map[string]int64{host.Name: recording.SampleTime(20).UnixMilli()},
+			Settings: []rollout.Setting{{Key: "memory_cost", Old: "1", Value: "2", Rollout: "r", Sequence: 2}},
+		}
+		states := map[string]rollout.KeyState{"memory_cost": {EditedUnixMilli: recording.SampleTime(editedSample).UnixMilli()}}
+		past := ReadPast(fleet, nil, &fakeHistory{
+			others: []rollout.Rollout{{Definition: rollout.Definition{ID: "next"}, CompletedAt: recording.SampleTime(50)}},
+			edits:  map[string][]ledger.RolloutEdit{"next": {{Service: "api", ReplacedLayers: []rollout.Layer{layer}}}},
+			hosts:  map[string]rollout.HostConfig{host.Name: {Member: rollout.Member{Name: host.Name}, Keys: states}},
+		})
+		pinned := testsupport.RequireValue(recording.DeriveMix(testsupport.RequireValue(Build(fleet, nil, past, Stage{}))))
+		for sample, expected := range map[int]bool{lastSample: true, lastSample + 1: false} {
+			cost := testsupport.RequireValue(pinned.Config.Resolve("api", spec.Inferred{}, pinned.ListRecordedEdits("api", host, sample)...)).MemoryCost
+			testsupport.AssertEqual(t, fmt.Sprint("after an edit at sample ", editedSample, ", the host has the value at ", sample), cost == 2*spec.One, expected)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package mix
 
 import (
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -24,24 +25,27 @@ func (p Past) AddUncommitted(fleet *snapshot.Fleet, configs Configs, stagedID st
 				}
 			}
 			for index := range drifted {
-				p.addDriftedHost(fleet, service, layer, &drifted[index])
+				p.addEditedHost(fleet, service, layer, &drifted[index], fleet.SampleTime(fleet.SampleCount))
 			}
 			p.addLayer(fleet, service, layer, fleet.SampleTime(fleet.SampleCount))
 		}
 	}
 }
 
-// addDriftedHost is addLayer for one host, which it removes from layer. Each setting lasts until the edit of its key.
-func (p Past) addDriftedHost(fleet *snapshot.Fleet, service string, layer rollout.Layer, host *rollout.HostConfig) {
+// addEditedHost is addLayer for one host with an edit, which it removes from layer. Each setting lasts until the edit of its key, or else until replacedAt.
+func (p Past) addEditedHost(fleet *snapshot.Fleet, service string, layer rollout.Layer, host *rollout.HostConfig, replacedAt time.Time) {
 	listedAt, isListed := layer.Hosts[host.Name]
-	if !isListed || !slices.ContainsFunc(layer.Settings, func(setting rollout.Setting) bool { return host.Keys[setting.Key].HasDrifted }) {
+	isEdited := func(setting rollout.Setting) bool {
+		return host.Keys[setting.Key].HasDrifted || host.Keys[setting.Key].EditedUnixMilli > listedAt
+	}
+	if !isListed || !slices.ContainsFunc(layer.Settings, isEdited) {
 		return
 	}
 	delete(layer.Hosts, host.Name)
 	for _, setting := range layer.Settings {
-		removedAt := fleet.SampleTime(fleet.SampleCount).UnixMilli()
-		if state := host.Keys[setting.Key]; state.HasDrifted {
-			removedAt = min(removedAt, state.EditedUnixMilli)
+		removedAt := replacedAt.UnixMilli()
+		if isEdited(setting) {
+			removedAt = min(removedAt, host.Keys[setting.Key].EditedUnixMilli)
 		}
 		if removedAt > listedAt {
 			p.addLayer(fleet, service, rollout.Layer{Settings: []rollout.Setting{setting}, Hosts: map[string]int64{host.Name: listedAt}}, time.UnixMilli(removedAt))
@@ -57,9 +61,14 @@ func (p Past) addSuperseded(fleet *snapshot.Fleet, history RolloutHistory) {
 		}
 		for _, edit := range history.ListRolloutEdits(r.ID) {
 			for _, layer := range edit.ReplacedLayers {
-				if layer.Rollout != "" {
-					p.addLayer(fleet, edit.Service, layer, r.CompletedAt)
+				if layer.Rollout == "" {
+					continue
 				}
+				for _, name := range slices.Sorted(maps.Keys(layer.Hosts)) {
+					host, _ := history.GetHostConfig(name)
+					p.addEditedHost(fleet, edit.Service, layer, &host, r.CompletedAt)
+				}
+				p.addLayer(fleet, edit.Service, layer, r.CompletedAt)
 			}
 		}
 	}

@@ -115,6 +115,8 @@ func (h *HostConfig) RecordEditTimes(previous *HostConfig, unixMilli int64) {
 		state.EditedUnixMilli = old.EditedUnixMilli
 		if isKnown && old.Held != state.Held && (state.HasDrifted || normalizeValue(string(old.Original)) != normalizeValue(string(state.Original))) {
 			state.EditedUnixMilli = unixMilli
+		} else if old.HasDrifted && old.Held != state.Held && !previous.HasOpenPermit {
+			state.EditedUnixMilli = 0 // The edit was undone.
 		}
 		h.Keys[key] = state
 	}

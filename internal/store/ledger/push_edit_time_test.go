@@ -40,3 +40,18 @@ func TestAdoptionOfAPushedKeyKeepsTheReplacedValueAndTheTimeOfTheEdit(t *testing
 	}
 	testsupport.AssertEqual(t, "replaced values", replaced, []rollout.Value{"1"})
 }
+
+func TestTimeOfAnEditOutlastsARolloutButNoCorrection(t *testing.T) {
+	f := newFileFleet(t, nil, `{"mode":0}`, `{"mode":0}`)
+	f.pushValue("mode", "1")
+	for _, h := range f.hosts {
+		f.writeFile(h, `{"mode":0}`)
+	}
+	f.pollHosts()
+	f.writeFile(f.hosts[1], `{"mode":1}`)
+	f.pollHosts()
+	f.pushValue("mode", "2")
+	_, hosts := f.readHostConfigs()
+	hasTime := []bool{hosts[0].Keys["mode"].EditedUnixMilli != 0, hosts[1].Keys["mode"].EditedUnixMilli != 0}
+	testsupport.AssertEqual(t, "has a time", hasTime, []bool{true, false})
+}
