@@ -1,12 +1,15 @@
 package gate
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -97,6 +100,26 @@ func TestCatchUpIsRehearsedOnlyOnTheHostsThatLackItsValues(t *testing.T) {
 		return c.readValue(absent, "first_load") != "" || strings.Contains(c.getRollout(id).WaitingFor, "the change fails")
 	})
 	testsupport.AssertEqual(t, "first_load", c.readValue(absent, "first_load"), "1000")
+}
+
+func TestCatchUpMustPassWithTheValuesOfACalleeThatIsBehind(t *testing.T) {
+	c, absentHosts := startClusterWithCaller(t, snapshottest.Service{CPU: 0.55}, ""), listHosts("web")[1:]
+	saving := c.completeChange("set: {cpu_cost: 0.2}")
+	c.removeAgents(absentHosts...)
+	id := c.waitForStatus(c.pushCallFactor("3"), api.RolloutComplete).ID
+	c.runCommand("halt", saving)
+	c.removeAgents(listHosts("api")...)
+	for _, host := range listHosts("api") {
+		testsupport.RequireNoError(t, os.RemoveAll(filepath.Dir(c.getConfigPath(host))))
+		c.startAgent(host, "api")
+	}
+	c.waitUntil("the reimaged hosts are behind", func() bool { return c.getStatus().BehindCount == hostsPerService+len(absentHosts) })
+	c.runCommand("policy", "apply", c.writeFile("policy.yaml", "{min_bake: 0s, scenarios: [{name: gained}]}"))
+	c.startAgent(absentHosts[0], "web")
+	c.waitUntil("the gate decides on the catch-up", func() bool {
+		return c.readValue(absentHosts[0], "call_factor") == "3" || strings.Contains(c.getRollout(id).WaitingFor, "the change fails")
+	})
+	testsupport.AssertEqual(t, "call_factor", c.readValue(absentHosts[0], "call_factor"), "")
 }
 
 func (c *testCluster) removeAgents(hosts ...string) {

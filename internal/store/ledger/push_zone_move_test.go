@@ -41,3 +41,15 @@ func TestMovedHostLosesAllValuesOfItsPreviousZoneInOneWrite(t *testing.T) {
 	f.runCatchUps()
 	testsupport.AssertEqual(t, "files", *contents, []string{historyImage})
 }
+
+func TestRevertListsAHostThatMovedBetweenItsServices(t *testing.T) {
+	f := newFileFleet(t, nil, `{"mode":0}`)
+	f.services = []string{"api", "web"}
+	id, h := f.pushValue("mode", "1"), f.hosts[0]
+	h.request.Service = "web"
+	f.recordOnly(rollout.Member{Name: "api-0", Service: "web"})
+	f.assertState(h, `{"mode":1}`, "")
+	f.requireError(f.startRevert(id), nil)
+	record := readState(f.stateMachine, func(view *View) map[string]rollout.HostRecord { return view.ListRolloutHosts(id) })["api-0"]
+	testsupport.AssertEqual(t, "service, NeedsStage and UpdatedHostCount", []any{record.Service, record.NeedsStage(true), f.getRollout(id).UpdatedHostCount}, []any{"web", true, 1})
+}

@@ -68,3 +68,25 @@ func TestRunningUpgradeStopsAtTheQuarantineOfItsController(t *testing.T) {
 	m.requireError(commitCommand(m, quarantineCommand, Quarantine{Controller: "next"}), nil)
 	m.requireError(m.commitProposal(m.buildProposal("upgrade", rollout.ActionFinish)), ErrGateRefused)
 }
+
+func TestEachEndOfARevertRequestsARecheck(t *testing.T) {
+	for _, isAbortedFirst := range []bool{false, true} {
+		for _, isRevertAborted := range []bool{false, true} {
+			f := newFileFleet(t, nil, "{}", "{}")
+			other, id := f.startSettings(rollout.Setting{Key: "banner", Value: "1"}), f.startSettings(rollout.Setting{Key: "mode", Value: "1"})
+			abortOther := func() { f.requireError(commitCommand(f.stateMachine, abortRolloutCommand, Intervention{Rollout: other}), nil) }
+			if f.runStage(other, f.hosts[:1]); isAbortedFirst {
+				abortOther()
+			}
+			f.runStage(id, f.hosts[1:])
+			f.requireError(f.startRevert(other), nil)
+			testsupport.AssertEqual(t, "RecheckRevision during the revert", f.getRollout(id).RecheckRevision, 0)
+			if f.runStage(other, f.hosts); isRevertAborted {
+				abortOther()
+			} else {
+				f.endRollout(other)
+			}
+			testsupport.AssertEqual(t, "RecheckRevision", f.getRollout(id).RecheckRevision, readState(f.stateMachine, (*View).MixRevision))
+		}
+	}
+}
