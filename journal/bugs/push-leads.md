@@ -15,3 +15,11 @@ Independent testers (models) saw these once at a6dcb8e, or read them in its code
 | Relays remember cleared halt IDs across a restore. | halt-id-ignored-after-restore.md |
 | One series masks another. | noisy-series-hides-errors.md |
 | Files with `%YAML 1.2` or a trailing `---` are refused. | agent-refuses-yaml-headers.md |
+
+These come from later code.
+
+| Report | Result |
+|---|---|
+| The stage of a fix brings a stranded host committed values, without a rehearsal of those under a later policy. | True by the code, and not changed. The stage has that policy's verdicts, with the values in control and candidate. Charging them to the fix could block it for harm that their own rollouts had accepted. The manual lists it as a limit. |
+| A new host shows drift after the adoption of a key that only one zone had pushed. | Not reproduced. By the code, the adopted value is then one that no agent may write, and a host that lacks it has drift, as the manual says. |
+| The history test failed on seed 700340. | The oracle was wrong: it lacked the aborted values with which the server rehearses a revert. The seed is now part of the test. |

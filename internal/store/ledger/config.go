@@ -248,6 +248,11 @@ func (tx *transaction) recordHolders(r *rollout.Rollout) (holders []rollout.Host
 	records := tx.ListRolloutHosts(r.ID)
 	for _, service := range r.Services {
 		for host := range tx.scanServiceHosts(service) {
+			// The host may have moved here from another service of r.
+			if previous, found := records[host.Name]; found && previous.Service != service && host.HasValueOf(r.ID) && tx.HasVersion3() {
+				tx.deleteRolloutHost(r, previous)
+				delete(records, host.Name)
+			}
 			status := records[host.Name].Status
 			if (status == "" || status == rollout.HostBehind) && !host.IsController && host.HasValueOf(r.ID) {
 				record := rollout.HostRecord{
