@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -26,6 +27,8 @@ type Budget struct {
 	// The counts cover this stage; activeCount and serviceCounts also those of other rollouts.
 	stageCount, activeCount int
 	serviceCounts           map[string]int
+	// otherZoneCounts counts those hosts of other rollouts that fit into the part of max_service_percent for the zones that are no targets.
+	otherZoneCounts map[string]int
 }
 
 // GetPlanStep returns a step of the change's plan, whose last step repeats, with the policy's min_bake applied.
@@ -80,12 +83,22 @@ func NewBudget(r *Rollout, policy *spec.Policy, proposal *Proposal, open []Rollo
 		b.StageHosts = max(b.StageHosts, min(len(unconfirmed)+proposal.DownHostCount, policy.MaxStageHosts))
 		b.Bake = r.GetCurrentBake(policy)
 	}
+	spreadCounts := map[string]int{}
 	for index := range open {
 		if open[index].ID != r.ID {
 			for service, count := range open[index].Charged {
 				b.addActiveHosts(service, count)
+				// Rollouts that target the same zone share its limit.
+				if !slices.ContainsFunc(open[index].Zones[service], func(zone string) bool { return slices.Contains(r.Zones[service], zone) }) {
+					spreadCounts[service] += count
+				}
 			}
 		}
+	}
+	b.otherZoneCounts = map[string]int{}
+	for service, otherSize := range proposal.OtherZoneSizes {
+		size := b.serviceSizes[service]
+		b.otherZoneCounts[service] = min(spreadCounts[service], policy.CountServiceBudget(size+otherSize)-policy.CountServiceBudget(size))
 	}
 	for _, record := range unconfirmed {
 		b.addActiveHosts(record.Service, 1)
@@ -96,6 +109,11 @@ func NewBudget(r *Rollout, policy *spec.Policy, proposal *Proposal, open []Rollo
 func (b *Budget) addActiveHosts(service string, count int) {
 	b.activeCount += count
 	b.serviceCounts[service] += count
+}
+
+// countChargedHosts returns the hosts of service that count against max_service_percent of its target zones.
+func (b *Budget) countChargedHosts(service string) int {
+	return b.serviceCounts[service] - b.otherZoneCounts[service]
 }
 
 // countRemainingHosts returns how many more hosts the stage may list, whatever their services.
@@ -110,7 +128,7 @@ func (b *Budget) ChargeHost(service string) error {
 		return fmt.Errorf("the stage's budget of %d hosts is used up", b.StageHosts)
 	case b.activeCount >= b.policy.MaxActiveHosts:
 		return fmt.Errorf("max_active_hosts (%d) is used up", b.policy.MaxActiveHosts)
-	case b.serviceCounts[service] >= serviceBudget:
+	case b.countChargedHosts(service) >= serviceBudget:
 		return fmt.Errorf("max_service_percent (%d hosts of service %q) is used up", serviceBudget, service)
 	}
 	b.stageCount++

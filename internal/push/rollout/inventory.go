@@ -260,3 +260,14 @@ func (c *hostInventory) countServiceSizes() map[string]int {
 	}
 	return sizes
 }
+
+// countOtherZoneSizes returns Proposal.OtherZoneSizes.
+func (c *hostInventory) countOtherZoneSizes() map[string]int {
+	sizes := map[string]int{}
+	for _, service := range c.services[:len(c.Rollout.Services)] {
+		if service.otherZonesSize > 0 {
+			sizes[service.name] = service.otherZonesSize
+		}
+	}
+	return sizes
+}

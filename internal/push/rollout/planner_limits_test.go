@@ -162,3 +162,36 @@ func TestReadingBelowTheNoiseFloorIsNoExcessOverAnImprovement(t *testing.T) {
 		f.expectRun(1000, "0s stage 6, 122s stage 6, 244s stage 6, 366s stage 6, 488s finish", "")
 	}
 }
+
+func TestZoneRolloutSharesTheLimitOfItsWholeServiceWithOtherRollouts(t *testing.T) {
+	// The service has 12 hosts, of which max_service_percent allows 3, and 1 in the target zone.
+	for _, test := range []struct {
+		otherCount, downCount int
+		expected              string
+	}{{0, 0, "0s stage 1"}, {2, 0, "0s stage 1"}, {3, 0, ""}, {1, 1, "0s stage 1"}, {2, 1, ""}} {
+		for _, isCatchUp := range []bool{false, true} {
+			f := newTestFleet(t, 4)
+			f.Rollout.Services, f.Rollout.Zones = []string{"api"}, map[string][]string{"api": {"0"}}
+			f.Open = []Rollout{{Definition: Definition{ID: "other"}, Charged: map[string]int{"api": test.otherCount}}}
+			if isCatchUp {
+				f.Rollout.Outcome, f.Rollout.IsCatchingUp = OutcomeComplete, true
+				for _, name := range []string{"api0", "api3"} {
+					f.Records[name] = HostRecord{Member: Member{Name: name, Service: "api", Zone: "0"}, Status: HostBehind, Stage: -1}
+				}
+			}
+			if test.downCount > 0 {
+				f.failHost("api1", false)
+			}
+			f.expectRun(10, test.expected, "")
+		}
+	}
+}
+
+func TestRolloutsToOneZoneShareItsLimit(t *testing.T) {
+	for otherZone, expected := range map[string]string{"0": "", "1": "0s stage 1"} {
+		f := newTestFleet(t, 1)
+		f.Rollout.Services, f.Rollout.Zones = []string{"api"}, map[string][]string{"api": {"0"}}
+		f.Open = []Rollout{{Definition: Definition{ID: "other", Zones: map[string][]string{"api": {otherZone}}}, Charged: map[string]int{"api": 1}}}
+		f.expectRun(10, expected, "")
+	}
+}

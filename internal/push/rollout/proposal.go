@@ -76,7 +76,9 @@ type Proposal struct {
 	// Recording is the ID of the recording that the planner knew. ServiceSizes counts the target hosts that exist now.
 	Recording    string         `json:"recording,omitempty"`
 	ServiceSizes map[string]int `json:"service_sizes,omitempty"`
-	Reason       string         `json:"reason,omitempty"`
-	WaitingFor   string         `json:"waiting_for,omitempty"`
-	Checkpoint   Checkpoint     `json:"checkpoint"`
+	// OtherZoneSizes counts the hosts outside the target zones, for each service that has some. It is nil before ledger version 3.
+	OtherZoneSizes map[string]int `json:"other_zone_sizes,omitempty"`
+	Reason         string         `json:"reason,omitempty"`
+	WaitingFor     string         `json:"waiting_for,omitempty"`
+	Checkpoint     Checkpoint     `json:"checkpoint"`
 }

@@ -34,6 +34,7 @@ func newSelection(hosts *hostInventory, proposal *Proposal) *selection {
 	if proposal.ServiceSizes == nil {
 		proposal.ServiceSizes = hosts.countServiceSizes()
 	}
+	proposal.OtherZoneSizes = hosts.countOtherZoneSizes()
 	s := &selection{hostInventory: hosts, proposal: proposal}
 	s.fitUnconfirmedHosts()
 	s.budget = NewBudget(hosts.Rollout, hosts.Policy, proposal, hosts.Open, s.relisted)
@@ -93,16 +94,16 @@ func (c *hostInventory) isBlockingRollback() bool {
 // checkSpareHost returns an error if unavailable hosts leave no room in max_service_percent for one more
 // healthy host, among the service's target hosts or among all of its hosts.
 func (s *selection) checkSpareHost(service *serviceInventory) error {
-	checkGroup := func(size, unavailableCount int) error {
-		if unavailableCount == 0 || s.budget.serviceCounts[service.name]+unavailableCount < s.Policy.CountServiceBudget(size) {
+	checkGroup := func(size, chargedCount, unavailableCount int) error {
+		if unavailableCount == 0 || chargedCount+unavailableCount < s.Policy.CountServiceBudget(size) {
 			return nil
 		}
 		return fmt.Errorf("%d of the %d hosts of service %q are unhealthy or cut off, which uses up max_service_percent",
 			unavailableCount, size, service.name)
 	}
 	size := s.proposal.ServiceSizes[service.name]
-	return cmp.Or(checkGroup(size, service.unavailableCount),
-		checkGroup(size+service.otherZonesSize, service.unavailableCount+service.otherZonesUnavailableCount))
+	return cmp.Or(checkGroup(size, s.budget.countChargedHosts(service.name), service.unavailableCount),
+		checkGroup(size+service.otherZonesSize, s.budget.serviceCounts[service.name], service.unavailableCount+service.otherZonesUnavailableCount))
 }
 
 // chargeHost reports whether one more host of service fits. One that is already down costs its service nothing.
@@ -212,7 +213,7 @@ func (s *selection) selectEligible(service *serviceInventory) (eligible []*obser
 			s.refusal = err
 		}
 	}
-	reservedCount = s.budget.serviceCounts[service.name]
+	reservedCount = s.budget.countChargedHosts(service.name)
 	if takesHealthy {
 		reservedCount += service.unavailableCount
 	}

@@ -32,6 +32,7 @@ func (l *Ledger) AdvanceRollout(ctx context.Context, proposal rollout.Proposal, 
 	}
 	err := l.ReadLocal(func(view *View) error {
 		if !view.HasVersion3() {
+			input.Proposal.OtherZoneSizes = nil
 			input.Proposal.Checkpoint.Absences, input.Proposal.Checkpoint.Failure = nil, rollout.CatchUpFailure{}
 			input.Proposal.Checkpoint.CPUCosts, input.Proposal.Checkpoint.StartupTimes = nil, nil
 		}
