@@ -74,7 +74,9 @@ func TestEachEndOfARevertRequestsARecheck(t *testing.T) {
 		for _, isRevertAborted := range []bool{false, true} {
 			f := newFileFleet(t, nil, "{}", "{}")
 			other, id := f.startSettings(rollout.Setting{Key: "banner", Value: "1"}), f.startSettings(rollout.Setting{Key: "mode", Value: "1"})
-			abortOther := func() { f.requireError(commitCommand(f.stateMachine, abortRolloutCommand, Intervention{Rollout: other}), nil) }
+			abortOther := func() {
+				f.requireError(commitCommand(f.stateMachine, abortRolloutCommand, Intervention{Rollout: other}), nil)
+			}
 			if f.runStage(other, f.hosts[:1]); isAbortedFirst {
 				abortOther()
 			}
