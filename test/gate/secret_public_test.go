@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/test/testsupport"
 )
@@ -46,4 +47,40 @@ func TestKeyThatIsDeclaredPublicHidesOnlyItsEarlierValues(t *testing.T) {
 	}
 	testsupport.AssertEqual(t, "an answer has the earlier value", strings.Contains(outputs, "hunter2"), false)
 	c.waitUntil("no host has drift or is behind", func() bool { return c.getStatus().DriftCount+c.getStatus().BehindCount == 0 })
+}
+
+func TestExportOfAOnceSecretKeyKeepsItsOldValue(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	for _, host := range listHosts("api") {
+		c.writeHostConfig(host, `{"token_mode": "none"}`)
+		c.startAgent(host, "api")
+	}
+	c.waitForAgents()
+	storeConfig := func(value, declaration string) {
+		c.storeRecording("{services: {api: {token_mode: " + value + "}}, keys: {token_mode: " + declaration + "}}")
+	}
+	storeConfig("none", "{inert: true}")
+	id := c.completeChange("set: {token_mode: full}")
+	storeConfig("full", `{effects: {cpu_cost: "value == 'full' ? 1.1 : 1.0"}}`)
+	pinned := testsupport.RequireValue(snapshot.Open(t.Context(), c.rehearseChange("services: [api], set: {other: 1}").Snapshot, c.Client.FetchChunk))
+	recorded := testsupport.RequireValue(pinned.Config.ResolveValues("api", spec.Inferred{}, pinned.ListRecordedEdits("api", nil, 0)...))
+	testsupport.AssertEqual(t, "recorded value", recorded["token_mode"].Value, "none")
+	c.revertRollout(id)
+	c.assertCommitted("token_mode", api.ConfigValue{Value: "none", Origin: spec.OriginPushed})
+}
+
+func TestSealedValueHasTheEffectThatItsKeyGainsBeforeTheStart(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	c.declareKey("token_mode", "{inert: true}")
+	harmful := c.rehearseChange("services: [api], set: {token_mode: full}", fastPlan).ID
+	harmless := c.rehearseChange("services: [api], set: {token_mode: cached}", fastPlan).ID
+	c.declareKey("token_mode", `{effects: {cpu_cost: "value == 'full' ? 6.0 : 1.0"}}`)
+	c.assertRefusal("the change fails", "rollout", "start", harmful)
+
+	request := api.RehearsalRequest{Change: new(testsupport.RequireValue(c.Client.GetRehearsalInput(t.Context(), harmful)).Change)}
+	_, err := c.Client.SubmitRehearsal(t.Context(), request)
+	testsupport.AssertEqual(t, "a submission of the reference is invalid", api.HasCode(err, api.CodeInvalidInput), true)
+
+	c.waitForStatus(c.startRollout(harmless), api.RolloutComplete)
+	c.assertCommitted("token_mode", api.ConfigValue{Value: "cached", Origin: spec.OriginPushed})
 }

@@ -340,7 +340,9 @@ func (s *Server) pinConfigs(ctx context.Context, latestID string, configs mix.Co
 	}
 	var past mix.Past
 	err = s.ledger.ReadLocal(func(view *ledger.View) error {
-		past = mix.ReadPast(&recording.Fleet, configs, view)
+		history := mix.DeclassifiedView{View: view, Fleet: &recording.Fleet}
+		configs = history.CompleteConfigs(configs)
+		past = mix.ReadPast(&recording.Fleet, configs, history)
 		var drifted []rollout.HostConfig
 		for name := range view.ScanDriftedHosts() {
 			host, _ := view.GetHostConfig(name)

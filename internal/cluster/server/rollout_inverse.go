@@ -33,7 +33,7 @@ func (l *leaderState) invertRollout(ctx context.Context, pinned pinnedConfig, ro
 		if err != nil {
 			return err
 		}
-		edits := view.ListRolloutEdits(rolloutID)
+		edits := mix.DeclassifiedView{View: view, Fleet: &recording.Fleet}.ListRolloutEdits(rolloutID)
 		updateOldDefaults(edits, current.started, &pinned.Config)
 		if inverse, err = mix.InvertRollout(&recording.Fleet, reverted, edits); err != nil {
 			return err

@@ -42,6 +42,9 @@ func (s *Server) sealAllSecrets(ctx context.Context, rehearsed *spec.FleetConfig
 	var latest ledger.Snapshot
 	err := s.ledger.ReadLocal(func(view *ledger.View) error {
 		latest, _ = view.GetLatestRecording()
+		if _, key := unsealPublicValues(view, rehearsed, change); key != "" {
+			return spec.Errorf("", 0, "%s is no longer a secret key; give its value instead of a reference", key)
+		}
 		return authorizeReferences(ctx, view, change)
 	})
 	if err == nil {
@@ -59,18 +62,41 @@ func (s *Server) sealAllSecrets(ctx context.Context, rehearsed *spec.FleetConfig
 	return s.sealSecrets(ctx, &newest, change)
 }
 
-// sealStoredChange is sealSecrets for a change that was accepted before one of its values counted as secret.
+// sealStoredChange is sealSecrets for a change that was accepted before one of its values counted as secret, or as public.
 // The result keeps the digest of change, and does not depend on the caller, so that its verdicts do not either.
 func (s *Server) sealStoredChange(ctx context.Context, snapshotID string, change *spec.Change) (*spec.Change, error) {
 	topology, err := s.topologies.getTopology(ctx, snapshotID)
 	if err != nil {
 		return nil, err
 	}
-	sealed, err := s.sealSecrets(context.WithValue(ctx, callerKey{}, ledger.Token{}), &topology.Config, change)
+	var unsealed *spec.Change
+	err = s.ledger.ReadLocal(func(view *ledger.View) error {
+		unsealed, _ = unsealPublicValues(view, &topology.Config, change)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	sealed, err := s.sealSecrets(context.WithValue(ctx, callerKey{}, ledger.Token{}), &topology.Config, unsealed)
 	if err != nil {
 		return nil, err
 	}
 	return sealed.WithDigest(change.Digest()), nil
+}
+
+// unsealPublicValues returns change with the values of the references whose keys have since become public, and that rehearsals
+// on fleet read. It also returns one such key, or "".
+func unsealPublicValues(view *ledger.View, fleet *spec.FleetConfig, change *spec.Change) (unsealed *spec.Change, publicKey string) {
+	fleet = fleet.UpgradeControllers(change)
+	unsealed = mapValues(change, func(key string, value spec.Value) spec.Value {
+		plain, _ := unsealValue(view, key, value) // The start refuses an unknown reference.
+		if plain == value || !fleet.IsReadInPublic(key) || fleet.IsSecretValue(key, plain) {
+			return value
+		}
+		publicKey = key
+		return plain
+	})
+	return unsealed, publicKey
 }
 
 // sealSecrets saves the secret values of change in the ledger, and returns the change with their references.

@@ -41,6 +41,11 @@ func (f *FleetConfig) IsDeclaredPublic(key string) bool {
 	return len(declaration.Effects) > 0 || declaration.Secret != nil && !*declaration.Secret
 }
 
+// IsReadInPublic reports whether key is declared public, and has effects or is a controller's setting. No placeholder can stand for its value.
+func (f *FleetConfig) IsReadInPublic(key string) bool {
+	return f.IsDeclaredPublic(key) && (len(f.Keys[key].Effects) > 0 || f.IsControllerSetting(key))
+}
+
 // isQuantitySetting reports whether a controller declares key with a number, a duration or a boolean as its default.
 // Such a key, as autoscaler.token_rate, is no credential, and the controller must get its value in a rehearsal.
 func (f *FleetConfig) isQuantitySetting(key string) bool {

@@ -24,10 +24,10 @@ var redactedValue = NewValue(spec.RedactedValue)
 func (s *Setting) Declassify(fleet *spec.FleetConfig) Setting {
 	setting := *s
 	hasSecretOld := s.Old == redactedValue && s.Corrects == nil
-	if !s.IsSecret && !hasSecretOld || !fleet.IsDeclaredPublic(s.Key) || len(fleet.Keys[s.Key].Effects) == 0 && !fleet.IsControllerSetting(s.Key) {
+	if !s.IsSecret && !hasSecretOld || !fleet.IsReadInPublic(s.Key) {
 		return setting
 	}
-	if s.Value != "" && !fleet.IsSecretValue(s.Key, s.Value.Decode()) {
+	if (s.Value != "" || s.Corrects == nil) && !fleet.IsSecretValue(s.Key, s.Value.Decode()) {
 		setting.IsSecret, setting.Old, setting.IsOldUnknown = false, "", s.IsOldUnknown || s.Corrects == nil
 	}
 	return setting
