@@ -94,10 +94,22 @@ var tokenNumberPattern = regexp.MustCompile(`(?i)([\w.-]*token[\w.-]+)"?[ \t]*[=
 
 var (
 	tokenWordPattern = regexp.MustCompile(`(?i)token`)
-	// quantityWordPattern matches a lowercase name of a count, a size or a duration.
-	quantityWordPattern = regexp.MustCompile(`tokens(?:[^a-z]|per|$)|tokeni[sz]|ttl|timeout|expir|lifetime|validity|duration|interval|period|window|` +
-		`refresh|limit|budget|quota|size|length|bytes|capacity|burst|threshold|seconds|millis|(?:^|[^a-z]|token)(?:max|min|num|count|rate|age|len|ms)`)
+	// nameWordPattern matches each word of a name in any case style.
+	nameWordPattern = regexp.MustCompile(`[A-Z]?[a-z]+|[A-Z]+`)
+	credentialWords = strings.Fields("pin code otp id key pass value")
+	quantityWords   = strings.Fields("tokens tokenizer max min num count rate age len ms sec secs seconds millis minutes ttl tokenttl timeout expiry expires expiration " +
+		"lifetime validity duration interval period window delay skew limit budget quota size length bytes capacity burst threshold " +
+		"entries bucket port workers threads")
 )
+
+// isQuantityName reports whether name has the word of a count, a size, a duration or a port, and none of a credential.
+func isQuantityName(name string) bool {
+	words := nameWordPattern.FindAllString(name, -1)
+	hasWordOf := func(list []string) bool {
+		return slices.ContainsFunc(words, func(word string) bool { return slices.Contains(list, strings.ToLower(word)) })
+	}
+	return hasWordOf(quantityWords) && !hasWordOf(credentialWords)
+}
 
 // removeQuantityTokens removes the word "token" from the names of quantities, as in --max-tokens=1024 or token_ttl: 300.
 // Under any other name, a number as long as a PIN is a credential.
@@ -105,7 +117,7 @@ func removeQuantityTokens(text string) string {
 	const minPINLength = 4
 	return tokenNumberPattern.ReplaceAllStringFunc(text, func(assignment string) string {
 		match := tokenNumberPattern.FindStringSubmatch(assignment)
-		if len(match[2]) >= minPINLength && !quantityWordPattern.MatchString(strings.ToLower(match[1])) {
+		if len(match[2]) >= minPINLength && !isQuantityName(match[1]) {
 			return assignment
 		}
 		word := tokenWordPattern.FindStringIndex(assignment)

@@ -29,14 +29,30 @@ func (h *reconciler) verifyService() {
 	}
 }
 
-// releaseOriginal gives a verified host its ImageValue.WithheldOriginal, unless the revert has passed it.
-func (h *reconciler) releaseOriginal(state KeyState) KeyState {
-	if withheld := state.Image.WithheldOriginal; withheld != "" && !h.host.IsServiceUnverified {
-		if state.Image.WithheldOriginal = ""; state.Rollout != "" {
-			state.Original, state.Image = withheld, ImageValue{}
-		}
+// selectOriginal makes ImageValue.SharedSecret the Original of a host for as long as that is verified, until a revert has passed it.
+func (h *reconciler) selectOriginal(key string, state KeyState) KeyState {
+	switch {
+	case state.Image.SharedSecret == "":
+	case state.Rollout == "" && state.Held == h.host.selectPart(key, state.Original).computeFingerprint():
+		state.Image.SharedSecret = ""
+	case !h.host.IsServiceUnverified:
+		state.Original, state.Image = state.Image.SharedSecret, ImageValue{SharedSecret: state.Image.SharedSecret}
+	default:
+		state.Original = h.removeSharedSecret(key, state)
 	}
 	return state
+}
+
+// removeSharedSecret returns the Original of state, or the value of the host's image if that is the other hosts' secret.
+func (h *reconciler) removeSharedSecret(key string, state KeyState) Value {
+	held := h.decodeHeldValue(key)
+	switch {
+	case state.Image.SharedSecret == "" || state.Original != state.Image.SharedSecret:
+		return state.Original
+	case held.isWritten:
+		return held.original
+	}
+	return held.text
 }
 
 func (h *reconciler) isServiceCertified() bool {

@@ -80,8 +80,8 @@ type ImageValue struct {
 	IsPushed bool `json:"pushed,omitempty"`
 	// IsSecret is true if that value is secret. The agent drops its own mark when a revert writes it back.
 	IsSecret bool `json:"secret,omitempty"`
-	// WithheldOriginal is the secret value that most other hosts had. It replaces Original once the host's service is verified.
-	WithheldOriginal Value `json:"withheld_original,omitempty"`
+	// SharedSecret is the secret value that most other hosts had. It is Original only while the host's service is verified.
+	SharedSecret Value `json:"shared_secret,omitempty"`
 }
 
 // Transition holds KeyState.Rollout for a host that has not applied a permit, and for one that has.

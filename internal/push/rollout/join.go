@@ -18,7 +18,7 @@ func (h *reconciler) startJoin(previous *HostConfig) {
 	}
 	for key, state := range h.host.Keys {
 		state.Rollout, state.Fallbacks, state.Transition, state.Lost = "", nil, Transition{}, LostValue{}
-		state.Image = ImageValue{}
+		state.Original, state.Image = h.removeSharedSecret(key, state), ImageValue{}
 		h.host.Keys[key] = state
 	}
 }

@@ -36,7 +36,7 @@ func (h *reconciler) observeKeys(previous *HostConfig, watched []string) {
 	h.host.Instance = h.request.GetInstance()
 	h.updateFingerprints()
 	for key := range previous.Keys {
-		h.host.Keys[key] = h.releaseOriginal(h.verifyOriginal(key, h.host.Keys[key]))
+		h.host.Keys[key] = h.selectOriginal(key, h.verifyOriginal(key, h.host.Keys[key]))
 		h.host.Keys[key] = h.finishTransition(key, h.host.Keys[key], previous.Keys[key])
 		h.host.Keys[key] = h.observeKnownKey(key, previous)
 	}
@@ -220,16 +220,18 @@ func (h *reconciler) observeImage(key string, held heldValue) KeyState {
 		if len(originals) > 1 || len(originals) == 1 && !oldest.IsSecret {
 			state.Original = findMajority(originals, held.text)
 		}
-		var withheld Value
-		if h.host.IsServiceUnverified && state.Original != "" && state.Original != held.text &&
+		var sharedSecret Value
+		if h.view.HasVersion3() && state.Original != "" && state.Original != held.text &&
 			isSecretSetting(&h.recording.Config, Setting{Key: key, Value: state.Original, IsSecret: oldest.IsSecret}) {
-			withheld, state.Original = state.Original, held.text
+			if sharedSecret = state.Original; h.host.IsServiceUnverified {
+				state.Original = held.text
+			}
 		}
 		isHeld := func(original Value) bool { return h.host.selectPart(key, original) == held.part }
 		if isHeld(state.Original) && len(originals) > 0 && !slices.ContainsFunc(originals, isHeld) && h.view.HasVersion3() {
 			state.Image = ImageValue{IsPushed: true, IsSecret: history[index].IsSecret}
 		}
-		state.Image.WithheldOriginal = withheld
+		state.Image.SharedSecret = sharedSecret
 	}
 	return state
 }

@@ -47,3 +47,21 @@ func TestRevertGivesOtherHostsSecretsOnlyToAVerifiedHost(t *testing.T) {
 		}
 	}
 }
+
+func TestRevertGivesNoOtherHostsSecretToAHostThatHasLeft(t *testing.T) {
+	for name, leaveService := range map[string]func(*fileFleet, *fileHost){
+		"recorded elsewhere": func(*fileFleet, *fileHost) {},
+		"moved":              func(_ *fileFleet, h *fileHost) { h.request.Service = "web" },
+	} {
+		f := newFileFleet(t, nil, `{"password":1}`, `{"password":1}`)
+		id := f.endRollout(f.startSettings(rollout.Setting{Key: "password", IsSecret: true}))
+		f.recording.AddMember(rollout.Member{Name: "api-new", Service: "api"})
+		h := f.addUnverifiedHost()
+		f.recordOnly(rollout.Member{Name: "api-new", Service: "web"})
+		leaveService(f, h)
+		f.pollHosts()
+		f.revertRollouts(id)
+		f.runCatchUps()
+		testsupport.AssertEqual(t, name, h.readFile(), "{}")
+	}
+}
