@@ -49,3 +49,13 @@ func TestAdoptionThatIsRetriedAfterAnUpgradeActsOnce(t *testing.T) {
 	adoptEdit(`{"threads": 8}`)
 	knownbug.Expect(t, "retry-across-upgrade-acts-twice", strings.Count(u.runCommand("history"), "adopted") == 2, "the retry adopts later drift")
 }
+
+func TestRolloutOfAKeyThatIsNowBuiltInContinuesAfterAnUpgrade(t *testing.T) {
+	u := startVersion2Cluster(t)
+	id := u.pushToWeb("set: {mode: first, live_before_ready: strict}", "rollout: [{budget: 1, bake: 5s}, {budget: 100%, bake: 0s}]")
+	u.runCommand("halt", id)
+	u.upgradeAll()
+	u.runCommand("rollout", "resume", id)
+	u.waitForStatus(id, api.RolloutComplete)
+	u.waitForValue("live_before_ready", `"strict"`, u.hosts["web"]...)
+}

@@ -255,7 +255,7 @@ func (s *Server) readRehearsalInput(ctx context.Context, id string) (input api.R
 		return input, err
 	}
 	input = api.RehearsalInput{Snapshot: record.Snapshot, Scenarios: make([]spec.Scenario, len(record.Scenarios))}
-	decodeError := json.Unmarshal(record.request.Change, &input.Change)
+	decodeError := input.Change.UnmarshalStored(record.request.Change)
 	for index, reference := range record.Scenarios {
 		encoded, err := record.getScenarioDefinition(reference, target.ModelVersion)
 		if err != nil {

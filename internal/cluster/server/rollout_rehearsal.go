@@ -116,7 +116,7 @@ func (l *leaderState) runGateRehearsal(ctx context.Context, needed gateRehearsal
 
 func (r *rehearsalRecord) decodeChange() (*spec.Change, error) {
 	change := &spec.Change{}
-	if err := change.UnmarshalJSON(r.request.Change); err != nil {
+	if err := change.UnmarshalStored(r.request.Change); err != nil {
 		return nil, api.Errorf(api.CodeInternal, "decode the change of rehearsal %s: %v", r.ID, err)
 	}
 	return change, nil

@@ -19,3 +19,10 @@ func TestStoredConfigWithAnApplicationKeyThatIsNowBuiltInResolves(t *testing.T) 
 		testsupport.AssertEqual(t, "max_retries", config.MaxRetries, 1)
 	}
 }
+
+func TestStoredChangeKeepsAKeyThatIsNowBuiltInAsAnOpaqueOne(t *testing.T) {
+	var change Change
+	testsupport.RequireNoError(t, change.UnmarshalStored([]byte(`{"previous": {"web": {"live_before_ready": "lax"}}, "edits": [
+		{"services": ["web"], "set": {"repair.startup_timeout": "never", "max_retries": 1}}, {"services": ["api"], "multiply": {"live_before_ready": 2}}]}`)))
+	testsupport.AssertEqual(t, "keys", change.ListKeys(), []string{"earlier_release.live_before_ready", "earlier_release.repair.startup_timeout", "max_retries"})
+}
