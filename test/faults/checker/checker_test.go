@@ -196,7 +196,7 @@ func TestVerdictOfAChangeThatTheGateBuiltIsCompared(t *testing.T) {
 		testsupport.RequireNoError(t, err)
 		outcome.Verdict.TraceDigest += traceSuffix
 		catchUp := api.Rehearsal{RehearsalSummary: f.result.RehearsalSummary, Verdicts: []api.Verdict{{Verdict: outcome.Verdict, Saved: true}}}
-		catchUp.ID, catchUp.Change, catchUp.ChangeName, catchUp.Submitter = "catch-up", change.Digest(), change.Name, history.GateSubmitter
+		catchUp.ID, catchUp.Change, catchUp.ChangeName = "catch-up", change.Digest(), change.Name
 		f.addExchange(50, "GET /v1/rehearsals/catch-up", nil, catchUp)
 		f.addExchange(51, "GET /v1/rehearsals/catch-up/input", nil, api.RehearsalInput{Change: change})
 		if report := f.checkHistory(); len(report.Violations) != expectedViolationCount || report.Counts["verdicts"] != 2 {

@@ -16,9 +16,6 @@ import (
 // UniqueKey is the config key to which each harmless change gives a value that no other change has.
 const UniqueKey = "banner_text"
 
-// GateSubmitter is the submitter of the rehearsals that the cluster starts itself.
-const GateSubmitter = "the gate"
-
 // History is everything that the checker knows about a run.
 type History struct {
 	Exchanges   []*Exchange  `json:"exchanges,omitempty"`

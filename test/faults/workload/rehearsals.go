@@ -197,10 +197,8 @@ func (s *session) readAllRehearsals(ctx context.Context) error {
 			return err
 		}
 		// No client has the change of a catch-up or a revert, which the gate builds.
-		if listed.Submitter == history.GateSubmitter {
-			if _, err := call[api.RehearsalInput](ctx, s, http.MethodGet, "/v1/rehearsals/"+listed.ID+"/input", nil); err != nil {
-				return err
-			}
+		if _, err := call[api.RehearsalInput](ctx, s, http.MethodGet, "/v1/rehearsals/"+listed.ID+"/input", nil); err != nil {
+			return err
 		}
 	}
 	return err
