@@ -197,7 +197,11 @@ func (b *evidenceBuilder) addService(evidence *health.Evidence, service *service
 	b.dropDisturbedControls(service)
 	scaledDown := b.findScaledDownHosts(service)
 	if service.hasListedHost && !b.Rollout.HasEnded() {
-		evidence.EarlierLosses = b.countEarlierLosses(service, scaledDown)
+		unknownCount := b.countUnknownControls(service)
+		for range unknownCount {
+			evidence.AddHost(health.Host{Cohort: health.CohortOther, State: health.StateLost}, b.stage.Bake)
+		}
+		evidence.EarlierLosses = b.countEarlierLosses(service, scaledDown, unknownCount)
 	}
 	for index, entry := range b.entries {
 		host := &service.hosts[index]

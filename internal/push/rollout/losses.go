@@ -16,17 +16,19 @@ func (c *lossCounts) removeStoppedHosts() {
 }
 
 // countEarlierLosses returns the hosts of earlier stages that service has lost in the current stage, and as many of those lost before as
-// the comparison group does not explain. It also sets the service's excessLosses. scaledDown is the result of findScaledDownHosts.
-func (b *evidenceBuilder) countEarlierLosses(service *serviceInventory, scaledDown []int) health.Losses {
+// the comparison group does not explain. It also sets the service's excessLosses. scaledDown is the result of findScaledDownHosts,
+// and unknownCount that of countUnknownControls.
+func (b *evidenceBuilder) countEarlierLosses(service *serviceInventory, scaledDown []int, unknownCount int64) health.Losses {
 	var recent, past health.Losses
-	var updated, control lossCounts
+	updated, control := lossCounts{}, lossCounts{unknownCount, unknownCount, unknownCount}
 	stageCount, areReimagesShared := b.Rollout.CountStages(), b.haveControlsReturned(service)
 	for index, entry := range b.entries {
 		host := &service.hosts[index]
 		_, isScaledDown := slices.BinarySearch(scaledDown, index)
 		isEarlier, isOther := entry.Cohort == health.CohortEarlier, entry.Cohort == health.CohortOther
 		isLost := entry.State == health.StateLost || entry.State == health.StateReimaged
-		isAbrupt := !b.Agents.IsStopped[host.record.Name]
+		// A restarted server does not know of earlier shutdowns.
+		isAbrupt := !b.Agents.IsStopped[host.record.Name] && (host.wasConnected || !host.hasLeftRecording)
 		// An edit also removes the value, so a reimaged host counts only if it had vanished.
 		isRecent := host.agent == nil && host.stageCount == stageCount || host.abruptLossStageCount == stageCount && !areReimagesShared
 		group := &updated
@@ -65,6 +67,40 @@ func (b *evidenceBuilder) countEarlierLosses(service *serviceInventory, scaledDo
 		b.excessLosses[service.name] = excess
 	}
 	return health.Losses{Count: recent.Count + pastCount, AbruptCount: recent.AbruptCount + min(pastCount, past.AbruptCount)}
+}
+
+// countControls returns Absences.ControlSizes for a stage that lists the given hosts.
+func (c *hostInventory) countControls(listed []Member) []int {
+	isListed := make(map[string]bool, len(listed))
+	for _, member := range listed {
+		isListed[member.Name] = true
+	}
+	sizes := make([]int, len(c.Rollout.Services))
+	for serviceIndex, service := range c.services[:len(sizes)] {
+		for index := range service.hosts {
+			if host := &service.hosts[index]; host.agent != nil && host.isControl() && !isListed[host.record.Name] {
+				sizes[serviceIndex]++
+			}
+		}
+	}
+	return sizes
+}
+
+// countUnknownControls returns the number of hosts that the comparison group had at the start of the stage, and that service lacks.
+// A new leader cannot know those that have disconnected and are in no recording.
+func (b *evidenceBuilder) countUnknownControls(service *serviceInventory) int64 {
+	absences := b.Rollout.Checkpoint.Absences
+	serviceIndex, isChanged := slices.BinarySearch(b.Rollout.Services, service.name)
+	if absences == nil || !isChanged || serviceIndex >= len(absences.ControlSizes) {
+		return 0
+	}
+	count := absences.ControlSizes[serviceIndex]
+	for index := range service.hosts {
+		if host := &service.hosts[index]; host.isControl() && host.stageCount == b.Rollout.CountStages() {
+			count--
+		}
+	}
+	return int64(max(0, count))
 }
 
 // haveControlsReturned reports whether over 5% of the comparison group vanished during the current stage and are connected again.

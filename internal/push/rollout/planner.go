@@ -107,6 +107,7 @@ func (p *Planner) PlanStep(elapsed controller.Millis, observation *Observation) 
 	if proposal.Action == ActionStage && !r.IsReversing {
 		proposal.Checkpoint.Absences = p.tracker.countAbsences(r)
 		proposal.Checkpoint.Absences.Excess = result.excessLosses
+		proposal.Checkpoint.Absences.ControlSizes = hosts.countControls(proposal.Hosts)
 	}
 	return proposal
 }

@@ -326,6 +326,24 @@ func TestShutdownsInBothGroupsDoNotCountInLaterStages(t *testing.T) {
 	testsupport.AssertEqual(t, "IsReversing and HasEnded", []bool{f.Rollout.IsReversing, f.Rollout.HasEnded()}, []bool{false, true})
 }
 
+func TestNewLeaderKnowsThatTheComparisonGroupShrank(t *testing.T) {
+	for _, areControlsRemoved := range []bool{false, true} {
+		f := newTestFleet(t, 6, 6, 2, 6)
+		f.runFor(270)
+		isRemoved := func(name string) bool {
+			record, isListed := f.Records[name]
+			return isListed && record.Stage < 2 || !isListed && areControlsRemoved && len(name) == len("api0")
+		}
+		maps.DeleteFunc(f.agents, func(name string, _ *twinv1.HostPresence) bool { return isRemoved(name) })
+		f.Recording, f.planner = &Recording{}, nil
+		for name, agent := range f.agents {
+			f.Recording.AddMember(Member{Name: name, Service: agent.GetService()})
+		}
+		f.runFor(1500)
+		testsupport.AssertEqual(t, "IsReversing and HasEnded", []bool{f.Rollout.IsReversing, f.Rollout.HasEnded()}, []bool{!areControlsRemoved, true})
+	}
+}
+
 func TestLossesOfBothGroupsDoNotAddUp(t *testing.T) {
 	f := newTestFleet(t, 4)
 	f.Rollout.Services, f.Policy.MaxServicePercent = []string{"api"}, 100*spec.One

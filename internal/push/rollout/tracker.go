@@ -36,6 +36,11 @@ type observedHost struct {
 	isCounted bool
 }
 
+// isControl reports whether the host belongs to the comparison group.
+func (h *observedHost) isControl() bool {
+	return h.record.Status == "" || h.record.Status == HostBehind
+}
+
 // hostTracker joins the agents, the ledger's records and the recording by host. A new leader starts
 // from the hosts of that moment.
 type hostTracker struct {
@@ -98,7 +103,7 @@ func (t *hostTracker) updateHosts(observation *Observation) {
 // selectCounts returns the counts that include host while it is disconnected, or nil.
 func (a *Absences) selectCounts(host *observedHost) map[string]int {
 	switch {
-	case host.record.Status != "" && host.record.Status != HostBehind:
+	case !host.isControl():
 		return a.Listed
 	case host.isRecordedUp:
 		return a.Other
