@@ -194,10 +194,17 @@ func (h *reconciler) findSource(key string) *Rollout {
 	return h.getRollout(setting.Rollout)
 }
 
-// isImageAhead reports whether a joining host has the value of the unfinished rollout r only from its image. The join replaces it like any other.
+// isImageAhead reports whether a joining host has the value of the unfinished rollout r only from its image. The join replaces it like any other,
+// unless it cannot replace another of r's values.
 func (h *reconciler) isImageAhead(r *Rollout, key string) bool {
 	if h.host.JoinRevision == 0 || r.HasEnded() || h.hasWritten(key) || !h.view.HasVersion3() {
 		return false
+	}
+	settings := h.view.ListRolloutSettings(r.ID, h.host.Service)
+	for otherKey, state := range h.host.Keys {
+		if _, isPushed := h.desired.findSetting(otherKey); state.Image.IsPushed && !isPushed && overlapsHostKey(settings, &h.host, otherKey) {
+			return false
+		}
 	}
 	_, hasRecord := h.view.GetRolloutHost(r.ID, h.host.Name)
 	return !hasRecord

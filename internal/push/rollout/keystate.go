@@ -297,7 +297,7 @@ func (h *reconciler) storeState(key string, state KeyState) {
 	}
 	h.host.Keys[key] = state
 	// fleet.yaml may have been corrected, and the key pushed, since the last report.
-	state.HasDrifted = state.HasDrifted && (held.isWritten || !h.desired.isOwnValueStated(&h.host, key))
+	state.HasDrifted = state.HasDrifted && (setting.Rollout == "" || held.isWritten || !h.desired.isOwnValueStated(&h.host, key))
 	isWriteLost := false
 	if h.desired.isHeld(&h.host, key) {
 		if (state.HasDrifted || state.IsWriteLost) && h.followsRestores(h.getRollout(setting.Rollout)) && h.isWriteLost(key, state) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 func TestNewHostGetsTheCommittedConfigIfItsImageHasValuesOfAnUnfinishedRollout(t *testing.T) {
@@ -31,5 +32,20 @@ func TestNewHostGetsTheCommittedConfigIfItsImageHasValuesOfAnUnfinishedRollout(t
 				f.assertState(h, base, "")
 			})
 		}
+	}
+}
+
+func TestJoinKeepsAllValuesOfAnUnfinishedRolloutIfAnOldOneIsUnknown(t *testing.T) {
+	const base, image = `{"database":1,"password":1}`, `{"database":2,"password":2}`
+	for stagedCount, expected := range map[int]string{1: image, 2: base} {
+		f := newFileFleet(t, nil, base, base, base)
+		id := f.startSettings(rollout.Setting{Key: "database", Value: "2"}, rollout.Setting{Key: "password", Value: "2", IsSecret: true})
+		f.runStage(id, f.hosts[:stagedCount])
+		f.recording.AddMember(rollout.Member{Name: "api-new", Service: "api"})
+		h := f.addHost("api-new", image)
+		f.pollHosts()
+		testsupport.AssertEqual(t, "file", h.readFile(), expected)
+		f.endRollout(id)
+		f.assertState(h, image, "")
 	}
 }

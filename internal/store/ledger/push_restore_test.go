@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/configfile"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -189,4 +190,14 @@ func TestRevertReachesLostStagesAfterARevertedFix(t *testing.T) {
 			f.assertState(h, "{}", "")
 		}
 	}
+}
+
+func TestReimagedHostThatLacksAnAdoptedLostWriteHasDrift(t *testing.T) {
+	f := newFileFleet(t, spec.Settings{"mode": "0"}, `{"mode":0}`)
+	h := f.hosts[0]
+	f.applyLostWrite(h, "mode", "1")
+	f.adoptDrift()
+	h.eraseAgent()
+	f.writeFile(h, `{"mode":0}`)
+	f.assertState(h, `{"mode":0}`, "api-0 [mode] []")
 }
