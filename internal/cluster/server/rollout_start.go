@@ -151,7 +151,7 @@ func (a *startAttempt) passGate(ctx context.Context) error {
 		return err
 	}
 	err = a.readLedger(ctx, func(view *ledger.View) error {
-		return cmp.Or(a.listApprovalReasons(view, recording), view.CheckAdmission(&a.start, time.Now()))
+		return cmp.Or(a.listApprovalReasons(view, recording), checkEscapedKeys(view, a.start.Edits), view.CheckAdmission(&a.start, time.Now()))
 	})
 	if err != nil {
 		return err
@@ -162,7 +162,7 @@ func (a *startAttempt) passGate(ctx context.Context) error {
 	})
 	if err == nil {
 		err = a.readLedger(ctx, func(view *ledger.View) error {
-			return cmp.Or(a.listApprovalReasons(view, recording), view.CheckStart(&a.start, time.Now()))
+			return cmp.Or(a.listApprovalReasons(view, recording), checkEscapedKeys(view, a.start.Edits), view.CheckStart(&a.start, time.Now()))
 		})
 	}
 	if _, isInvalid := errors.AsType[*spec.InputError](err); isInvalid {

@@ -3,6 +3,7 @@ package manifest
 import (
 	"cmp"
 	"maps"
+	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
@@ -38,6 +39,8 @@ const (
 	// roleConstraint restricts the nodes of pods, and the pods rely on a roleRequired field: it spreads them, or gives them traffic.
 	roleConstraint
 	roleRequired
+	// roleTolerations is a list of which each item admits pods to further nodes.
+	roleTolerations
 	// roleInjectedLimit is a limit of a sidecar that a service mesh injects.
 	roleInjectedLimit
 )
@@ -47,7 +50,7 @@ var podFieldRoles = []struct {
 	pattern *regexp.Regexp
 	role    capacityRole
 }{
-	{regexp.MustCompile(`\.nodeSelector\.(beta\.)?kubernetes\.io/os$`), roleNone},
+	{regexp.MustCompile(`\.tolerations$`), roleTolerations},
 	{regexp.MustCompile(`\.(nodeName$|nodeSelector\.|affinity\.(node|pod)Affinity\.)`), roleConstraint},
 	// A required anti-affinity also limits the count of pods to that of nodes or zones.
 	{regexp.MustCompile(`\.affinity\.podAntiAffinity\.required`), roleOwnPods},
@@ -121,7 +124,12 @@ func mayCutCapacity(before, after *Workload, name string) bool {
 	case roleOwnPods:
 		return hasRunningPods
 	case roleConstraint:
-		return hasRunningPods && hasContent(after.fields[name])
+		statesDefault := strings.HasSuffix(name, "kubernetes.io/os") && before.fields[name] == nil && after.fields[name] == "linux"
+		return hasRunningPods && hasContent(after.fields[name]) && !statesDefault
+	case roleTolerations:
+		return slices.ContainsFunc(getMember[[]any](before.fields, name), func(oldItem any) bool {
+			return !slices.ContainsFunc(getMember[[]any](after.fields, name), func(newItem any) bool { return reflect.DeepEqual(oldItem, newItem) })
+		})
 	case roleRequired:
 		return hasContent(before.fields[name])
 	case roleInjectedLimit: // Without the annotation, the mesh's default holds.

@@ -299,6 +299,9 @@ func TestDiffNamesEditsOfPlacementAndOfInjectedSidecars(t *testing.T) {
 		{"", affinity, "pod.affinity.nodeAffinity.requiredDuringSchedulingIgnoredDuringExecution.nodeSelectorTerms"},
 		{spread, "", "pod.topologySpreadConstraints"},
 		{zone + affinity, "", ""},
+		{"tolerations: [{key: a}, {key: b}], ", "tolerations: [{key: b}], ", "pod.tolerations"},
+		{"tolerations: [{key: a}], ", "tolerations: [{key: b}, {key: a}], ", ""},
+		{"nodeSelector: {kubernetes.io/os: linux}, ", "nodeSelector: {kubernetes.io/os: windows}, ", "pod.nodeSelector.kubernetes.io/os"},
 		{"topologySpreadConstraints: [], ", spread, ""},
 		{"", "nodeSelector: {kubernetes.io/os: linux}, tolerations: [{key: a}], ", ""},
 	} {

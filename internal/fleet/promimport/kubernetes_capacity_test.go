@@ -3,6 +3,7 @@ package promimport
 import (
 	"fmt"
 	"maps"
+	"path"
 	"strings"
 	"testing"
 	"time"
@@ -160,16 +161,25 @@ func TestTaintedNodeHasSparesOnlyIfAllWorkloadsTolerateIt(t *testing.T) {
 
 func TestDaemonSetsDoNotShrinkTheRequestOfASpare(t *testing.T) {
 	url := startPrometheusWith(t, func(minute int) map[string]float64 {
-		values := testPod{"shop", "web-0", "StatefulSet/web", "n1", 0.5, 0, -10, 999, -1}.scrapePod(minute)
-		for name, value := range (testPod{"shop", "proxy-0", "DaemonSet/proxy", "n1", 0.01, 0, -10, 999, -1}).scrapePod(minute) {
-			if values[name] = value; strings.Contains(name, "resource_requests") {
-				values[name] = 0.01
+		values := map[string]float64{}
+		for namespace, requests := range map[string]map[string]float64{
+			"stated": {"StatefulSet/web": 1, "DaemonSet/proxy": 0.01}, "unstated": {"StatefulSet/web": 0, "DaemonSet/proxy": 1},
+		} {
+			for owner, request := range requests {
+				for name, value := range (testPod{namespace, path.Base(owner) + "-0", owner, namespace, 0.01, 0, -10, 999, -1}).scrapePod(minute) {
+					if values[name] = value; strings.Contains(name, "resource_requests") {
+						values[name] = request
+					}
+				}
 			}
+			values[`__name__="kube_node_status_allocatable",resource="cpu",node="`+namespace+`"`] = 3.5
 		}
-		values[`__name__="kube_node_status_allocatable",resource="cpu",node="n1"`] = 3.5
 		return values
 	})
-	testsupport.AssertEqual(t, "spare count", len(testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset = PresetKubernetes })).Snapshot.Spares), 2)
+	for namespace, expected := range map[string]int{"stated": 2, "unstated": 5} {
+		imported := testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset, o.Selector = PresetKubernetes, `namespace="`+namespace+`"` }))
+		testsupport.AssertEqual(t, namespace, len(imported.Snapshot.Spares), expected)
+	}
 }
 
 func TestRemovedNodeAndSystemPodsLeaveATaintedPoolItsSpares(t *testing.T) {

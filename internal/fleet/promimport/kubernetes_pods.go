@@ -432,7 +432,7 @@ func (c *cluster) addFreeCapacity(fleet *snapshot.Fleet) {
 			pods = append(pods, source.pods...)
 		}
 	}
-	if len(pods) == 0 {
+	if !slices.ContainsFunc(pods, func(source *pod) bool { return source.cpuRequest > 0 }) {
 		pods = c.listPods()
 	}
 	for _, source := range pods {

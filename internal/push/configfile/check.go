@@ -41,7 +41,7 @@ func CheckEdit(oldContent, newContent []byte, values map[string]string) error {
 				key, actual.path, expectedLeaves[key].path)
 		case actual.value != expectedLeaves[key].value && strings.Contains(actual.value+expectedLeaves[key].value, rawTemplatePrefix):
 			return fmt.Errorf("a change cannot hold the new value of %q, because hosts would receive its ERB template, placeholder or symbol in other quotes; "+
-				"keep the quotes of the one that it replaces, and write a new one in double quotes, with only single ones inside", key)
+				"keep the quotes of an existing variable or symbol, and write any other in double quotes, with only single ones inside", key)
 		case actual.value != expectedLeaves[key].value:
 			return fmt.Errorf("a change cannot hold the new value of %q, because hosts would receive its names or items with other types; "+
 				"quote the names that are not strings, and write a number that YAML readers disagree on, such as 1e-5, as 1.0e-5", key)

@@ -22,41 +22,36 @@ func isRawTemplate(node *yaml.Node) bool {
 	return templatePattern.MatchString(node.Value) && (node.Style == 0 || node.Style != yaml.DoubleQuotedStyle && strings.ContainsAny(node.Value, `"\`))
 }
 
-// copyTemplateStyles gives each template in value the quotes of an equal one in previous. Any other template replaces
-// those that value lacks, and gets their quotes if they agree.
+var variablePattern = regexp.MustCompile(`^\$\{?(\w+)`)
+
+// identifyTemplate returns a text that is equal for the versions of one variable and for all symbols, and empty for no template.
+func identifyTemplate(node *yaml.Node) string {
+	switch {
+	case node.Kind != yaml.ScalarNode || !templatePattern.MatchString(node.Value):
+		return ""
+	case strings.Contains(node.Value, "<%"):
+		return node.Value
+	case strings.HasPrefix(node.Value, ":"):
+		return ":"
+	}
+	return "$" + variablePattern.FindStringSubmatch(node.Value)[1]
+}
+
+// copyTemplateStyles gives each template in value the quotes of its versions in previous, if those agree. It takes none from another
+// template: a host that catches up skips versions, so its file may have one that the diff did not see.
 func copyTemplateStyles(value, previous *yaml.Node) {
-	listTemplates := func(root *yaml.Node) (templates []*yaml.Node) {
-		visitNodes(root, func(node *yaml.Node) {
-			if node.Kind == yaml.ScalarNode && templatePattern.MatchString(node.Value) {
-				templates = append(templates, node)
-			}
-		})
-		return templates
-	}
-	templates, isKept := listTemplates(value), map[string]bool{}
-	if len(templates) == 0 {
-		return
-	}
-	for _, node := range templates {
-		isKept[node.Value] = true
-	}
-	// The entry of the empty text is for the replaced templates.
 	styles := map[string]yaml.Style{}
-	for _, node := range listTemplates(copyNode(previous)) {
-		text, style := "", node.Style&^yaml.TaggedStyle
-		if isKept[node.Value] {
-			text = node.Value
-		}
-		if other, exists := styles[text]; exists && other != style || node.Style&yaml.TaggedStyle != 0 {
+	visitNodes(copyNode(previous), func(node *yaml.Node) {
+		identity, style := identifyTemplate(node), node.Style
+		if other, exists := styles[identity]; exists && other != style || style&yaml.TaggedStyle != 0 {
 			style = yaml.DoubleQuotedStyle
 		}
-		styles[text] = style
-	}
-	for _, node := range templates {
-		if style, exists := styles[node.Value]; exists {
-			node.Style = style
-		} else if style, exists := styles[""]; exists {
+		styles[identity] = style
+	})
+	delete(styles, "")
+	visitNodes(value, func(node *yaml.Node) {
+		if style, exists := styles[identifyTemplate(node)]; exists {
 			node.Style = style
 		}
-	}
+	})
 }
