@@ -8,7 +8,7 @@ import (
 )
 
 // lossCounts counts the hosts that a group had at the start of the current stage, those among them that it has lost since,
-// and those of the latter whose agents shut down.
+// and those of the latter whose agents shut down, or may have before a leader change.
 type lossCounts struct{ hostCount, lostCount, stoppedCount int64 }
 
 func (c *lossCounts) removeStoppedHosts() {
@@ -44,7 +44,7 @@ func (b *evidenceBuilder) countEarlierLosses(service *serviceInventory, scaledDo
 			if isEarlier {
 				addLoss(&recent, isAbrupt)
 			}
-			if !isAbrupt {
+			if host.abruptLossStageCount != stageCount {
 				group.stoppedCount++
 			}
 		case isEarlier:

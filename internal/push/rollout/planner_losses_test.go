@@ -311,19 +311,27 @@ func TestReimagingOfBothGroupsReversesNothing(t *testing.T) {
 }
 
 func TestShutdownsInBothGroupsDoNotCountInLaterStages(t *testing.T) {
-	f := newTestFleet(t, 6, 1, 1, 6)
-	f.Policy.MaxServicePercent, f.isStopped = 100*spec.One, map[string]bool{}
-	f.runFor(150)
-	hasRemovedControl := map[string]bool{}
-	for _, name := range slices.Sorted(maps.Keys(f.agents)) {
-		record, service := f.Records[name], f.agents[name].GetService()
-		if record.Stage == 0 && (record.IsUpdated || !hasRemovedControl[service]) {
-			delete(f.agents, name)
-			f.isStopped[name], hasRemovedControl[service] = true, hasRemovedControl[service] || !record.IsUpdated
+	for name, disturb := range map[string]func(*testFleet){
+		"plain":          func(*testFleet) {},
+		"expiry":         func(f *testFleet) { f.isStopped = nil },
+		"server restart": func(f *testFleet) { f.isStopped, f.planner = nil, nil },
+	} {
+		f := newTestFleet(t, 6, 1, 1, 6)
+		f.Policy.MaxServicePercent, f.isStopped = 100*spec.One, map[string]bool{}
+		f.runFor(150)
+		hasRemovedControl := map[string]bool{}
+		for _, host := range slices.Sorted(maps.Keys(f.agents)) {
+			record, service := f.Records[host], f.agents[host].GetService()
+			if record.Stage == 0 && (record.IsUpdated || !hasRemovedControl[service]) {
+				delete(f.agents, host)
+				f.isStopped[host], hasRemovedControl[service] = true, hasRemovedControl[service] || !record.IsUpdated
+			}
 		}
+		f.runFor(3)
+		disturb(f)
+		f.runFor(1000)
+		testsupport.AssertEqual(t, name+": IsReversing and HasEnded", []bool{f.Rollout.IsReversing, f.Rollout.HasEnded()}, []bool{false, true})
 	}
-	f.runFor(1000)
-	testsupport.AssertEqual(t, "IsReversing and HasEnded", []bool{f.Rollout.IsReversing, f.Rollout.HasEnded()}, []bool{false, true})
 }
 
 func TestNewLeaderKnowsThatTheComparisonGroupShrank(t *testing.T) {

@@ -17,7 +17,7 @@ type observedHost struct {
 	report *twinv1.HealthReport
 	// stageCount is the number of stages that had started when the host was last connected.
 	stageCount int
-	// abruptLossStageCount is that number when the host last disconnected without a shutdown, or 0.
+	// abruptLossStageCount is that number when this planner last saw the host disconnect without a shutdown, or 0.
 	abruptLossStageCount int
 	// joinStageCount is that number when this planner first saw its agent.
 	joinStageCount int
@@ -91,8 +91,6 @@ func (t *hostTracker) updateHosts(observation *Observation) {
 		}
 		if host.agent != nil {
 			host.stageCount, host.wasConnected, host.hasLeftRecording = r.CountStages(), true, false
-		} else if host.wasConnected && !t.agents.IsStopped[host.record.Name] {
-			host.abruptLossStageCount = host.stageCount
 		}
 	})
 	if t.firstStageCount == r.CountStages() && r.Checkpoint.Absences != nil {
@@ -173,7 +171,12 @@ func (s *serviceInventory) findOrAddHost(name string) *observedHost {
 }
 
 func (t *hostTracker) updateAgents(areOriginal bool) {
-	t.visitHosts(func(host *observedHost) { host.agent = nil })
+	t.visitHosts(func(host *observedHost) {
+		if name := host.record.Name; host.agent != nil && t.agents.ByName[name] == nil && !t.agents.IsStopped[name] {
+			host.abruptLossStageCount = host.stageCount
+		}
+		host.agent = nil
+	})
 	for _, service := range t.sorted {
 		for _, agent := range t.agents.ByService[service.name] {
 			host := service.findOrAddHost(agent.GetHost())
