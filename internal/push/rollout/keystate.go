@@ -99,9 +99,9 @@ func (h *reconciler) observeKnownKey(key string, previous *HostConfig) KeyState 
 		// A rollout has set the value that the host had, which skips the missed ones without a write.
 		state.Fallbacks = h.addFallback(key, setting, setting.Rollout)
 	}
-	if !isUnchanged && isHeld {
+	if !isUnchanged {
 		// A lost write can have the value of a later rollout, whose revert must keep it.
-		state.IsWriteLost = state.Held != state.Permitted && h.isWriteLost(key, state)
+		state.IsWriteLost = isHeld && h.isWriteLost(key, KeyState{Held: state.Held, Permitted: state.Permitted})
 	}
 	if isUnchanged || isHeld {
 		return state
@@ -170,7 +170,7 @@ func (h *reconciler) observeNewKey(key string, previous *HostConfig) KeyState {
 		original := parent.Original.getMember(parentKey, key)
 		isOverwritten := normalizeValue(string(original)) != normalizeValue(string(h.decodeHeldValue(parentKey).text.getMember(parentKey, key)))
 		if _, isKnown := previous.Keys[parentKey]; isOverwritten && (isKnown || held.original == "") {
-			return KeyState{Original: original, Rollout: parent.Rollout, HasDrifted: parent.HasDrifted}
+			return KeyState{Original: original, Rollout: parent.Rollout, HasDrifted: parent.HasDrifted, IsWriteLost: parent.IsWriteLost}
 		}
 	}
 	switch {
@@ -308,7 +308,7 @@ func (h *reconciler) storeState(key string, state KeyState) {
 			state.Original = held.text // It has the current order of the members.
 		}
 		state.Fallbacks = h.selectFallbacks(state.Fallbacks, setting.Sequence)
-	} else if state.HasDrifted && h.hasWrittenValue(key, held.part.computeFingerprint()) {
+	} else if state.HasDrifted && (state.IsWriteLost || h.hasWrittenValue(key, held.part.computeFingerprint())) {
 		isWriteLost = h.isWriteLost(key, state)
 		state = h.attributeUnknownWrite(key, held, state, isWriteLost)
 		if writtenAt := h.request.GetHeld()[key].GetWrittenUnixMs(); writtenAt > state.EditedUnixMilli && !held.isEdited && h.view.HasVersion3() {

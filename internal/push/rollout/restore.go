@@ -93,8 +93,9 @@ func (b *grantBuilder) followsRestores(r *Rollout) bool {
 }
 
 // isWriteLost reports whether the agent wrote the value of key under a permit that a restore has discarded.
+// The ledger remembers that until the value changes, because the agent may lose its disk.
 func (h *reconciler) isWriteLost(key string, state KeyState) bool {
-	return (state.IsWriteLost || state.Held != state.Permitted) && h.hasWrittenValue(key, state.Held) && h.view.HasVersion3() && h.view.IsRestored()
+	return (state.IsWriteLost || state.Held != state.Permitted && h.hasWrittenValue(key, state.Held)) && h.view.HasVersion3() && h.view.IsRestored()
 }
 
 // LostValue is a lost write that a rollout has overwritten. The host returns to it instead of any earlier setting, and it is then drift again.

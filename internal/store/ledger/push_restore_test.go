@@ -201,3 +201,23 @@ func TestReimagedHostThatLacksAnAdoptedLostWriteHasDrift(t *testing.T) {
 	f.writeFile(h, `{"mode":0}`)
 	f.assertState(h, `{"mode":0}`, "api-0 [mode] []")
 }
+
+func TestLostWriteOutlastsTheAgentsDiskButNoEdit(t *testing.T) {
+	for _, isEdited := range []bool{false, true} {
+		f := newFileFleet(t, nil, `{"db":{"port":0}}`)
+		h := f.hosts[0]
+		f.pushValue("db", `{"port":1}`)
+		f.applyLostWrite(h, "db", `{"port":2}`)
+		f.pollHosts()
+		h.eraseAgent()
+		f.pollHosts()
+		expectedFile, expectedDifferences := `{"db":{"port":2}}`, "api-0 [db.port] []"
+		if isEdited {
+			f.writeFile(h, `{"db":{"port":9}}`)
+			f.pollHosts()
+			expectedFile, expectedDifferences = `{"db":{"port":1}}`, ""
+		}
+		f.revertRollouts(f.pushValue("db.port", "3"))
+		f.assertState(h, expectedFile, expectedDifferences)
+	}
+}
