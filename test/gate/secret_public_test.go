@@ -84,3 +84,11 @@ func TestSealedValueHasTheEffectThatItsKeyGainsBeforeTheStart(t *testing.T) {
 	c.waitForStatus(c.startRollout(harmless), api.RolloutComplete)
 	c.assertCommitted("token_mode", api.ConfigValue{Value: "cached", Origin: spec.OriginPushed})
 }
+
+func TestValueWithASecretMemberIsRefusedForAKeyWithEffects(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	c.declareKey("env", `{effects: {cpu_cost: "size(value) == 2 ? 6.0 : 1.0"}}`)
+	request := api.RehearsalRequest{ChangeFile: &api.SourceFile{Text: "{services: [api], set: {env: [DEBUG=1, DB_PASSWORD=x]}}"}}
+	_, err := c.Client.SubmitRehearsal(t.Context(), request)
+	testsupport.AssertEqual(t, "the submission is invalid", api.HasCode(err, api.CodeInvalidInput), true)
+}

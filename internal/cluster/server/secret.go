@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"maps"
@@ -47,7 +48,7 @@ func (s *Server) sealAllSecrets(ctx context.Context, rehearsed *spec.FleetConfig
 		}
 		return authorizeReferences(ctx, view, change)
 	})
-	if err == nil {
+	if err = cmp.Or(err, checkEffectsReadNoSecret(rehearsed, change)); err == nil {
 		change, err = s.sealSecrets(ctx, rehearsed, change)
 	}
 	if err != nil || latest.ID == "" {
@@ -60,6 +61,17 @@ func (s *Server) sealAllSecrets(ctx context.Context, rehearsed *spec.FleetConfig
 	newest := recording.Config
 	newest.Controllers = rehearsed.Controllers
 	return s.sealSecrets(ctx, &newest, change)
+}
+
+// checkEffectsReadNoSecret refuses a value with a secret member for a key with effects, which would be evaluated on its reference.
+func checkEffectsReadNoSecret(fleet *spec.FleetConfig, change *spec.Change) (err error) {
+	mapValues(change, func(key string, value spec.Value) spec.Value {
+		if len(fleet.Keys[key].Effects) > 0 && fleet.RedactValue(key, value) == spec.RedactedValue {
+			err = spec.Errorf("", 0, "%s has effects, which cannot read a value with a secret member; move the secret to another key, or declare %[1]s `secret: false`", key)
+		}
+		return value
+	})
+	return err
 }
 
 // sealStoredChange is sealSecrets for a change that was accepted before one of its values counted as secret, or as public.

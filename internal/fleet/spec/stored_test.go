@@ -26,3 +26,10 @@ func TestStoredChangeKeepsAKeyThatIsNowBuiltInAsAnOpaqueOne(t *testing.T) {
 		{"services": ["web"], "set": {"repair.startup_timeout": "never", "max_retries": 1}}, {"services": ["api"], "multiply": {"live_before_ready": 2}}]}`)))
 	testsupport.AssertEqual(t, "keys", change.ListKeys(), []string{"earlier_release.live_before_ready", "earlier_release.repair.startup_timeout", "max_retries"})
 }
+
+func TestEffectAcceptsNoPlaceholder(t *testing.T) {
+	fleet := testsupport.RequireValue(ParseFleetConfig("", []byte(`keys: {mode: {effects: {cpu_cost: "value == 'full' ? 2.0 : 1.0"}}}`)))
+	for value, expected := range map[Value]bool{"full": true, "secret:0123456789abcdef": false, RedactedValue: false} {
+		testsupport.AssertEqual(t, string(value), fleet.AcceptsValue("mode", value), expected)
+	}
+}

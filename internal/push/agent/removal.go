@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"maps"
 	"slices"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -14,10 +15,15 @@ const (
 	noOwnValues  = "\x00"
 )
 
-// listAddedKeys returns the keys that the config file lacked before the agent's first write of them.
+// listAddedKeys returns the keys that the config file lacked before the agent's first write of them, or that had only such members.
 func listAddedKeys(state *twinv1.HostState) (keys []string) {
-	for key, held := range state.GetValues() {
-		if held.Written != nil && held.GetOriginal() == "" {
+	isOwn := func(leaf string) bool {
+		return !slices.ContainsFunc(keys, func(added string) bool { return rollout.ContainsKey(added, leaf) })
+	}
+	// Members precede their mapping.
+	for _, key := range slices.Backward(slices.Sorted(maps.Keys(state.GetValues()))) {
+		held := state.GetValues()[key]
+		if held.Written != nil && !slices.ContainsFunc(slices.Collect(maps.Keys(rollout.Value(held.GetOriginal()).ListLeaves(key))), isOwn) {
 			keys = append(keys, key)
 		}
 	}

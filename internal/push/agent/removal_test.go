@@ -2,6 +2,7 @@ package agent
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -74,4 +75,13 @@ func TestRemovalIsDetectedWithTheStateOfAnOlderRelease(t *testing.T) {
 	testsupport.RequireValue(a.stepHosts())
 	testsupport.RequireNoError(t, a.Close())
 	testsupport.RequireError(t, writeAfterStart(t, config, map[string]string{"db.mode": "1"}, func() {}), os.ErrNotExist)
+}
+
+func TestMappingOfAddedKeysIsAnAddedKey(t *testing.T) {
+	written := new("false")
+	state := &twinv1.HostState{Values: map[string]*twinv1.HeldValue{
+		"cache.disk.size": {Written: written}, "cache.disk": {Written: written, Original: `{"size":1}`}, "cache": {Written: written, Original: `{"disk":false}`},
+		"db.mode": {Written: written}, "db": {Written: written, Original: `{"mode":1,"port":80}`}, "unwritten": {},
+	}}
+	testsupport.AssertEqual(t, "added keys", slices.Sorted(slices.Values(listAddedKeys(state))), []string{"cache", "cache.disk", "cache.disk.size", "db.mode"})
 }
