@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func TestCheckEditRefusesATemplateThatQuotingWouldChange(t *testing.T) {
@@ -49,4 +50,14 @@ func TestTemplateKeepsItsQuotesOrIsRefused(t *testing.T) {
 	document := testsupport.RequireValue(Read(createFile(t, "a.yaml", "a:\n  - ${A}\n")))
 	testsupport.RequireNoError(t, document.WriteValues(map[string]string{"a": `["${A}","b"]`}))
 	testsupport.AssertEqual(t, "content", string(document.content), "a:\n  - ${A}\n  - \"b\"\n")
+}
+
+func TestHostThatSkipsAVersionGetsTheQuotesOfTheLastOne(t *testing.T) {
+	const first, second, third = "code: ${A}\n", "code: 1\n", "code: \"${A}\"\n"
+	values := map[string]string{"code": `"${A}"`}
+	testsupport.RequireNoError(t, CheckEdit([]byte(first), []byte(second), map[string]string{"code": "1"}))
+	testsupport.RequireNoError(t, CheckEdit([]byte(second), []byte(third), values))
+	document := testsupport.RequireValue(Read(createFile(t, "a.yaml", first)))
+	testsupport.RequireNoError(t, document.WriteValues(values))
+	knownbug.Expect(t, "catch-up-removes-quotes-of-placeholder", string(document.content) == first, "the variable has no quotes")
 }
