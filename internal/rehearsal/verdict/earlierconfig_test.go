@@ -215,6 +215,8 @@ func TestATimeoutIsUnverifiedUnlessTheRecordedOneIsKnown(t *testing.T) {
 	}
 	unstated, recordedPush := newFleet("defaults: {max_retries: 2}"), newPush("web", "request_timeout", "5m")
 	recordedPush.AppliedUnixMilli = 1
+	laterPush := newPush("web", "request_timeout", "5m")
+	laterPush.Previous.Set = spec.Settings{"request_timeout": "1s"} // The ledger stores the assumed value as the old one.
 	for _, test := range []struct {
 		name        string
 		fleet       *rehearsal.Fleet
@@ -222,8 +224,10 @@ func TestATimeoutIsUnverifiedUnlessTheRecordedOneIsKnown(t *testing.T) {
 		isPlainPass bool
 	}{
 		{"no old value", unstated, "2s", false},
-		{"a push after the recording", derivePushes(unstated, newPush("web", "request_timeout", "5m")), "2s", false},
-		{"a raise of such a push", derivePushes(unstated, newPush("web", "request_timeout", "5m")), "6m", true},
+		{"a push after the recording", derivePushes(unstated, laterPush), "2s", false},
+		{"its export", derivePushes(newFleet("defaults: {max_retries: 2}\nservices: {web: {request_timeout: 5m}}"), laterPush), "2s", false},
+		{"a raise of such a push", derivePushes(unstated, laterPush), "6m", true},
+		{"a push over a stated default", derivePushes(newFleet("defaults: {max_retries: 2, request_timeout: 1s}"), laterPush), "4m", true},
 		{"a push before the recording", derivePushes(unstated, recordedPush), "4m", true},
 		{"a stated value", newFleet("defaults: {max_retries: 2, request_timeout: 5m}"), "4m", true},
 	} {

@@ -119,6 +119,8 @@ func describeGuesses(prepared *model.Prepared, edit modelledEdit) string {
 	}
 	if defaults := listDefaults(prepared, edit.Effect, settings); len(defaults) > 0 {
 		reasons = append(reasons, "its effect depends on settings that the fleet does not state: "+strings.Join(defaults, ", "))
+	} else if cutsAssumedValue(prepared, edit) {
+		reasons = append(reasons, "its effect depends on the "+edit.builtInKey+" at the start of the recording, for which twin assumes its default")
 	}
 	return strings.Join(reasons, "; ")
 }
@@ -189,22 +191,27 @@ func listDefaults(prepared *model.Prepared, effect *scenario.Effect, keys []stri
 	values, _ := fleet.Config.ResolveValues(name, prepared.GetInferred(effect.Service), fleet.ListCurrentEdits(name, nil)...)
 	slices.Sort(keys)
 	for _, key := range slices.Compact(keys) {
-		setting := values[key]
-		if setting.Origin != spec.OriginDefault && lowersFittedKey(effect, key) { // The recording may precede the push of the current value.
-			recorded, _ := fleet.Config.ResolveValues(name, prepared.GetInferred(effect.Service), fleet.ListRecordedEdits(name, nil, 0)...)
-			setting = recorded[key]
-		}
-		if setting.Origin == spec.OriginDefault {
+		if setting := values[key]; setting.Origin == spec.OriginDefault {
 			defaults = append(defaults, fmt.Sprintf("%s (assumed %s)", key, setting.Value))
 		}
 	}
 	return defaults
 }
 
-// lowersFittedKey reports whether effect lowers key, and that is one of fittedKeys. effect may lack its configs.
-func lowersFittedKey(effect *scenario.Effect, key string) bool {
-	before, after := effect.Before, effect.After
-	return before != nil && (key == "concurrency" && after.Concurrency < before.Concurrency || key == "request_timeout" && after.RequestTimeout < before.RequestTimeout)
+// cutsAssumedValue reports whether edit lowers one of fittedKeys that has twin's default at the start of the recording, unless fleet.yaml
+// states that default. A push keeps the default as its old value, and an export then states the pushed one.
+func cutsAssumedValue(prepared *model.Prepared, edit modelledEdit) bool {
+	before, after, key := edit.Before, edit.After, edit.builtInKey
+	if isCut := key == "concurrency" && after.Concurrency < before.Concurrency || key == "request_timeout" && after.RequestTimeout < before.RequestTimeout; !isCut {
+		return false
+	}
+	fleet, inferred := &prepared.Snapshot.Fleet, prepared.GetInferred(edit.Service)
+	name, defaults := fleet.Services[edit.Service].Name, spec.NewDefaultConfig(inferred)
+	assumed, _ := defaults.GetValue(key)
+	// Prepare has resolved the same layers, so there is no error.
+	stated, _ := fleet.Config.ResolveValues(name, inferred)
+	recorded, _ := fleet.Config.ResolveValues(name, inferred, fleet.ListRecordedEdits(name, nil, 0)...)
+	return spec.EqualValues(key, recorded[key].Value, assumed) && (stated[key].Origin == spec.OriginDefault || !spec.EqualValues(key, stated[key].Value, assumed))
 }
 
 // listUntestedKeys returns the keys of a group whose runs cannot show the harm that the snapshot leaves open.
