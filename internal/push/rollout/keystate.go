@@ -100,8 +100,12 @@ func (h *reconciler) observeKnownKey(key string, previous *HostConfig) KeyState 
 		state.Fallbacks = h.addFallback(key, setting, setting.Rollout)
 	}
 	if !isUnchanged {
+		isWriteLost := h.isWriteLost(key, KeyState{Held: state.Held, Permitted: state.Permitted})
+		if isWriteLost && state.IsWriteLost {
+			state.Lost = h.recoverLostValue(key, state)
+		}
 		// A lost write can have the value of a later rollout, whose revert must keep it.
-		state.IsWriteLost = isHeld && h.isWriteLost(key, KeyState{Held: state.Held, Permitted: state.Permitted})
+		state.IsWriteLost = isHeld && isWriteLost
 	}
 	if isUnchanged || isHeld {
 		return state

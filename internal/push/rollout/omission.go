@@ -30,7 +30,9 @@ func PlanOmissions(view View, recording *Recording, r *Rollout, hosts []HostConf
 		}
 		for _, key := range slices.Sorted(maps.Keys(host.Keys)) {
 			if lost := host.Keys[key].Lost; lost.Sequence == r.Sequence {
-				setting := Setting{Key: key, Value: lost.Value, IsSecret: lost.IsSecret, Sequence: math.MaxUint64}
+				// A member with its own state may be secret.
+				setting := Setting{Key: key, Value: host.selectPart(key, lost.Value), IsSecret: lost.IsSecret || host.Keys[key].IsSecret, Sequence: math.MaxUint64}
+				setting.IsSecret = isSecretSetting(&recording.Config, setting)
 				omissions.Settings[host.Name] = append(omissions.Settings[host.Name], setting)
 				delete(settings, key)
 			}

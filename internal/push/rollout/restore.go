@@ -134,10 +134,25 @@ func (h *reconciler) saveLostValue(key string, state KeyState, setting Setting) 
 		return state.Lost
 	}
 	lost := LostValue{Value: h.decodeHeldValue(key).text, IsSecret: state.IsSecret || setting.IsSecret, Sequence: setting.Sequence}
+	for parent, held := range h.request.GetHeld() {
+		lost.IsSecret = lost.IsSecret || held.GetSecret() && ContainsKey(parent, key)
+	}
 	if h.getRollout(state.Rollout).Sequence < setting.Sequence {
 		lost.Rollout = state.Rollout
 	}
 	return lost
+}
+
+// recoverLostValue returns KeyState.Lost for a key whose lost write was overwritten under a permit that a further restore has discarded.
+func (h *reconciler) recoverLostValue(key string, state KeyState) LostValue {
+	for _, layer := range h.config.Layers {
+		if setting, found := h.findSettingIn(layer.Settings, key); found && layer.IsLocked && state.Held == h.host.selectPart(key, setting.Value).computeFingerprint() {
+			lost := h.saveLostValue(key, state, setting)
+			lost.Value = state.DriftValue
+			return lost
+		}
+	}
+	return state.Lost
 }
 
 // updateLostValues gives each of the sorted newKeys its part of a mapping's lost value, and drops the lost values of reverted rollouts.

@@ -221,3 +221,41 @@ func TestLostWriteOutlastsTheAgentsDiskButNoEdit(t *testing.T) {
 		f.assertState(h, expectedFile, expectedDifferences)
 	}
 }
+
+func TestLostValueOutlastsASecondRestore(t *testing.T) {
+	for _, isListed := range []bool{false, true} {
+		f := newFileFleet(t, nil, "{}")
+		h := f.hosts[0]
+		f.pushValue("a", "1")
+		f.applyLostWrite(h, "a", "2")
+		f.pollHosts()
+		id := f.startSettings(rollout.Setting{Key: "a", Value: "3"})
+		if isListed {
+			f.requireStage(id, nil, "api-0")
+		}
+		f.updateState(func(tx *transaction) {
+			tx.putHalt(rollout.HaltRecord{ID: rollout.RestoreHaltPrefix + "2", CreatedBy: restoreActor, IsCleared: true})
+		})
+		f.applyLostWrite(h, "a", "3")
+		f.pollHosts()
+		f.revertRollouts(id)
+		f.assertState(h, `{"a":2}`, "api-0 [a] []")
+	}
+}
+
+func TestRehearsalOfARevertHasNoLostSecret(t *testing.T) {
+	f := newFileFleet(t, nil, "{}")
+	h := f.hosts[0]
+	f.applyLostWrite(h, "db", `{"port":2}`)
+	f.applyLostWrite(h, "db.dsn", "7")
+	h.request.Held["db.dsn"].Secret = true
+	id := f.startSettings(rollout.Setting{Key: "db", Value: `{"port":3}`})
+	f.endRollout(id)
+	var visible []rollout.Value
+	for _, setting := range f.planOmissions(f.getRollout(id)).Settings["api-0"] {
+		if !setting.IsSecret {
+			visible = append(visible, setting.Value)
+		}
+	}
+	testsupport.AssertEqual(t, "values that are not secret", visible, []rollout.Value{`{"port":2}`})
+}
