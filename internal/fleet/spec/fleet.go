@@ -112,7 +112,7 @@ func (f *FleetConfig) UnmarshalJSON(data []byte) (err error) {
 
 // namesBuiltInSinceModelVersion6 holds the built-in keys that a stored configuration may have as undeclared application keys.
 var namesBuiltInSinceModelVersion6 = []string{
-	"assumed_cpu_cores", "injected_cpu_request", "live_before_ready", "missing_call_share", "repair.startup_timeout", "sidecar_cpu_ratio",
+	"assumed_cpu_cores", "injected_cpu_request", "live_before_ready", "missing_call_share", repairTimeoutKey, "sidecar_cpu_ratio",
 }
 
 // UnmarshalStored decodes the configuration of a snapshot. Its settings skip the checks of a user's file, which
@@ -132,6 +132,8 @@ func (f *FleetConfig) UnmarshalStored(data []byte) error {
 	if err := json.Unmarshal(data, &stored); err != nil {
 		return err
 	}
+	var repairTimeout Value
+	stored.Controllers, repairTimeout = removeRepairTimeoutSetting(stored.Controllers)
 	// An earlier release may have had an application key whose name is now built in. Its values count if they suit that key.
 	names := slices.Clone(namesBuiltInSinceModelVersion6)
 	for name := range stored.Keys {
@@ -143,7 +145,7 @@ func (f *FleetConfig) UnmarshalStored(data []byte) error {
 	layers := slices.AppendSeq(slices.AppendSeq([]Settings{stored.Defaults, stored.ImportedDefaults}, maps.Values(stored.Services)), maps.Values(stored.Imported))
 	for _, name := range names {
 		for _, settings := range layers {
-			if value, found := settings[name]; found && keysByName[name] != nil {
+			if value, found := settings[name]; found && keysByName[name] != nil && (name != repairTimeoutKey || repairTimeout == "") {
 				if _, err := keysByName[name].normalizeValue(string(value)); err != nil {
 					delete(settings, name)
 				}
@@ -153,6 +155,12 @@ func (f *FleetConfig) UnmarshalStored(data []byte) error {
 	encoded, err := json.Marshal(stored.declarations)
 	if err == nil {
 		err = f.UnmarshalJSON(encoded)
+	}
+	if process, found := f.Controllers[Repair]; found && repairTimeout != "" {
+		settings := Settings{repairTimeoutKey: repairTimeout}
+		maps.Copy(settings, process.Settings)
+		process.Settings = settings
+		f.Controllers[Repair] = process
 	}
 	f.Defaults, f.Services = stored.Defaults, stored.Services
 	f.ImportedDefaults, f.Imported = stored.ImportedDefaults, stored.Imported

@@ -120,6 +120,9 @@ func (f *FleetConfig) ResolveValues(service string, inferred Inferred, edits ...
 	}
 	for index := range builtInKeys {
 		key := &builtInKeys[index]
+		if f.findBuiltInKey(key.Name) == nil {
+			continue
+		}
 		setting := Setting{Value(key.get(&r.config)), cmp.Or(r.origins[key.Name], OriginDefault)}
 		if written, isNamed := r.explicit[key.Name]; isNamed && EqualValues(key.Name, written, setting.Value) {
 			setting.Value = written
@@ -228,14 +231,14 @@ func (r *resolver) applyLayer(current *layer) error {
 	r.names, r.previous = Edit{Set: current.Set, Multiply: current.Multiply}.appendKeys(r.names[:0]), r.config
 	r.names = slices.Compact(r.names)
 	for _, name := range r.names {
-		if keysByName[name] == nil {
+		if r.fleet.findBuiltInKey(name) == nil {
 			if err := r.applyApplicationKey(name, current); err != nil && !current.IsHeld {
 				return err
 			}
 		}
 	}
 	for _, name := range r.names {
-		if key := keysByName[name]; key != nil {
+		if key := r.fleet.findBuiltInKey(name); key != nil {
 			if err := r.applyBuiltInKey(key, current); err != nil && !current.IsHeld {
 				return fmt.Errorf("%s: %w", name, err)
 			}

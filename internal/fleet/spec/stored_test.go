@@ -33,3 +33,15 @@ func TestEffectAcceptsNoPlaceholder(t *testing.T) {
 		testsupport.AssertEqual(t, string(value), fleet.AcceptsValue("mode", value), expected)
 	}
 }
+
+func TestStoredControllerKeepsASettingWhoseNameIsNowBuiltIn(t *testing.T) {
+	var fleet FleetConfig
+	testsupport.RequireNoError(t, fleet.UnmarshalStored([]byte(`{"services": {"web": {"repair.startup_timeout": 300}},
+		"controllers": {"repair": {"executable": "./repair", "settings": {"repair.startup_timeout": 60, "repair.gain": 2}}}}`)))
+	for service, expected := range map[string]Value{"web": "300", "api": "60"} {
+		config := testsupport.RequireValue(fleet.Resolve(service, Inferred{}))
+		testsupport.AssertEqual(t, "settings of the controller", config.Repair.Custom, `{"gain":"2","startup_timeout":"`+string(expected)+`"}`)
+		testsupport.AssertEqual(t, "built-in value", config.Repair.StartupTimeout, 0)
+		testsupport.AssertEqual(t, "shown value", testsupport.RequireValue(fleet.ResolveValues(service, Inferred{}))["repair.startup_timeout"].Value, expected)
+	}
+}
