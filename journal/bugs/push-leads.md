@@ -23,3 +23,4 @@ These come from later code.
 | The stage of a fix brings a stranded host committed values, without a rehearsal of those under a later policy. | True by the code, and not changed. The stage has that policy's verdicts, with the values in control and candidate. Charging them to the fix could block it for harm that their own rollouts had accepted. The manual lists it as a limit. |
 | A new host shows drift after the adoption of a key that only one zone had pushed. | Not reproduced. By the code, the adopted value is then one that no agent may write, and a host that lacks it has drift, as the manual says. |
 | The history test failed on seed 700340. | The oracle was wrong: it lacked the aborted values with which the server rehearses a revert. The seed is now part of the test. |
+| `TestHostFilesFollowTheModelWithHaltsAndAdoptions` fails on seed 920174: one write has a missed revert and a later rollout, although it could have ended after the revert. | Not changed, and no promise is broken. Under a halt, the plan of that revert omitted a value, and the host then gets only the whole committed config. That was rehearsed, and its stage has the smallest budget and the longest bake. |
