@@ -49,7 +49,13 @@ func TestKeyThatIsDeclaredPublicHidesOnlyItsEarlierValues(t *testing.T) {
 	c.waitUntil("no host has drift or is behind", func() bool { return c.getStatus().DriftCount+c.getStatus().BehindCount == 0 })
 }
 
-func TestExportOfAOnceSecretKeyKeepsItsOldValue(t *testing.T) {
+func TestExportOfAOnceSecretKeyKeepsItsOldValue(t *testing.T) { revertExportedSecret(t, false) }
+
+func TestExportOfALaterPushKeepsTheOldValueOfAOnceSecretKey(t *testing.T) {
+	revertExportedSecret(t, true)
+}
+
+func revertExportedSecret(t *testing.T, hasLaterPush bool) {
 	c := startCluster(t, localcluster.Options{})
 	for _, host := range listHosts("api") {
 		c.writeHostConfig(host, `{"token_mode": "none"}`)
@@ -65,6 +71,11 @@ func TestExportOfAOnceSecretKeyKeepsItsOldValue(t *testing.T) {
 	pinned := testsupport.RequireValue(snapshot.Open(t.Context(), c.rehearseChange("services: [api], set: {other: 1}").Snapshot, c.Client.FetchChunk))
 	recorded := testsupport.RequireValue(pinned.Config.ResolveValues("api", spec.Inferred{}, pinned.ListRecordedEdits("api", nil, 0)...))
 	testsupport.AssertEqual(t, "recorded value", recorded["token_mode"].Value, "none")
+	if hasLaterPush {
+		later := c.completeChange("set: {token_mode: cached}")
+		storeConfig("cached", `{effects: {cpu_cost: "value == 'full' ? 1.1 : 1.0"}}`)
+		c.revertRollout(later)
+	}
 	c.revertRollout(id)
 	c.assertCommitted("token_mode", api.ConfigValue{Value: "none", Origin: spec.OriginPushed})
 }

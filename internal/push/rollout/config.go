@@ -270,6 +270,8 @@ func (c *ServiceConfig) RedirectCorrections(reverted []Setting) {
 				continue
 			}
 			c.Committed[index].Value, c.Committed[index].IsOldUnknown = setting.Old, setting.IsOldUnknown
+			// The empty old value of a secret does not mean that the key was absent.
+			c.Committed[index].IsSecret = c.Committed[index].IsSecret || setting.IsSecret
 			if setting.IsOldUnknown {
 				c.Committed[index].Value = *correction.Corrects
 			}
