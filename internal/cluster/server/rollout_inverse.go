@@ -34,7 +34,7 @@ func (l *leaderState) invertRollout(ctx context.Context, pinned pinnedConfig, ro
 			return err
 		}
 		edits := mix.DeclassifiedView{View: view, Fleet: &recording.Fleet}.ListRolloutEdits(rolloutID)
-		updateOldDefaults(edits, current.started, &pinned.Config)
+		updateOldDefaults(edits, cmp.Or(current.started, &recording.Config), &pinned.Config)
 		if inverse, err = mix.InvertRollout(&recording.Fleet, reverted, edits); err != nil {
 			return err
 		}

@@ -38,14 +38,15 @@ func (s *Server) hasConnectedServiceChanged(ctx context.Context, r *rollout.Roll
 // revertContext holds a completed rollout, the fleet.yaml of its start, and the newest recording.
 type revertContext struct {
 	reverted *rollout.Rollout
-	started  *spec.FleetConfig
-	fleet    *snapshot.Fleet
+	// started is nil if the snapshot cannot be read. Any key may then have been restated.
+	started *spec.FleetConfig
+	fleet   *snapshot.Fleet
 }
 
 func (s *Server) newRevertContext(ctx context.Context, r *rollout.Rollout, recording *snapshot.Snapshot) revertContext {
 	started, err := s.topologies.getTopology(ctx, r.Snapshot)
 	if err != nil { // A prune may have deleted it.
-		started = recording
+		return revertContext{r, nil, &recording.Fleet}
 	}
 	return revertContext{r, &started.Config, &recording.Fleet}
 }
@@ -88,7 +89,7 @@ func (c revertContext) hasConnectedChange(history configHistory, tolerance spec.
 // Of imported keys only those of repair count, because sizes, targets and startup times follow the telemetry.
 func (c revertContext) hasRestatedKey(service string, config rollout.ServiceConfig) bool {
 	before, after := c.started, &c.fleet.Config
-	return before != after && slices.ContainsFunc(append(rollout.ListGivenKeys(before, service), rollout.ListGivenKeys(after, service)...), func(key string) bool {
+	return before == nil || before != after && slices.ContainsFunc(append(rollout.ListGivenKeys(before, service), rollout.ListGivenKeys(after, service)...), func(key string) bool {
 		isStated := func(fleet *spec.FleetConfig) bool {
 			return fleet.Services[service][key] != "" || fleet.Defaults[key] != "" && fleet.Imported[service][key] == ""
 		}

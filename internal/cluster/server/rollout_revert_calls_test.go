@@ -52,5 +52,7 @@ func TestCallersChangeCountsForAVersionThatSavedCPU(t *testing.T) {
 		history := fakeConfigHistory{"web": {Committed: []rollout.Setting{{Key: test.pushedKey, Sequence: 3, CommitRevision: 2, CommittedAt: recording.SampleTime(9)}}}}
 		hasChange := revertContext{r, &test.started, &recording.Fleet}.hasConnectedChange(history, spec.NewDefaultPolicy().Envelope)
 		testsupport.AssertEqual(t, fmt.Sprintf("change in %+v", test), hasChange, test.expected)
+		hasChange = revertContext{r, nil, &recording.Fleet}.hasConnectedChange(history, spec.NewDefaultPolicy().Envelope)
+		testsupport.AssertEqual(t, fmt.Sprintf("change without the first snapshot in %+v", test), hasChange, test.cpuPercent == 50)
 	}
 }
