@@ -39,6 +39,8 @@ const (
 	// roleConstraint restricts the nodes of pods, and the pods rely on a roleRequired field: it spreads them, or gives them traffic.
 	roleConstraint
 	roleRequired
+	// roleHostPort can claim a port of the node, which then holds only one such pod.
+	roleHostPort
 	// roleTolerations is a list of which each item admits pods to further nodes.
 	roleTolerations
 	// roleInjectedLimit is a limit of a sidecar that a service mesh injects.
@@ -52,6 +54,8 @@ var podFieldRoles = []struct {
 }{
 	{regexp.MustCompile(`\.tolerations$`), roleTolerations},
 	{regexp.MustCompile(`\.(nodeName$|nodeSelector\.|affinity\.(node|pod)Affinity\.)`), roleConstraint},
+	{regexp.MustCompile(`\.(schedulingGates\.|containers\.[^.]+\.resources\.(limits|requests)\.[^/]+/)`), roleConstraint},
+	{regexp.MustCompile(`\.(hostNetwork|containers\.[^.]+\.ports(\.[^.]+\.hostPort)?)$`), roleHostPort},
 	// A required anti-affinity also limits the count of pods to that of nodes or zones.
 	{regexp.MustCompile(`\.affinity\.podAntiAffinity\.required`), roleOwnPods},
 	{regexp.MustCompile(`\.(topologySpreadConstraints$|affinity\.podAntiAffinity\.)`), roleRequired},
@@ -126,6 +130,8 @@ func mayCutCapacity(before, after *Workload, name string) bool {
 	case roleConstraint:
 		statesDefault := strings.HasSuffix(name, "kubernetes.io/os") && before.fields[name] == nil && after.fields[name] == "linux"
 		return hasRunningPods && hasContent(after.fields[name]) && !statesDefault
+	case roleHostPort:
+		return hasRunningPods && newField.object.kind != "DaemonSet" && claimsHostPort(after.fields[name]) && !claimsHostPort(before.fields[name])
 	case roleTolerations:
 		return slices.ContainsFunc(getMember[[]any](before.fields, name), func(oldItem any) bool {
 			return !slices.ContainsFunc(getMember[[]any](after.fields, name), func(newItem any) bool { return reflect.DeepEqual(oldItem, newItem) })
@@ -143,6 +149,14 @@ func mayCutCapacity(before, after *Workload, name string) bool {
 	default:
 		return role == roleOtherPods
 	}
+}
+
+// claimsHostPort takes the value of hostNetwork or of a hostPort, or a list of ports.
+func claimsHostPort(value any) bool {
+	if ports, isList := value.([]any); isList {
+		return slices.ContainsFunc(ports, func(port any) bool { return claimsHostPort(getMember[any](port, "hostPort")) })
+	}
+	return !slices.Contains([]string{"", "0", "false"}, formatScalar(value))
 }
 
 // hasContent is false for a missing value and an empty list.

@@ -347,3 +347,21 @@ func TestRemovalOfAServiceIsNamed(t *testing.T) {
 	assertUnmodelledFields(t, deployment, exposed, "")
 	assertUnmodelledFields(t, exposed, strings.Replace(exposed, "ClusterIP", "NodePort", 1), "")
 }
+
+func TestDiffNamesWhatFitsFewerPodsOnANode(t *testing.T) {
+	formatWorkload := func(kind, podFields, containerFields string) string {
+		return formatObject("apps/v1", kind, "selector: {}, template: {spec: {"+podFields+"containers: [{name: cart, "+containerFields+"}]}}")
+	}
+	for _, test := range []struct{ kind, podFields, containerFields, expected string }{
+		{"Deployment", "", "ports: [{containerPort: 80, hostPort: 80}]", "ports"},
+		{"Deployment", "", "ports: [{name: http, containerPort: 80, hostPort: 80}]", "ports.http.hostPort"},
+		{"Deployment", "", "ports: [{containerPort: 80}]", ""},
+		{"Deployment", "hostNetwork: true, ", "", "pod.hostNetwork"},
+		{"Deployment", "hostNetwork: false, ", "", ""},
+		{"DaemonSet", "hostNetwork: true, ", "ports: [{containerPort: 80, hostPort: 80}]", ""},
+		{"Deployment", "schedulingGates: [{name: a}], ", "", "pod.schedulingGates.a.name"},
+		{"Deployment", "", "resources: {limits: {nvidia.com/gpu: 1}}", "resources.limits.nvidia.com/gpu"},
+	} {
+		assertUnmodelledFields(t, formatWorkload(test.kind, "", ""), formatWorkload(test.kind, test.podFields, test.containerFields), test.expected)
+	}
+}
