@@ -57,7 +57,7 @@ func newReference(fleet *snapshot.Fleet, source *recording) (r *reference, err e
 	return r, r.resolveCostPeriods(fleet)
 }
 
-// findRejectedKey returns a key whose current pushed value the model cannot apply on some host, or "".
+// findRejectedKey returns a key whose stated or pushed value the model cannot apply on some host, or "".
 func findRejectedKey(fleet *snapshot.Fleet, service string) string {
 	for _, edit := range fleet.ListServiceEdits(service) {
 		for _, key := range edit.ListKeys() {
@@ -66,7 +66,7 @@ func findRejectedKey(fleet *snapshot.Fleet, service string) string {
 			}
 		}
 	}
-	return ""
+	return fleet.Config.FindRedactedEffectKey(service)
 }
 
 // GetRejectedKey returns a key whose pushed value a service's runs lack, because its declared effect rejects it, or "".

@@ -103,3 +103,12 @@ func TestValueWithASecretMemberIsRefusedForAKeyWithEffects(t *testing.T) {
 	_, err := c.Client.SubmitRehearsal(t.Context(), request)
 	testsupport.AssertEqual(t, "the submission is invalid", api.HasCode(err, api.CodeInvalidInput), true)
 }
+
+func TestEffectOfAStatedValueWithASecretMemberNeedsAnApproval(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	for items, expected := range map[string]bool{"[DEBUG=1]": false, "[DB_PASSWORD=x]": true} {
+		c.storeRecording(`{services: {api: {env: ` + items + `}}, keys: {env: {effects: {cpu_cost: "1.0 + 0.01 * double(size(value))"}}}}`)
+		output := c.runCommand("rehearse", c.writeFile("change.yaml", "{services: [api], set: {env: [A=1, B=2]}}"), "--json")
+		testsupport.AssertEqual(t, "the effect of "+items+" is unverified", strings.Contains(output, "cannot be evaluated"), expected)
+	}
+}

@@ -140,10 +140,12 @@ func (d *decoder) readControllerProcess(controller ControllerName, node *yaml.No
 		"inputs":     bindList(d, &process.Inputs, newChoiceParser(controllerInputs...)),
 		"resolution": d.bindResolution(&process.Resolution),
 		"settings": func(name string, node *yaml.Node) {
-			process.Settings = d.readSettings(name, node, func(key string, value *yaml.Node) {
-				if !strings.HasPrefix(key, string(controller)+".") || keysByName[key] != nil {
+			process.Settings = Settings{}
+			d.visitKeys(name, node, func(key string, value *yaml.Node) {
+				if !strings.HasPrefix(key, string(controller)+".") || keysByName[key] != nil && key != repairTimeoutKey {
 					d.failf(value, "setting %q must start with %q, and must not be a built-in key", key, controller+".")
 				}
+				process.Settings[key] = d.readApplicationValue(key, value)
 			})
 		},
 	}, "executable")

@@ -132,8 +132,6 @@ func (f *FleetConfig) UnmarshalStored(data []byte) error {
 	if err := json.Unmarshal(data, &stored); err != nil {
 		return err
 	}
-	var repairTimeout Value
-	stored.Controllers, repairTimeout = removeRepairTimeoutSetting(stored.Controllers)
 	// An earlier release may have had an application key whose name is now built in. Its values count if they suit that key.
 	names := slices.Clone(namesBuiltInSinceModelVersion6)
 	for name := range stored.Keys {
@@ -142,25 +140,19 @@ func (f *FleetConfig) UnmarshalStored(data []byte) error {
 			names = append(names, name)
 		}
 	}
+	encoded, err := json.Marshal(stored.declarations)
+	if err == nil {
+		err = f.UnmarshalJSON(encoded)
+	}
 	layers := slices.AppendSeq(slices.AppendSeq([]Settings{stored.Defaults, stored.ImportedDefaults}, maps.Values(stored.Services)), maps.Values(stored.Imported))
 	for _, name := range names {
 		for _, settings := range layers {
-			if value, found := settings[name]; found && keysByName[name] != nil && (name != repairTimeoutKey || repairTimeout == "") {
+			if value, found := settings[name]; found && f.findBuiltInKey(name) != nil {
 				if _, err := keysByName[name].normalizeValue(string(value)); err != nil {
 					delete(settings, name)
 				}
 			}
 		}
-	}
-	encoded, err := json.Marshal(stored.declarations)
-	if err == nil {
-		err = f.UnmarshalJSON(encoded)
-	}
-	if process, found := f.Controllers[Repair]; found && repairTimeout != "" {
-		settings := Settings{repairTimeoutKey: repairTimeout}
-		maps.Copy(settings, process.Settings)
-		process.Settings = settings
-		f.Controllers[Repair] = process
 	}
 	f.Defaults, f.Services = stored.Defaults, stored.Services
 	f.ImportedDefaults, f.Imported = stored.ImportedDefaults, stored.Imported

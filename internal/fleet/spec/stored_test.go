@@ -45,3 +45,9 @@ func TestStoredControllerKeepsASettingWhoseNameIsNowBuiltIn(t *testing.T) {
 		testsupport.AssertEqual(t, "shown value", testsupport.RequireValue(fleet.ResolveValues(service, Inferred{}))["repair.startup_timeout"].Value, expected)
 	}
 }
+
+func TestChangeAndExportMayDeclareTheRepairTimeout(t *testing.T) {
+	const controllers = `"controllers": {"repair": {"executable": "./repair", "settings": {"repair.startup_timeout": 60}}}`
+	testsupport.RequireNoError(t, new(Change).UnmarshalJSON([]byte(`{"services": "all", `+controllers+`}`)))
+	testsupport.RequireNoError(t, new(FleetConfig).UnmarshalJSON([]byte(`{`+controllers+`}`)))
+}

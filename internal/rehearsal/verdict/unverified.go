@@ -291,7 +291,7 @@ func (e *Evaluation) mapDeviations(fidelity *Fidelity) map[int]string {
 			deviations[service] = "its host count changed late in the recording, which does not show whether that lasts; state replicas in fleet.yaml"
 		}
 		if key := e.prepared.GetRejectedKey(service); key != "" {
-			deviations[service] = "the effects in fleet.yaml cannot be evaluated for its pushed value of " + key
+			deviations[service] = "the effects in fleet.yaml cannot be evaluated for its stated or pushed value of " + key
 		}
 		if e.prepared.HasCallFactorChange(service) {
 			for _, call := range listOutgoingCalls(e.prepared.Snapshot.Calls, service) {
