@@ -69,6 +69,20 @@ func (b *evidenceBuilder) countEarlierLosses(service *serviceInventory, scaledDo
 	return health.Losses{Count: recent.Count + pastCount, AbruptCount: recent.AbruptCount + min(pastCount, past.AbruptCount)}
 }
 
+// recordExcessLosses raises excess to the previous leader's, which saw whether the lost hosts had shut down, and adds it to the checkpoint.
+func (p *Planner) recordExcessLosses(excess map[string]spec.Ratio) {
+	if p.inherited != nil {
+		for service, inherited := range p.inherited.NextExcess {
+			excess[service] = max(excess[service], inherited)
+		}
+	}
+	if p.checkpoint.Absences != nil {
+		// The ledger's view shares the original.
+		p.checkpoint.Absences = new(*p.checkpoint.Absences)
+		p.checkpoint.Absences.NextExcess = excess
+	}
+}
+
 // countControls returns Absences.ControlSizes for a stage that lists the given hosts.
 func (c *hostInventory) countControls(listed []Member) []int {
 	isListed := make(map[string]bool, len(listed))

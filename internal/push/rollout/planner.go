@@ -45,12 +45,17 @@ type Planner struct {
 	hasFailedHost bool
 	// decided is the pusher's last decision until the ledger accepts it, or nil.
 	decided *pusherDecision
+	// inherited is the previous leader's last Absences of the current stage, or nil.
+	inherited *Absences
 }
 
 // NewPlanner returns a planner that continues from r's checkpoint. The decisions of pusher
 // must satisfy the controller contract. Only forward stages call it.
 func NewPlanner(pusher controller.Pusher, r *Rollout) *Planner {
-	return &Planner{pusher: pusher, checkpoint: r.Checkpoint, wasReversing: r.IsReversing, wasEnded: r.HasEnded(), permittedAt: r.Checkpoint.Now}
+	return &Planner{
+		pusher: pusher, checkpoint: r.Checkpoint, wasReversing: r.IsReversing, wasEnded: r.HasEnded(), permittedAt: r.Checkpoint.Now,
+		inherited: r.Checkpoint.Absences,
+	}
 }
 
 // PlanStep advances the rollout's clock by elapsed, which the caller measures with a
@@ -133,7 +138,7 @@ func (p *Planner) observeHosts(elapsed controller.Millis, observation *Observati
 		p.checkpoint = r.Checkpoint
 		p.checkpoint.StageCount, p.checkpoint.ConfirmedCount = r.CountStages(), 0
 		p.checkpoint.StageStartedAt, p.checkpoint.AppliedAt = now, now
-		p.surveys, p.decided, p.permittedAt = surveyor{lastSentAt: now}, nil, now
+		p.surveys, p.decided, p.inherited, p.permittedAt = surveyor{lastSentAt: now}, nil, nil, now
 	}
 	if p.wasEnded != r.HasEnded() {
 		p.permittedAt = now

@@ -352,6 +352,23 @@ func TestNewLeaderKnowsThatTheComparisonGroupShrank(t *testing.T) {
 	}
 }
 
+func TestNewLeaderCarriesTheLossesThatItsPredecessorSaw(t *testing.T) {
+	f := newTestFleet(t, 6, 1, 1, 6)
+	f.Rollout.Services, f.Policy.MaxServicePercent = []string{"api"}, 100*spec.One
+	f.runFor(150)
+	names := slices.Sorted(maps.Keys(f.agents))
+	control := names[slices.IndexFunc(names, func(name string) bool { return !f.Records[name].IsUpdated })]
+	delete(f.agents, control)
+	f.isStopped = map[string]bool{control: true}
+	f.disconnectStages(1)
+	for range 2 {
+		f.runFor(10)
+		f.isStopped, f.planner = nil, nil
+	}
+	f.runFor(1000)
+	testsupport.AssertEqual(t, "IsReversing and stage count", []any{f.Rollout.IsReversing, f.Rollout.ForwardStageCount}, []any{true, 3})
+}
+
 func TestLossesOfBothGroupsDoNotAddUp(t *testing.T) {
 	f := newTestFleet(t, 4)
 	f.Rollout.Services, f.Policy.MaxServicePercent = []string{"api"}, 100*spec.One
