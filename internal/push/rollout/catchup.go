@@ -201,13 +201,20 @@ func (h *reconciler) isImageAhead(r *Rollout, key string) bool {
 		return false
 	}
 	settings := h.view.ListRolloutSettings(r.ID, h.host.Service)
+	// An absent key also has no known old value, but it is a sign of r only beside all of r's other values.
+	hasAllValues, hasRemoval := true, false
 	for otherKey, state := range h.host.Keys {
-		if _, isPushed := h.desired.findSetting(otherKey); state.Image.IsPushed && !isPushed && overlapsHostKey(settings, &h.host, otherKey) {
+		_, isPushed := h.desired.findSetting(otherKey)
+		if state.Image.IsPushed && !isPushed && overlapsHostKey(settings, &h.host, otherKey) {
 			return false
+		}
+		if setting, found := h.findSettingIn(settings, otherKey); found {
+			hasAllValues = hasAllValues && state.Held == h.host.selectPart(otherKey, setting.Value).computeFingerprint()
+			hasRemoval = hasRemoval || setting.Value == "" && !isPushed
 		}
 	}
 	_, hasRecord := h.view.GetRolloutHost(r.ID, h.host.Name)
-	return !hasRecord
+	return !hasRecord && (!hasAllValues || !hasRemoval)
 }
 
 // hasLeftZone reports whether the completed rollout r gave key a value in another zone than the host's recorded one. That zone must still

@@ -49,3 +49,17 @@ func TestJoinKeepsAllValuesOfAnUnfinishedRolloutIfAnOldOneIsUnknown(t *testing.T
 		f.assertState(h, image, "")
 	}
 }
+
+func TestJoinKeepsAnImageWithAllValuesOfAnUnfinishedRolloutThatUnsetsAKey(t *testing.T) {
+	const base = `{"database":1}`
+	for image, expected := range map[string]string{`{"url":2}`: `{"url":2}`, `{"database":1,"url":2}`: base, "{}": "{}"} {
+		f := newFileFleet(t, nil, base, base, base)
+		id := f.startSettings(rollout.Setting{Key: "database"}, rollout.Setting{Key: "url", Value: "2"})
+		f.runStage(id, f.hosts[:2])
+		h := f.addHost("api-new", image)
+		f.pollHosts()
+		testsupport.AssertEqual(t, "file", h.readFile(), expected)
+		f.endRollout(id)
+		f.assertState(h, `{"url":2}`, "")
+	}
+}
