@@ -67,6 +67,19 @@ func TestRevertIsRehearsedAgainWithAnEditDuringItsRehearsal(t *testing.T) {
 	testsupport.RequireNoError(t, worker.Start())
 }
 
+func TestRevertIsRehearsedAgainIfThePolicyGainsAScenarioDuringItsRehearsal(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	id, worker := c.completeChange("set: {mode: fast}"), c.ListProcesses(pki.RoleWorker)[0]
+	c.completeChange("set: {first_load: 1}")
+	worker.Kill()
+	var revert sync.WaitGroup
+	defer revert.Wait()
+	revert.Go(func() { c.runCommand("rollout", "revert", id) })
+	c.waitForQueuedRehearsal()
+	c.runCommand("policy", "apply", c.writeFile("policy.yaml", "{min_bake: 0s, scenarios: [{name: gained}]}"))
+	testsupport.RequireNoError(t, worker.Start())
+}
+
 func TestStageIsRehearsedAgainAfterACatchUpHasRevertedDrift(t *testing.T) {
 	const host = "api-0000"
 	c := startCluster(t, localcluster.Options{}, "web")

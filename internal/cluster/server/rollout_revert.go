@@ -118,7 +118,7 @@ func (l *leaderState) revertWithRehearsal(r *http.Request) (api.Rollout, error) 
 		return api.Rollout{}, err
 	}
 	requestID := getRequestID(r)
-	// The ledger asks again if the mix has changed during the rehearsal.
+	// The ledger asks again if the mix or the policy has changed during the rehearsal.
 	err = l.attemptRevert(r.Context(), requestID, intervention, 0)
 	for repeatCount := 1; errors.Is(err, ledger.ErrRevertNeedsVerdicts); repeatCount++ {
 		err = l.attemptRevert(r.Context(), requestID, intervention, repeatCount)
@@ -143,12 +143,16 @@ func (l *leaderState) attemptRevert(ctx context.Context, requestID string, inter
 	var held heldValues
 	var variants []mix.Stage
 	var mixRevision uint64
+	var policyRevision *uint64
 	err := l.readLedger(ctx, func(view *ledger.View) error {
 		reverted, _ := view.GetRollout(intervention.Rollout)
 		stage.Restored, stage.RevertedRollout = view.GetRestoredConfigs(reverted.ID), reverted.ID
 		omittedRollouts = l.addOmissions(view, &reverted, stage.Restored).Rollouts
 		held = l.readHeldValues(view, stage)
 		variants, mixRevision = l.listVariants(view, stage, held, true), view.MixRevision()
+		if policy, _ := view.GetPolicy(); view.HasVersion3() {
+			policyRevision = &policy.Revision
+		}
 		return nil
 	})
 	if err != nil {
@@ -166,7 +170,7 @@ func (l *leaderState) attemptRevert(ctx context.Context, requestID string, inter
 	}
 	intervention.Rehearsed = &ledger.RehearsedRevert{
 		RehearsedMix: ledger.RehearsedMix{Snapshot: rehearsal.pinned.ID, MixRevision: mixRevision},
-		Change:       rehearsal.inverse.Digest(), BuiltIn: getBuiltInReferences(), OmittedRollouts: omittedRollouts,
+		Change:       rehearsal.inverse.Digest(), BuiltIn: getBuiltInReferences(), OmittedRollouts: omittedRollouts, PolicyRevision: policyRevision,
 	}
 	err = l.callLedger(ctx, func(ctx context.Context) error {
 		return l.commitRevert(ctx, requestID, intervention)

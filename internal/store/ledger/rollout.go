@@ -57,6 +57,8 @@ type RehearsedRevert struct {
 	BuiltIn BuiltInScenarios `json:"built_in"`
 	// OmittedRollouts is rollout.Omissions.Rollouts. It is empty before version3.
 	OmittedRollouts []string `json:"omitted_rollouts,omitempty"`
+	// PolicyRevision is the Policy.Revision before the rehearsal. It is nil before version3.
+	PolicyRevision *uint64 `json:"policy_revision,omitempty"`
 }
 
 // ErrRevertNeedsVerdicts refuses a revert without a current Intervention.Rehearsed.
@@ -221,7 +223,8 @@ func (tx *transaction) reopenRollout(r *rollout.Rollout, rehearsed *RehearsedRev
 	}
 	// The proposer also rehearses a revert after a change of fleet.yaml, which the ledger cannot read.
 	if needsVerdicts || rehearsed != nil && r.Outcome == rollout.OutcomeComplete && tx.HasVersion3() {
-		if rehearsed == nil || tx.checkMixIsCurrent(rehearsed.RehearsedMix) != nil {
+		policy, _ := tx.GetPolicy()
+		if rehearsed == nil || tx.checkMixIsCurrent(rehearsed.RehearsedMix) != nil || rehearsed.PolicyRevision != nil && *rehearsed.PolicyRevision != policy.Revision {
 			return ErrRevertNeedsVerdicts
 		}
 		if err := tx.CheckRequiredVerdicts(rehearsed.Change, rehearsed.Snapshot, rehearsed.BuiltIn); err != nil {
