@@ -319,6 +319,12 @@ func TestShutdownsInBothGroupsDoNotCountInLaterStages(t *testing.T) {
 		f := newTestFleet(t, 6, 1, 1, 6)
 		f.Policy.MaxServicePercent, f.isStopped = 100*spec.One, map[string]bool{}
 		f.runFor(150)
+		// An earlier outage of the relays does not make the shutdowns abrupt.
+		connected := f.agents
+		f.agents = nil
+		f.runFor(3)
+		f.agents = connected
+		f.runFor(3)
 		hasRemovedControl := map[string]bool{}
 		for _, host := range slices.Sorted(maps.Keys(f.agents)) {
 			record, service := f.Records[host], f.agents[host].GetService()

@@ -17,7 +17,7 @@ type observedHost struct {
 	report *twinv1.HealthReport
 	// stageCount is the number of stages that had started when the host was last connected.
 	stageCount int
-	// abruptLossStageCount is that number when this planner last saw the host disconnect without a shutdown, or 0.
+	// abruptLossStageCount is that number when this planner last saw the host disconnect, or 0 if that was a shutdown.
 	abruptLossStageCount int
 	// joinStageCount is that number when this planner first saw its agent.
 	joinStageCount int
@@ -172,7 +172,9 @@ func (s *serviceInventory) findOrAddHost(name string) *observedHost {
 
 func (t *hostTracker) updateAgents(areOriginal bool) {
 	t.visitHosts(func(host *observedHost) {
-		if name := host.record.Name; host.agent != nil && t.agents.ByName[name] == nil && !t.agents.IsStopped[name] {
+		if t.agents.IsStopped[host.record.Name] {
+			host.abruptLossStageCount = 0
+		} else if host.agent != nil && t.agents.ByName[host.record.Name] == nil {
 			host.abruptLossStageCount = host.stageCount
 		}
 		host.agent = nil
