@@ -14,6 +14,13 @@
   | 1 | The control is above the absolute limit in only some replicates. The others have a margin five times as wide, so the rule's mean is under 1. The oracle applies the limit to the mean. | Fixed: a limit that the first pair exceeds holds in all replicates |
 
 - Still open: Two changes of seed 60000 pass, with 1.4 and 2.5 margins by the oracle. The second needs an approval for an unrelated reason.
-  The wider screening and the first pair's limit block neither. Why the oracle's checks score them higher has not been traced.
+  I compared the rule's measurements with the oracle's on the same 32 pairs. In each case, a documented exemption that the oracle lacks makes the whole difference:
+
+  | Change | Harm | Exemption | Without it | Why that attempt failed |
+  |---|---|---|---|---|
+  | 26 replicas instead of 25 (seed 60019) | A caller restarts for the new host list during a surge, and fails 0.14% of its requests | The restarts of callers | It fails | Every way of adding a host causes those restarts. Of 240 common-sense changes, one more was blocked: the second host of an overloaded service. |
+  | Eleven services scale on requests (seed 60009) | They stay up in a surge, so a shared callee sheds more. Another of its callers fails 0.25 points more, beside 6% in the control. | Inherited errors of restored traffic | It needs an approval | None of those 240 changed. But on a fleet with a busy shared callee, 7 of 10 passing changes that only gave a caller less CPU cost or one more host failed. |
+
+  Both exemptions stay, because without them twin blocks the relief of an overload.
 - Expected failure: TestMildHarmThatTheOracleFindsIsBlocked.
 - Test: TestHarmAroundTheAbsoluteLimitIsBlocked.
