@@ -205,14 +205,16 @@ services: {db: {cache: 1, startup_time: 30s}}`)
 	}
 }
 
+func newTimeoutFleet(t *testing.T, medianMillis spec.Ratio, configYAML string) *rehearsal.Fleet {
+	metrics := []snapshot.MetricsPoint{{RequestsPerSecond: 5 * spec.One, LatencyP50Millis: medianMillis * spec.One}}
+	return testsupport.RequireValue(rehearsal.NewFleet(snapshottest.New(t, snapshottest.Fleet{
+		Services: []snapshottest.Service{{Name: "db", HostCount: 6, CPU: 0.2, Metrics: metrics}, {Name: "web", HostCount: 6, CPU: 0.2}},
+		Calls:    []snapshottest.Call{{Caller: "web", Callee: "db", Share: 1}}, ConfigYAML: configYAML,
+	})))
+}
+
 func TestATimeoutIsUnverifiedUnlessTheRecordedOneIsKnown(t *testing.T) {
-	newFleet := func(configYAML string) *rehearsal.Fleet {
-		metrics := []snapshot.MetricsPoint{{RequestsPerSecond: 5 * spec.One, LatencyP50Millis: 3500 * spec.One}}
-		return testsupport.RequireValue(rehearsal.NewFleet(snapshottest.New(t, snapshottest.Fleet{
-			Services: []snapshottest.Service{{Name: "db", HostCount: 6, CPU: 0.2, Metrics: metrics}, {Name: "web", HostCount: 6, CPU: 0.2}},
-			Calls:    []snapshottest.Call{{Caller: "web", Callee: "db", Share: 1}}, ConfigYAML: configYAML,
-		})))
-	}
+	newFleet := func(configYAML string) *rehearsal.Fleet { return newTimeoutFleet(t, 3500, configYAML) }
 	unstated, recordedPush := newFleet("defaults: {max_retries: 2}"), newPush("web", "request_timeout", "5m")
 	recordedPush.AppliedUnixMilli = 1
 	laterPush := newPush("web", "request_timeout", "5m")
@@ -233,5 +235,18 @@ func TestATimeoutIsUnverifiedUnlessTheRecordedOneIsKnown(t *testing.T) {
 	} {
 		result := rehearseChange(t, test.fleet, parseChange(test.fleet, "services: [web], set: {request_timeout: "+test.timeout+"}"), "steady-state")
 		testsupport.AssertEqual(t, "plain pass with "+test.name, result.isPlainPass(), test.isPlainPass)
+	}
+}
+
+func TestADefaultTimeoutOfUnknownOriginMattersOnlyForSlowCalls(t *testing.T) {
+	restored, exported := newPush("web", "request_timeout", "1s"), newPush("web", "request_timeout", "5s")
+	restored.AppliedUnixMilli, exported.Previous.Set = 1, restored.Set
+	for medianMillis, isPlainPass := range map[spec.Ratio]bool{20: true, 3500: false} {
+		fleet := newTimeoutFleet(t, medianMillis, "defaults: {max_retries: 2, request_timeout: 5s}")
+		for name, push := range map[string]snapshot.Push{"revert": restored, "export": exported} {
+			pushed := derivePushes(fleet, push)
+			result := rehearseChange(t, pushed, parseChange(pushed, "services: [web], set: {request_timeout: 2s}"), "steady-state")
+			testsupport.AssertEqual(t, "plain pass after the "+name+" with a median of "+(medianMillis*spec.One).String(), result.isPlainPass(), isPlainPass)
+		}
 	}
 }

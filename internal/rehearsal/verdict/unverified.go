@@ -119,8 +119,8 @@ func describeGuesses(prepared *model.Prepared, edit modelledEdit) string {
 	}
 	if defaults := listDefaults(prepared, edit.Effect, settings); len(defaults) > 0 {
 		reasons = append(reasons, "its effect depends on settings that the fleet does not state: "+strings.Join(defaults, ", "))
-	} else if cutsAssumedValue(prepared, edit) {
-		reasons = append(reasons, "its effect depends on the "+edit.builtInKey+" at the start of the recording, for which twin assumes its default")
+	} else if reliesOnAssumedValue(prepared, edit) {
+		reasons = append(reasons, "its effect depends on the "+edit.builtInKey+" at the start of the recording, which equals twin's default and may never have been stated")
 	}
 	return strings.Join(reasons, "; ")
 }
@@ -198,20 +198,33 @@ func listDefaults(prepared *model.Prepared, effect *scenario.Effect, keys []stri
 	return defaults
 }
 
-// cutsAssumedValue reports whether edit lowers one of fittedKeys that has twin's default at the start of the recording, unless fleet.yaml
-// states that default. A push keeps the default as its old value, and an export then states the pushed one.
-func cutsAssumedValue(prepared *model.Prepared, edit modelledEdit) bool {
-	before, after, key := edit.Before, edit.After, edit.builtInKey
-	if isCut := key == "concurrency" && after.Concurrency < before.Concurrency || key == "request_timeout" && after.RequestTimeout < before.RequestTimeout; !isCut {
+// reliesOnAssumedValue reports whether edit may lower one of fittedKeys that has twin's default at the start of the recording, unless fleet.yaml
+// states that default. A push keeps the default as its old value, and the revert of an exported push commits it.
+func reliesOnAssumedValue(prepared *model.Prepared, edit modelledEdit) bool {
+	fleet, inferred := &prepared.Snapshot.Fleet, prepared.GetInferred(edit.Service)
+	before, after, key, defaults := edit.Before, edit.After, edit.builtInKey, spec.NewDefaultConfig(inferred)
+	switch {
+	case key == "concurrency" && after.Concurrency < before.Concurrency && before.Concurrency != defaults.Concurrency:
+	case key == "request_timeout" && (after.RequestTimeout < before.RequestTimeout || before.RequestTimeout == defaults.RequestTimeout) &&
+		hasSlowCallee(fleet, edit.Service, defaults.RequestTimeout):
+	default:
 		return false
 	}
-	fleet, inferred := &prepared.Snapshot.Fleet, prepared.GetInferred(edit.Service)
-	name, defaults := fleet.Services[edit.Service].Name, spec.NewDefaultConfig(inferred)
+	name := fleet.Services[edit.Service].Name
 	assumed, _ := defaults.GetValue(key)
 	// Prepare has resolved the same layers, so there is no error.
 	stated, _ := fleet.Config.ResolveValues(name, inferred)
 	recorded, _ := fleet.Config.ResolveValues(name, inferred, fleet.ListRecordedEdits(name, nil, 0)...)
 	return spec.EqualValues(key, recorded[key].Value, assumed) && (stated[key].Origin == spec.OriginDefault || !spec.EqualValues(key, stated[key].Value, assumed))
+}
+
+// hasSlowCallee reports whether timeout may fail some recorded calls of a service: it is below 3 times a callee's 99th percentile, or 9 times its median.
+func hasSlowCallee(fleet *snapshot.Fleet, service int, timeout spec.Duration) bool {
+	const tailRatio = 3
+	return slices.ContainsFunc(listOutgoingCalls(fleet.Calls, service), func(call snapshot.Call) bool {
+		metrics := fleet.Services[call.Callee].GetMeanMetrics()
+		return tailRatio*max(metrics.LatencyP99Millis, tailRatio*metrics.LatencyP50Millis) > spec.Ratio(timeout)*spec.One
+	})
 }
 
 // listUntestedKeys returns the keys of a group whose runs cannot show the harm that the snapshot leaves open.
