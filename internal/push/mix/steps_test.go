@@ -14,6 +14,7 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
@@ -305,4 +306,15 @@ func TestASeriesOfTradesDoesNotBlockAHarmlessCut(t *testing.T) {
 			testsupport.AssertEqual(t, fmt.Sprintf("pass of %s after %d trades", name, tradeCount), s.passesScenario("replicas: 121", name), true)
 		}
 	}
+}
+
+func TestTheRevertOfAnExportedValueLeavesItsKeyUnstated(t *testing.T) {
+	s := newStepSeries(t, snapshottest.Service{HostCount: 3, CPU: 0.3}, "services: {db: {startup_time: 20s}}")
+	s.commitChange("concurrency: 16")
+	s.recording.Config.Services["db"]["concurrency"] = "16"
+	s.config.UncommitSettings(slices.Clone(s.config.Committed), nil)
+	pinned, _ := s.pinChange("cpu_cost: 1")
+	setting := testsupport.RequireValue(pinned.Config.ResolveValues("db", spec.Inferred{}, pinned.ListCurrentEdits("db", nil)...))["concurrency"]
+	testsupport.AssertEqual(t, "value", setting.Value, "8")
+	knownbug.Expect(t, "reverted-export-states-default", setting.Origin != spec.OriginDefault, "twin's default counts as a pushed value")
 }
