@@ -19,6 +19,9 @@
   | Harmless, one service, of 3,000 (seeds from 31000000) | 32 | 32 |
   | Harmless, all services of 4,000 hosts, of 600 (the same seeds, which also showed the second failed attempt) | 6 | 6 |
 
+  Of 1,000 harmless rollouts to all of 40,000 hosts (seeds from 4000000), the first version of this fix reversed 18. Only those 18 were repeated on other
+  versions: the code before the fix reverses 14 of them, and the final code 15.
   The documented allowance remains: half of the hosts, and any share while over 5% of the comparison group leaves too. A rollout also cannot see what happens after its last bake.
 - With 16 real agents that were killed 17 s after their reload, and bakes of 12 s, the rollout reverses in its second stage.
+- Testers found six regressions of this fix and its repairs, each with its own file. Five reversed harmless rollouts after reimages, scale-downs or restarts, and one lost the carried count.
 - Tests: TestHostsThatVanishInALaterStageReverseTheRollout, TestEarlierHostsWithoutTheValueAreLostOnlyIfTheyHadVanished, TestLossesOfBothGroupsDoNotAddUp, and "late hang" in `test/stagesim`.
