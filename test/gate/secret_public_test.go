@@ -112,3 +112,24 @@ func TestEffectOfAStatedValueWithASecretMemberNeedsAnApproval(t *testing.T) {
 		testsupport.AssertEqual(t, "the effect of "+items+" is unverified", strings.Contains(output, "cannot be evaluated"), expected)
 	}
 }
+
+func TestRevertsKeepAnExportedKeyThatWasDeclaredPublic(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	storeConfig := func(value, declaration string) {
+		c.storeRecording("{services: {api: {token_mode: " + value + "}}, keys: {token_mode: " + declaration + "}}")
+	}
+	for _, host := range listHosts("api") {
+		c.writeHostConfig(host, `{"token_mode": "none"}`)
+	}
+	storeConfig("none", "{inert: true}")
+	first := c.completeChange("set: {token_mode: basic}")
+	storeConfig("none", "{inert: true, secret: false}")
+	second := c.completeChange("set: {token_mode: full}")
+	storeConfig("full", "{inert: true, secret: false}")
+	c.revertRollout(second)
+	c.revertRollout(first)
+	c.assertCommitted("token_mode", api.ConfigValue{Value: "none", Origin: spec.OriginPushed})
+	if !t.Failed() {
+		c.waitForDriftCount(hostsPerService)
+	}
+}

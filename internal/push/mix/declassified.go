@@ -47,6 +47,9 @@ func (v DeclassifiedView) addOldValues(service string, settings []rollout.Settin
 			pushed.Value, pushed.Corrects = *setting.Corrects, nil
 		}
 		public := pushed.Declassify(&v.Fleet.Config)
+		if setting.LacksPublicValue(&v.Fleet.Config) {
+			public.IsSecret = false
+		}
 		if public == pushed || pushed.Corrects != nil {
 			continue
 		}

@@ -327,7 +327,9 @@ func listRestoredSettings(fleet *spec.FleetConfig, edit ledger.RolloutEdit) (res
 		}
 		// A migrated rollout has no old values.
 		setting.Value = cmp.Or(setting.Old, replaced.ResolveHost("", setting.Zone)[setting.Key].Value, given)
-		setting.Old = ""
+		if setting.Old = ""; isUnreadable(fleet, setting) {
+			setting.Value = ""
+		}
 		restored = append(restored, setting)
 	}
 	// A secret member has no old value of its own, and returns with its adopted mapping.

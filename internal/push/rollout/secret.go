@@ -33,6 +33,11 @@ func (s *Setting) Declassify(fleet *spec.FleetConfig) Setting {
 	return setting
 }
 
+// LacksPublicValue reports whether s is the correction that the revert of a secret left without a value, of a key that is now declared public.
+func (s *Setting) LacksPublicValue(fleet *spec.FleetConfig) bool {
+	return s.Corrects != nil && s.Sequence == 0 && s.IsSecret && s.Value == "" && fleet.IsDeclaredPublic(s.Key)
+}
+
 // markSecretStates sets KeyState.IsSecret for the keys that the agent reports as secret, and for their members.
 func (h *reconciler) markSecretStates() {
 	var secretKeys []string

@@ -1,0 +1,7 @@
+# revert-drops-key-declared-public
+
+- Found by an independent tester (a model), in an unreleased fix.
+- Symptom: A key was pushed as a secret, declared public, pushed again and exported. After both reverts the committed config lacked it, and an edit was no drift.
+- Cause: The secret's empty old value counted as an absent key.
+- Fix: Rehearsals and the export take the hosts' own value. The hosts have drift until `fleet.yaml` states that, or it is adopted.
+- Test: `TestRevertsKeepAnExportedKeyThatWasDeclaredPublic`.
