@@ -130,12 +130,31 @@ func (c *checker) isBehind(host rehearsedHost, key string, held heldValue, now t
 			}
 			return isExplanation && isSince(stage.StartedAt) && slices.Contains(stage.Hosts, host.name)
 		}
+		if value != "" && value == host.values[key] && c.hasCaughtUpBelowStage(other, host, key, held, now) {
+			return true
+		}
 		hasMissedRevert := other.Status == api.RolloutReverted && value == held.value && isSince(other.EndedAt)
 		if value != "" && (hasMissedRevert || isSince(c.completionTimes[other.ID]) || slices.ContainsFunc(other.Stages, isPending)) {
 			return true
 		}
 	}
 	return c.isReimage(host.name, held)
+}
+
+// hasCaughtUpBelowStage reports whether a forward stage of the unfinished rollout pushed has listed host, which has not applied it,
+// and got the held value only after a later reimage. The gate also rehearses the values of such a host.
+func (c *checker) hasCaughtUpBelowStage(pushed api.Rollout, host rehearsedHost, key string, held heldValue, now time.Time) bool {
+	isUnfinished := pushed.EndedAt.IsZero() || pushed.EndedAt.After(now)
+	hasApplied := slices.ContainsFunc(c.listHeldValues(host.name, key), func(earlier heldValue) bool {
+		return earlier.value == host.values[key] && earlier.certain.start.Before(now)
+	})
+	isListed := false
+	for _, stage := range pushed.Stages {
+		if stage.StartedAt.Before(now) && slices.Contains(stage.Hosts, host.name) {
+			isListed = stage.Direction == api.DirectionForward && c.hasLostState(host.name, stage.StartedAt, held.certain.start)
+		}
+	}
+	return isUnfinished && isListed && !hasApplied
 }
 
 func (c *checker) isReimage(host string, held heldValue) bool {
