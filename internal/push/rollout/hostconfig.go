@@ -64,6 +64,8 @@ type KeyState struct {
 	DriftValue Value `json:"drift_value,omitempty"`
 	// IsWriteLost is true if the agent wrote DriftValue under a permit that a restore has discarded. It is false before ledger version 3.
 	IsWriteLost bool `json:"write_lost,omitempty"`
+	// RestoreHaltCount is the result of View.CountRestoreHalts when IsWriteLost became true, or 0.
+	RestoreHaltCount int `json:"restore_halt_count,omitempty"`
 	// Lost is the lost write that a rollout has overwritten. It is zero before ledger version 3.
 	Lost LostValue `json:"lost,omitzero"`
 	// IsSecret is true if the agent was told that the key is secret. It is false before ledger version 3.

@@ -105,7 +105,7 @@ func (h *reconciler) observeKnownKey(key string, previous *HostConfig) KeyState 
 			state.Lost = h.recoverLostValue(key, state)
 		}
 		// A lost write can have the value of a later rollout, whose revert must keep it.
-		state.IsWriteLost = isHeld && isWriteLost
+		state.IsWriteLost, state.RestoreHaltCount = isHeld && isWriteLost, 0
 	}
 	if isUnchanged || isHeld {
 		return state
@@ -174,7 +174,7 @@ func (h *reconciler) observeNewKey(key string, previous *HostConfig) KeyState {
 		original := parent.Original.getMember(parentKey, key)
 		isOverwritten := normalizeValue(string(original)) != normalizeValue(string(h.decodeHeldValue(parentKey).text.getMember(parentKey, key)))
 		if _, isKnown := previous.Keys[parentKey]; isOverwritten && (isKnown || held.original == "") {
-			return KeyState{Original: original, Rollout: parent.Rollout, HasDrifted: parent.HasDrifted, IsWriteLost: parent.IsWriteLost}
+			return KeyState{Original: original, Rollout: parent.Rollout, HasDrifted: parent.HasDrifted, IsWriteLost: parent.IsWriteLost, RestoreHaltCount: parent.RestoreHaltCount}
 		}
 	}
 	switch {
@@ -304,7 +304,7 @@ func (h *reconciler) storeState(key string, state KeyState) {
 	state.HasDrifted = state.HasDrifted && (setting.Rollout == "" || held.isWritten || !h.desired.isOwnValueStated(&h.host, key))
 	isWriteLost := false
 	if h.desired.isHeld(&h.host, key) {
-		if (state.HasDrifted || state.IsWriteLost) && h.followsRestores(h.getRollout(setting.Rollout)) && h.isWriteLost(key, state) {
+		if (state.HasDrifted || state.IsWriteLost) && h.followsLostWrite(h.getRollout(setting.Rollout), state) && h.isWriteLost(key, state) {
 			state.Lost = h.saveLostValue(key, state, setting)
 		}
 		state.HasDrifted, state.Rollout = h.desired.hasDrifted(&h.host, key), setting.Rollout
@@ -320,6 +320,11 @@ func (h *reconciler) storeState(key string, state KeyState) {
 		}
 	}
 	state.DriftValue, state.IsWriteLost = "", isWriteLost && state.HasDrifted
+	if state.IsWriteLost {
+		state.RestoreHaltCount = h.getRestoreHaltCount(state)
+	} else {
+		state.RestoreHaltCount = 0
+	}
 	if state.HasDrifted {
 		state.DriftValue = held.part
 	}
@@ -345,14 +350,14 @@ func (h *reconciler) attributeUnknownWrite(key string, held heldValue, state Key
 		}
 	}
 	for _, layer := range h.config.Layers {
-		if layer.IsLocked && !layer.HasHost(h.host.Name) && hasHeldValue(layer.Settings) && (!isWriteLost || !h.followsRestores(h.getRollout(layer.Rollout))) {
+		if layer.IsLocked && !layer.HasHost(h.host.Name) && hasHeldValue(layer.Settings) && (!isWriteLost || !h.followsLostWrite(h.getRollout(layer.Rollout), state)) {
 			state.Rollout = layer.Rollout
 		}
 	}
 	desired, _ := h.desired.findSetting(key)
 	if r := h.getRollout(state.Rollout); r.IsReversing && r.Sequence > desired.Sequence {
 		// Any other value is that of a rollout after the backup, which the revert leaves in place.
-		if state.HasDrifted = isWriteLost && (h.followsRestores(r) || !hasHeldValue(h.view.ListRolloutSettings(r.ID, h.host.Service))); state.HasDrifted {
+		if state.HasDrifted = isWriteLost && (h.followsLostWrite(r, state) || !hasHeldValue(h.view.ListRolloutSettings(r.ID, h.host.Service))); state.HasDrifted {
 			state.Rollout = desired.Rollout
 		}
 	}

@@ -18,7 +18,7 @@ func IsRestoreHalt(halt *twinv1.Halt) bool { return strings.HasPrefix(halt.GetId
 type LostWrites struct {
 	// Host has such a value in Key, which is one of the rollout's, and the revert would write another key or host. Both are empty if there is none.
 	Host, Key string
-	// HasOtherKey is true if a host has such a value in a key that the rollout does not have, or in any key if the rollout started after the restore.
+	// HasOtherKey is true if a host has such a value in a key that the rollout does not have, or one that precedes the rollout.
 	HasOtherKey bool
 }
 
@@ -33,7 +33,7 @@ func FindLostWrites(view View, recording *Recording, r *Rollout, hosts []HostCon
 		for _, key := range slices.Sorted(maps.Keys(host.Keys)) {
 			state := host.Keys[key]
 			isLost := state.IsWriteLost && desired.hasDrifted(&host, key)
-			if !overlapsHostKey(own, &host, key) || h.followsRestores(r) {
+			if !overlapsHostKey(own, &host, key) || isLost && h.followsLostWrite(r, state) {
 				writes.HasOtherKey = writes.HasOtherKey || isLost
 				continue
 			}
@@ -76,20 +76,31 @@ func (h *reconciler) keepPartlyReplacedRollouts() {
 	for key, state := range h.host.Keys {
 		desired, _ := h.desired.findSetting(key)
 		r := h.getRollout(state.Rollout)
-		if state.HasDrifted || !r.IsReversing || r.Sequence <= desired.Sequence || h.desired.isHeld(&h.host, key) || h.followsRestores(r) {
+		if state.HasDrifted || !r.IsReversing || r.Sequence <= desired.Sequence || h.desired.isHeld(&h.host, key) {
 			continue
 		}
 		settings := h.view.ListRolloutSettings(r.ID, h.host.Service)
-		if slices.ContainsFunc(lostKeys, func(lostKey string) bool { return overlapsHostKey(settings, &h.host, lostKey) }) {
+		isReplacing := func(lostKey string) bool {
+			return overlapsHostKey(settings, &h.host, lostKey) && !h.followsLostWrite(r, h.host.Keys[lostKey])
+		}
+		if slices.ContainsFunc(lostKeys, isReplacing) {
 			state.Rollout, state.HasDrifted, state.IsWriteLost, state.DriftValue = desired.Rollout, true, true, h.decodeHeldValue(key).part
 			h.host.Keys[key] = state
 		}
 	}
 }
 
-// followsRestores reports whether r started after the ledger's last restore. No lost write is then r's own, or builds on r.
-func (b *grantBuilder) followsRestores(r *Rollout) bool {
-	return r.RestoreHaltCount > 0 && r.RestoreHaltCount == b.view.CountRestoreHalts()
+// followsLostWrite reports whether r started after the restore that lost the write of state. That write is then not r's own, and does not build on r.
+func (b *grantBuilder) followsLostWrite(r *Rollout, state KeyState) bool {
+	return r.RestoreHaltCount > 0 && r.RestoreHaltCount >= b.getRestoreHaltCount(state)
+}
+
+// getRestoreHaltCount returns KeyState.RestoreHaltCount, or the current one for a lost write that is new.
+func (b *grantBuilder) getRestoreHaltCount(state KeyState) int {
+	if state.RestoreHaltCount > 0 {
+		return state.RestoreHaltCount
+	}
+	return b.view.CountRestoreHalts()
 }
 
 // isWriteLost reports whether the agent wrote the value of key under a permit that a restore has discarded.
@@ -102,8 +113,9 @@ func (h *reconciler) isWriteLost(key string, state KeyState) bool {
 type LostValue struct {
 	Value    Value `json:"value,omitempty"`
 	IsSecret bool  `json:"secret,omitempty"`
-	// Rollout is KeyState.Rollout before the overwrite.
-	Rollout string `json:"rollout,omitempty"`
+	// Rollout and RestoreHaltCount are those of the KeyState before the overwrite.
+	Rollout          string `json:"rollout,omitempty"`
+	RestoreHaltCount int    `json:"restore_halt_count,omitempty"`
 	// Sequence is that of the setting that overwrote Value.
 	Sequence uint64 `json:"sequence"`
 }
@@ -134,6 +146,7 @@ func (h *reconciler) saveLostValue(key string, state KeyState, setting Setting) 
 		return state.Lost
 	}
 	lost := LostValue{Value: h.decodeHeldValue(key).text, IsSecret: state.IsSecret || setting.IsSecret, Sequence: setting.Sequence}
+	lost.RestoreHaltCount = h.getRestoreHaltCount(state)
 	for parent, held := range h.request.GetHeld() {
 		lost.IsSecret = lost.IsSecret || held.GetSecret() && ContainsKey(parent, key)
 	}
@@ -186,7 +199,7 @@ func (h *reconciler) releaseLostValues() {
 			continue
 		}
 		if state.Lost = (LostValue{}); state.Held == h.host.selectPart(key, lost.Value).computeFingerprint() {
-			state.Rollout, state.HasDrifted, state.IsWriteLost = lost.Rollout, true, true
+			state.Rollout, state.HasDrifted, state.IsWriteLost, state.RestoreHaltCount = lost.Rollout, true, true, lost.RestoreHaltCount
 		}
 		delete(h.desired.lost, key)
 		h.storeState(key, state)

@@ -222,6 +222,12 @@ func TestLostWriteOutlastsTheAgentsDiskButNoEdit(t *testing.T) {
 	}
 }
 
+func (f *fileFleet) markSecondRestore() {
+	f.updateState(func(tx *transaction) {
+		tx.putHalt(rollout.HaltRecord{ID: rollout.RestoreHaltPrefix + "2", CreatedBy: restoreActor, IsCleared: true})
+	})
+}
+
 func TestLostValueOutlastsASecondRestore(t *testing.T) {
 	for _, isListed := range []bool{false, true} {
 		f := newFileFleet(t, nil, "{}")
@@ -233,9 +239,7 @@ func TestLostValueOutlastsASecondRestore(t *testing.T) {
 		if isListed {
 			f.requireStage(id, nil, "api-0")
 		}
-		f.updateState(func(tx *transaction) {
-			tx.putHalt(rollout.HaltRecord{ID: rollout.RestoreHaltPrefix + "2", CreatedBy: restoreActor, IsCleared: true})
-		})
+		f.markSecondRestore()
 		f.applyLostWrite(h, "a", "3")
 		f.pollHosts()
 		f.revertRollouts(id)
@@ -258,4 +262,24 @@ func TestRehearsalOfARevertHasNoLostSecret(t *testing.T) {
 		}
 	}
 	testsupport.AssertEqual(t, "values that are not secret", visible, []rollout.Value{`{"port":2}`})
+}
+
+func TestLostWriteThatPrecedesAPushIsNotItsOwnAfterASecondRestore(t *testing.T) {
+	for _, value := range []rollout.Value{"2", "3"} {
+		f := newFileFleet(t, nil, "{}", "{}")
+		f.pushValue("a", "1")
+		for _, h := range f.hosts {
+			f.applyLostWrite(h, "a", "2")
+		}
+		f.pollHosts()
+		id := f.startSettings(rollout.Setting{Key: "a", Value: value})
+		f.runStage(id, f.hosts[:1])
+		f.markSecondRestore()
+		f.pollHosts()
+		_, hosts := f.readHostConfigs()
+		key := readState(f.stateMachine, func(view *View) string { return rollout.FindLostWrites(view, f.recording, f.getRollout(id), hosts).Key })
+		testsupport.AssertEqual(t, "conflicting key", key, "")
+		f.revertRollouts(id)
+		f.assertState(f.hosts[1], `{"a":2}`, "api-0 [a] []; api-1 [a] []")
+	}
 }
