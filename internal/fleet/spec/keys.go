@@ -175,6 +175,9 @@ func IsControllerKey(name string) bool {
 	return name == "replicas" || hasPrefix && slices.Contains([]string{"autoscaler", "repair", "pusher", "platform"}, prefix)
 }
 
+// IsFittedKey reports whether the model fits the recording to a key, so that the effect of a new value depends on the recorded one.
+func IsFittedKey(name string) bool { return name == "concurrency" || name == "request_timeout" }
+
 // normalizeValue validates text and returns its canonical spelling.
 func (k *Key) normalizeValue(text string) (Value, error) {
 	canonical, err := k.reformat(text)

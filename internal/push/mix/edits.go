@@ -90,7 +90,8 @@ func (e Edits) appendZone(fleet *snapshot.Fleet, inferred Inferred, change *spec
 	after, afterError := ResolveValues(fleet, inferred, service, zone, edit)
 	for _, key := range listReplacedKeys(edit, before, change.GetEdit(service, "")) {
 		resolved := KeyEdit{Service: service, Setting: rollout.Setting{Key: key}}
-		if old, exists := before[key]; exists {
+		// An assumed value of such a key must not return as a pushed one, in a recording or after a revert.
+		if old, exists := before[key]; exists && (old.Origin != spec.OriginDefault || !spec.IsFittedKey(key)) {
 			resolved.Old = rollout.NewValue(fleet.Config.RedactValue(key, old.Value))
 			resolved.IsOldInferred, resolved.IsSecret = old.Origin == spec.OriginInferred, isSecret(&fleet.Config, key, old.Value)
 		}

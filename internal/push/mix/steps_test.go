@@ -14,7 +14,6 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
@@ -316,5 +315,5 @@ func TestTheRevertOfAnExportedValueLeavesItsKeyUnstated(t *testing.T) {
 	pinned, _ := s.pinChange("cpu_cost: 1")
 	setting := testsupport.RequireValue(pinned.Config.ResolveValues("db", spec.Inferred{}, pinned.ListCurrentEdits("db", nil)...))["concurrency"]
 	testsupport.AssertEqual(t, "value", setting.Value, "8")
-	knownbug.Expect(t, "reverted-export-states-default", setting.Origin != spec.OriginDefault, "twin's default counts as a pushed value")
+	testsupport.AssertEqual(t, "origin", setting.Origin, spec.OriginDefault)
 }

@@ -217,8 +217,9 @@ func TestATimeoutIsUnverifiedUnlessTheRecordedOneIsKnown(t *testing.T) {
 	newFleet := func(configYAML string) *rehearsal.Fleet { return newTimeoutFleet(t, 3500, configYAML) }
 	unstated, recordedPush := newFleet("defaults: {max_retries: 2}"), newPush("web", "request_timeout", "5m")
 	recordedPush.AppliedUnixMilli = 1
+	removal := snapshot.Push{Service: "web", Edit: spec.Edit{Unset: []string{"request_timeout"}}, AppliedUnixMilli: 1}
 	laterPush := newPush("web", "request_timeout", "5m")
-	laterPush.Previous.Set = spec.Settings{"request_timeout": "1s"} // The ledger stores the assumed value as the old one.
+	laterPush.Previous.Set = spec.Settings{"request_timeout": "1s"} // Earlier releases stored the assumed value as the old one.
 	for _, test := range []struct {
 		name        string
 		fleet       *rehearsal.Fleet
@@ -230,6 +231,7 @@ func TestATimeoutIsUnverifiedUnlessTheRecordedOneIsKnown(t *testing.T) {
 		{"its export", derivePushes(newFleet("defaults: {max_retries: 2}\nservices: {web: {request_timeout: 5m}}"), laterPush), "2s", false},
 		{"a raise of such a push", derivePushes(unstated, laterPush), "6m", true},
 		{"a push over a stated default", derivePushes(newFleet("defaults: {max_retries: 2, request_timeout: 1s}"), laterPush), "4m", true},
+		{"the revert of an export", derivePushes(newFleet("defaults: {max_retries: 2, request_timeout: 5m}"), removal), "4m", false},
 		{"a push before the recording", derivePushes(unstated, recordedPush), "4m", true},
 		{"a stated value", newFleet("defaults: {max_retries: 2, request_timeout: 5m}"), "4m", true},
 	} {

@@ -19,9 +19,6 @@ const maxUnverifiedServiceCount = 10
 // relativeKeys have a default that is right by definition: it is the recording.
 var relativeKeys = []string{"cpu_cost", "call_factor", "memory_cost", "memory_limit"}
 
-// The recording is fitted to fittedKeys, so the effect of a new value depends on the recorded one.
-var fittedKeys = []string{"concurrency", "request_timeout"}
-
 // modelledEdit is one key of a change, with a built-in key or a controller's own setting of one service whose value it alters.
 type modelledEdit struct {
 	*scenario.Effect
@@ -182,7 +179,8 @@ func listDefaults(prepared *model.Prepared, effect *scenario.Effect, keys []stri
 	fleet := &prepared.Snapshot.Fleet
 	name := fleet.Services[effect.Service].Name
 	keys = slices.DeleteFunc(keys, func(key string) bool {
-		return effect.Edit.Set[key] != "" && !slices.Contains(fittedKeys, key) || fleet.Config.Defaults[key] != "" || fleet.Config.Services[name][key] != ""
+		// A revert can remove a fitted key that fleet.yaml still states.
+		return !spec.IsFittedKey(key) && (effect.Edit.Set[key] != "" || fleet.Config.Defaults[key] != "" || fleet.Config.Services[name][key] != "")
 	})
 	if len(keys) == 0 {
 		return nil
@@ -198,8 +196,8 @@ func listDefaults(prepared *model.Prepared, effect *scenario.Effect, keys []stri
 	return defaults
 }
 
-// reliesOnAssumedValue reports whether edit may lower one of fittedKeys that has twin's default at the start of the recording, unless fleet.yaml
-// states that default. A push keeps the default as its old value, and the revert of an exported push commits it.
+// reliesOnAssumedValue reports whether edit may lower a fitted key that has twin's default at the start of the recording, unless fleet.yaml
+// states that default. It compares values, because the pushes of earlier releases store the default as their old value.
 func reliesOnAssumedValue(prepared *model.Prepared, edit modelledEdit) bool {
 	fleet, inferred := &prepared.Snapshot.Fleet, prepared.GetInferred(edit.Service)
 	before, after, key, defaults := edit.Before, edit.After, edit.builtInKey, spec.NewDefaultConfig(inferred)
