@@ -194,7 +194,7 @@ func (c *ControlCache) finishRun(key controlKey, control *storedControl) {
 	shared := c.running[key]
 	shared.control = control
 	shared.cancel(nil)
-	close(shared.finished)
+	defer close(shared.finished) // A waiting caller reads control.key and control.base without c.mutex.
 	delete(c.running, key)
 	if control == nil {
 		return
