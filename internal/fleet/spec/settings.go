@@ -62,7 +62,9 @@ func (d *decoder) visitKeys(name string, node *yaml.Node, visit func(keyName str
 func (d *decoder) readSettings(name string, node *yaml.Node, inspect func(keyName string, value *yaml.Node)) Settings {
 	settings := Settings{}
 	d.visitKeys(name, node, func(keyName string, value *yaml.Node) {
-		if key := keysByName[keyName]; key != nil {
+		// Resolve refuses such a number unless a controller declares the key.
+		mayBeSetting := keyName == repairTimeoutKey && jsonNumberPattern.MatchString(value.Value) && !IsValidValue(keyName, Value(value.Value))
+		if key := keysByName[keyName]; key != nil && !mayBeSetting {
 			settings[keyName] = readScalar(d, keyName, value, func(text string) (Value, error) {
 				parsed, err := key.parseValue(text)
 				if err != nil && !strings.Contains(keyName, ".") {

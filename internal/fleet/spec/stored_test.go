@@ -51,3 +51,11 @@ func TestChangeAndExportMayDeclareTheRepairTimeout(t *testing.T) {
 	testsupport.RequireNoError(t, new(Change).UnmarshalJSON([]byte(`{"services": "all", `+controllers+`}`)))
 	testsupport.RequireNoError(t, new(FleetConfig).UnmarshalJSON([]byte(`{`+controllers+`}`)))
 }
+
+func TestRepairTimeoutIsANumberOnlyIfAControllerDeclaresIt(t *testing.T) {
+	for controllers, expected := range map[string]bool{"{}": false, "{repair: {executable: ./repair, settings: {repair.startup_timeout: 300}}}": true} {
+		fleet := testsupport.RequireValue(ParseFleetConfig("", []byte("{services: {web: {repair.startup_timeout: 450}}, controllers: "+controllers+"}")))
+		_, err := fleet.Resolve("web", Inferred{})
+		testsupport.AssertEqual(t, "the number is accepted with "+controllers, err == nil, expected)
+	}
+}
