@@ -252,3 +252,23 @@ func TestADefaultTimeoutOfUnknownOriginMattersOnlyForSlowCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestATimeoutBelowTheLatencyOfASlowPeriodIsNoPlainPass(t *testing.T) {
+	newPoint := func(firstSample int, p50, p99 spec.Ratio) snapshot.MetricsPoint {
+		return snapshot.MetricsPoint{FirstSample: firstSample, RequestsPerSecond: 5 * spec.One, LatencyP50Millis: p50 * spec.One, LatencyP99Millis: p99 * spec.One}
+	}
+	for _, test := range []struct {
+		slowP50     spec.Ratio
+		timeout     string
+		isPlainPass bool
+	}{{3000, "2s", false}, {3000, "10s", true}, {10, "2s", true}} {
+		db := snapshottest.Service{HostCount: 6, CPU: 0.2}
+		for sample := 0; sample < 720; sample += 10 {
+			db.Metrics = append(db.Metrics, newPoint(sample, 10, 25))
+		}
+		db.Metrics[30] = newPoint(300, test.slowP50, 5000)
+		fleet := newCallerFleet(t, idleService, db, "services: {web: {request_timeout: 1m}}")
+		result := rehearseChange(t, fleet, parseChange(fleet, "services: [web], set: {request_timeout: "+test.timeout+"}"), "steady-state")
+		testsupport.AssertEqual(t, "plain pass of "+test.timeout+" with a median of "+(test.slowP50*spec.One).String(), result.isPlainPass(), test.isPlainPass)
+	}
+}

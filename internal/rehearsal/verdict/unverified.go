@@ -98,6 +98,9 @@ func describeGuesses(prepared *model.Prepared, edit modelledEdit) string {
 		return reason
 	}
 	var settings, reasons []string
+	if reason := describeSlowPeriod(&prepared.Snapshot.Fleet, edit); reason != "" {
+		reasons = append(reasons, reason)
+	}
 	if edit.builtInKey == "cpu_cost" && reliesOnSidecarGain(&prepared.Snapshot.Config, edit.Effect) {
 		reasons = append(reasons, fmt.Sprintf("a sidecar's own CPU limit permits no factor below %s, unless that limit rises too", edit.Before.SidecarRatio))
 	}
@@ -223,6 +226,25 @@ func hasSlowCallee(fleet *snapshot.Fleet, service int, timeout spec.Duration) bo
 		metrics := fleet.Services[call.Callee].GetMeanMetrics()
 		return tailRatio*max(metrics.LatencyP99Millis, tailRatio*metrics.LatencyP50Millis) > spec.Ratio(timeout)*spec.One
 	})
+}
+
+// describeSlowPeriod returns a reason if edit cuts the timeout below about a tenth of a callee's latencies in some recorded interval.
+// The runs have each callee's mean latency throughout.
+func describeSlowPeriod(fleet *snapshot.Fleet, edit modelledEdit) string {
+	if edit.builtInKey != "request_timeout" || edit.After.RequestTimeout >= edit.Before.RequestTimeout {
+		return ""
+	}
+	timeout := int64(edit.After.RequestTimeout) * int64(spec.One)
+	// The geometric mean of the two percentiles is the 88th of a log-normal distribution.
+	isSlow := func(point snapshot.MetricsPoint) bool {
+		return multiply(divide(int64(point.LatencyP50Millis), timeout), divide(int64(max(point.LatencyP99Millis, point.LatencyP50Millis)), timeout)) > spec.One
+	}
+	for _, call := range listOutgoingCalls(fleet.Calls, edit.Service) {
+		if callee := &fleet.Services[call.Callee]; slices.ContainsFunc(callee.Metrics, isSlow) && !isSlow(callee.GetMeanMetrics()) {
+			return fmt.Sprintf("over a tenth of the requests to %s took longer in a part of the recording, and the runs have only its mean latency", callee.Name)
+		}
+	}
+	return ""
 }
 
 // listUntestedKeys returns the keys of a group whose runs cannot show the harm that the snapshot leaves open.
