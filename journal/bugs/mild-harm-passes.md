@@ -21,6 +21,7 @@
   | 26 replicas instead of 25 (seed 60019) | A caller restarts for the new host list during a surge, and fails 0.14% of its requests | The restarts of callers | It fails | Every way of adding a host causes those restarts. Of 240 common-sense changes, one more was blocked: the second host of an overloaded service. |
   | Eleven services scale on requests (seed 60009) | They stay up in a surge, so a shared callee sheds more. Another of its callers fails 0.25 points more, beside 6% in the control. | Inherited errors of restored traffic | It needs an approval | None of those 240 changed. But on a fleet with a busy shared callee, 7 of 10 passing changes that only gave a caller less CPU cost or one more host failed. |
 
+  The one pass of seed 80000, with 2.2 margins, has the second cause, and fails without that exemption.
   Both exemptions stay, because without them twin blocks the relief of an overload.
 - Expected failure: TestMildHarmThatTheOracleFindsIsBlocked.
 - Test: TestHarmAroundTheAbsoluteLimitIsBlocked.
