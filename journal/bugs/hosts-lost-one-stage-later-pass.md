@@ -23,5 +23,5 @@
   versions: the code before the fix reverses 14 of them, and the final code 15.
   The documented allowance remains: half of the hosts, and any share while over 5% of the comparison group leaves too. A rollout also cannot see what happens after its last bake.
 - With 16 real agents that were killed 17 s after their reload, and bakes of 12 s, the rollout reverses in its second stage.
-- Testers found six regressions of this fix and its repairs, each with its own file. Five reversed harmless rollouts after reimages, scale-downs or restarts, and one lost the carried count.
+- Testers found seven regressions of this fix and its repairs, each with its own file. Six reversed harmless rollouts after reimages, scale-downs or restarts, and one lost the carried count.
 - Tests: TestHostsThatVanishInALaterStageReverseTheRollout, TestEarlierHostsWithoutTheValueAreLostOnlyIfTheyHadVanished, TestLossesOfBothGroupsDoNotAddUp, and "late hang" in `test/stagesim`.

@@ -42,8 +42,8 @@ type assessment struct {
 	isProven bool
 	// knownHosts holds, by name, the hosts of a catch-up stage that are known to be healthy, failing or down.
 	knownHosts map[string]health.Host
-	// excessLosses is Absences.Excess of the next stage.
-	excessLosses map[string]spec.Ratio
+	// excessLosses is Absences.Excess of the next stage, and abruptExcessLosses is Absences.NextExcess.
+	excessLosses, abruptExcessLosses map[string]spec.Ratio
 }
 
 // evidenceBuilder converts the reports of hosts to the input of health.JudgeStage.
@@ -63,9 +63,9 @@ type evidenceBuilder struct {
 	latestTested stageEvidence
 	// latestRemaining is the same without the hosts that have shut down and left the recording.
 	latestRemaining stageEvidence
-	// knownHosts and excessLosses become those of the assessment.
-	knownHosts   map[string]health.Host
-	excessLosses map[string]spec.Ratio
+	// These become those of the assessment.
+	knownHosts                       map[string]health.Host
+	excessLosses, abruptExcessLosses map[string]spec.Ratio
 }
 
 // stageEvidence counts the updated hosts of the stage with the given index.
@@ -120,7 +120,7 @@ func (c *hostInventory) findOldestAnswer(watched []*serviceInventory) controller
 // assessStage needs the largest number of hosts that have confirmed the stage.
 func (b *evidenceBuilder) assessStage(watched []*serviceInventory, confirmedCount int) assessment {
 	evidence := make([]health.Evidence, len(watched))
-	b.knownHosts, b.excessLosses = map[string]health.Host{}, map[string]spec.Ratio{}
+	b.knownHosts, b.excessLosses, b.abruptExcessLosses = map[string]health.Host{}, map[string]spec.Ratio{}, map[string]spec.Ratio{}
 	var stagedCount, updatedCount, healthyCount, stagedUpCount, stagedHealthyCount int64
 	for index, service := range watched {
 		b.addService(&evidence[index], service)
@@ -139,7 +139,7 @@ func (b *evidenceBuilder) assessStage(watched []*serviceInventory, confirmedCoun
 		evidence[first].AddHost(health.Host{Cohort: health.CohortStage, State: health.StateLost}, b.stage.Bake)
 	}
 	result := assessment{Judgment: health.JudgeStage(b.stage, evidence), stage: b.stage, knownHosts: b.knownHosts, watched: watched, evidence: evidence}
-	result.suspects, result.excessLosses = encodeSuspects(result.Suspects, watched), b.excessLosses
+	result.suspects, result.excessLosses, result.abruptExcessLosses = encodeSuspects(result.Suspects, watched), b.excessLosses, b.abruptExcessLosses
 	if b.stage.IsRepeat && b.hasUnresolvedDoubt() {
 		b.scaledDownCount = 0
 	}

@@ -11,8 +11,13 @@ import (
 // and those of the latter whose agents shut down, or may have before a leader change.
 type lossCounts struct{ hostCount, lostCount, stoppedCount int64 }
 
-func (c *lossCounts) removeStoppedHosts() {
-	*c = lossCounts{hostCount: c.hostCount - c.stoppedCount, lostCount: c.lostCount - c.stoppedCount}
+func (c lossCounts) omitStoppedHosts() lossCounts {
+	return lossCounts{hostCount: c.hostCount - c.stoppedCount, lostCount: c.lostCount - c.stoppedCount}
+}
+
+// computeExcess returns the number of lost hosts beyond the rate of control.
+func (c lossCounts) computeExcess(control lossCounts) spec.Ratio {
+	return spec.Ratio(c.lostCount)*spec.One - spec.Ratio(c.hostCount*control.lostCount)*spec.One/spec.Ratio(max(1, control.hostCount))
 }
 
 // countEarlierLosses returns the hosts of earlier stages that service has lost in the current stage, and as many of those lost before as
@@ -57,29 +62,33 @@ func (b *evidenceBuilder) countEarlierLosses(service *serviceInventory, scaledDo
 		excess = min(absences.Excess[service.name], spec.Ratio(past.Count)*spec.One)
 	}
 	pastCount := max(0, int64((excess+spec.One/2)/spec.One))
+	abruptExcess := excess + updated.omitStoppedHosts().computeExcess(control.omitStoppedHosts())
+	if abruptExcess > 0 {
+		b.abruptExcessLosses[service.name] = abruptExcess
+	}
+	excess += updated.computeExcess(control)
 	// Shutdowns that do not spare a comparison group are a scale-down, even if no recording shows it yet.
 	if control.stoppedCount > 0 || control.hostCount == 0 {
-		updated.removeStoppedHosts()
-		control.removeStoppedHosts()
+		excess = abruptExcess
 	}
-	excess += spec.Ratio(updated.lostCount)*spec.One - spec.Ratio(updated.hostCount*control.lostCount)*spec.One/spec.Ratio(max(1, control.hostCount))
 	if excess != 0 {
 		b.excessLosses[service.name] = excess
 	}
 	return health.Losses{Count: recent.Count + pastCount, AbruptCount: recent.AbruptCount + min(pastCount, past.AbruptCount)}
 }
 
-// recordExcessLosses raises excess to the previous leader's, which saw whether the lost hosts had shut down, and adds it to the checkpoint.
-func (p *Planner) recordExcessLosses(excess map[string]spec.Ratio) {
+// recordExcessLosses raises the excesses of result to the previous leader's, which saw whether the lost hosts had shut down, and updates the checkpoint.
+func (p *Planner) recordExcessLosses(result *assessment) {
 	if p.inherited != nil {
 		for service, inherited := range p.inherited.NextExcess {
-			excess[service] = max(excess[service], inherited)
+			result.excessLosses[service] = max(result.excessLosses[service], inherited)
+			result.abruptExcessLosses[service] = max(result.abruptExcessLosses[service], inherited)
 		}
 	}
 	if p.checkpoint.Absences != nil {
 		// The ledger's view shares the original.
 		p.checkpoint.Absences = new(*p.checkpoint.Absences)
-		p.checkpoint.Absences.NextExcess = excess
+		p.checkpoint.Absences.NextExcess = result.abruptExcessLosses
 	}
 }
 

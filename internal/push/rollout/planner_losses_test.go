@@ -358,21 +358,25 @@ func TestNewLeaderKnowsThatTheComparisonGroupShrank(t *testing.T) {
 	}
 }
 
-func TestNewLeaderCarriesTheLossesThatItsPredecessorSaw(t *testing.T) {
-	f := newTestFleet(t, 6, 1, 1, 6)
-	f.Rollout.Services, f.Policy.MaxServicePercent = []string{"api"}, 100*spec.One
-	f.runFor(150)
-	names := slices.Sorted(maps.Keys(f.agents))
-	control := names[slices.IndexFunc(names, func(name string) bool { return !f.Records[name].IsUpdated })]
-	delete(f.agents, control)
-	f.isStopped = map[string]bool{control: true}
-	f.disconnectStages(1)
-	for range 2 {
-		f.runFor(10)
-		f.isStopped, f.planner = nil, nil
+func TestNewLeaderCarriesTheAbruptLossesThatItsPredecessorSaw(t *testing.T) {
+	for _, isAbrupt := range []bool{true, false} {
+		f := newTestFleet(t, 6, 1, 1, 6)
+		f.Rollout.Services, f.Policy.MaxServicePercent, f.isStopped = []string{"api"}, 100*spec.One, map[string]bool{}
+		f.runFor(150)
+		names := slices.Sorted(maps.Keys(f.agents))
+		control := names[slices.IndexFunc(names, func(name string) bool { return !f.Records[name].IsUpdated })]
+		f.disconnectStages(1)
+		for name := range f.Records {
+			f.isStopped[name] = !isAbrupt && f.agents[name] == nil
+		}
+		for range 2 {
+			f.runFor(10)
+			delete(f.agents, control)
+			f.isStopped, f.planner = nil, nil
+		}
+		f.runFor(1000)
+		testsupport.AssertEqual(t, "IsReversing and HasEnded", []bool{f.Rollout.IsReversing, f.Rollout.HasEnded()}, []bool{isAbrupt, true})
 	}
-	f.runFor(1000)
-	testsupport.AssertEqual(t, "IsReversing and stage count", []any{f.Rollout.IsReversing, f.Rollout.ForwardStageCount}, []any{true, 3})
 }
 
 func TestLossesOfBothGroupsDoNotAddUp(t *testing.T) {

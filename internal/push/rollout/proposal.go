@@ -43,7 +43,7 @@ type Absences struct {
 	Other  map[string]int `json:"other,omitempty"`
 	// Excess is the number of listed hosts that were lost beyond the rates of the comparison group. It can be fractional or negative.
 	Excess map[string]spec.Ratio `json:"excess,omitempty"`
-	// NextExcess is the Excess of the next stage, as of this checkpoint.
+	// NextExcess is the Excess of the next stage, as of this checkpoint and without shutdowns, which may yet prove to be a scale-down.
 	NextExcess map[string]spec.Ratio `json:"next_excess,omitempty"`
 	// ControlSizes counts the connected hosts that no stage had listed, in the order of Rollout.Services.
 	ControlSizes []int `json:"control_sizes,omitempty"`

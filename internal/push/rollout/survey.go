@@ -54,7 +54,7 @@ func (p *Planner) assessStage(hosts *hostInventory) assessment {
 	}
 	result := builder.assessStage(watched, checkpoint.ConfirmedCount)
 	checkpoint.Measurements = result.measurements
-	p.recordExcessLosses(result.excessLosses)
+	p.recordExcessLosses(&result)
 	return result
 }
 
