@@ -376,6 +376,7 @@ func TestNewLeaderCarriesTheAbruptLossesThatItsPredecessorSaw(t *testing.T) {
 		}
 		f.runFor(1000)
 		testsupport.AssertEqual(t, "IsReversing and HasEnded", []bool{f.Rollout.IsReversing, f.Rollout.HasEnded()}, []bool{isAbrupt, true})
+		testsupport.AssertEqual(t, "ForwardStageCount", f.Rollout.ForwardStageCount, map[bool]int{true: 3, false: 4}[isAbrupt])
 	}
 }
 
