@@ -107,6 +107,8 @@ func (c *checker) checkFilesAtStage(pushed api.Rollout, stage api.RolloutStage) 
 				c.report.Counts["values in files that equal the rehearsed ones"]++
 			case !isStaged && c.isBehind(host, key, held[0], stage.StartedAt):
 				c.report.Counts["values in files that awaited a permit"]++
+			case !isStaged && c.hasUnappliedStage(host, key, held[0], stage.StartedAt) && c.hasPassedWithValue(pushed, stage, host.name, key, held[0].value):
+				c.report.Counts["values in files that passed on another snapshot"]++
 			default:
 				c.addViolation(history.CheckConfigFiles, "stage %d of rollout %s, at %s, was rehearsed with %s = %q on host %s, which has %q",
 					stage.Index, pushed.ID, history.FormatTime(stage.StartedAt), key, host.values[key], host.name, held[0].value)
@@ -130,15 +132,34 @@ func (c *checker) isBehind(host rehearsedHost, key string, held heldValue, now t
 			}
 			return isExplanation && isSince(stage.StartedAt) && slices.Contains(stage.Hosts, host.name)
 		}
-		if value != "" && value == host.values[key] && c.hasCaughtUpBelowStage(other, host, key, held, now) {
-			return true
-		}
 		hasMissedRevert := other.Status == api.RolloutReverted && value == held.value && isSince(other.EndedAt)
 		if value != "" && (hasMissedRevert || isSince(c.completionTimes[other.ID]) || slices.ContainsFunc(other.Stages, isPending)) {
 			return true
 		}
 	}
 	return c.isReimage(host.name, held)
+}
+
+// hasPassedWithValue reports whether the change of pushed has passed, in a rehearsal from before stage, on a snapshot in which host has value.
+func (c *checker) hasPassedWithValue(pushed api.Rollout, stage api.RolloutStage, host, key string, value spec.Value) bool {
+	return slices.ContainsFunc(c.rehearsals, func(read reply[api.Rehearsal]) bool {
+		rehearsed := read.document
+		if rehearsed.Change != pushed.Change || rehearsed.Status != api.StatusPass || rehearsed.SubmittedAt.After(stage.StartedAt) {
+			return false
+		}
+		other, isRehearsed := c.listRehearsedHosts(pushed, api.RolloutStage{Snapshot: rehearsed.Snapshot})[host]
+		return isRehearsed && other.values[key] == value
+	})
+}
+
+// hasUnappliedStage reports whether hasCaughtUpBelowStage holds for the rollout of the rehearsed value.
+func (c *checker) hasUnappliedStage(host rehearsedHost, key string, held heldValue, now time.Time) bool {
+	for _, other := range c.rollouts {
+		if value := getPushedValue(other, host.service, key); value != "" && value == host.values[key] && c.hasCaughtUpBelowStage(other, host, key, held, now) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasCaughtUpBelowStage reports whether a forward stage of the unfinished rollout pushed has listed host, which has not applied it,

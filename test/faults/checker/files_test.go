@@ -31,6 +31,6 @@ func TestOnlyAnUnappliedStageExplainsTheCommittedValueAfterAReimage(t *testing.T
 		c.agentsByHost = map[string]string{host.name: "agent"}
 		c.rollouts, c.fileVersions = map[string]api.Rollout{f.rollout.ID: f.rollout}, map[string][]history.ConfigFile{host.name: f.ConfigFiles}
 		values := c.listHeldValues(host.name, history.UniqueKey)
-		testsupport.AssertEqual(t, name, c.isBehind(host, history.UniqueKey, values[len(values)-1], convertSeconds(40)), name == "explained")
+		testsupport.AssertEqual(t, name, c.hasUnappliedStage(host, history.UniqueKey, values[len(values)-1], convertSeconds(40)), name == "explained")
 	}
 }
