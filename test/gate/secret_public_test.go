@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -129,7 +130,9 @@ func TestRevertsKeepAnExportedKeyThatWasDeclaredPublic(t *testing.T) {
 	c.revertRollout(second)
 	c.revertRollout(first)
 	c.assertCommitted("token_mode", api.ConfigValue{Value: "none", Origin: spec.OriginPushed})
-	if !t.Failed() {
-		c.waitForDriftCount(hostsPerService)
-	}
+	c.writeHostConfig(listHosts("api")[0], `{"token_mode": "edited"}`)
+	c.waitUntil("the edit is drift", func() bool {
+		return slices.ContainsFunc(c.getStatus().Drift, func(host api.HostDifference) bool { return *host.Keys[0].Held == "edited" })
+	})
+	testsupport.AssertEqual(t, "hosts with drift", c.getStatus().DriftCount, 1)
 }

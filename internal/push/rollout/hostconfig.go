@@ -138,6 +138,8 @@ type DesiredConfig struct {
 	expected map[string]Value
 	// required holds the keys of expected whose absence from the file is drift too.
 	required []string
+	// fixed holds the keys of expected whose value is unknown. A change of the value that a host has is drift.
+	fixed []string
 	// lost holds each KeyState.Lost of the host that is not zero.
 	lost map[string]LostValue
 }
@@ -163,6 +165,9 @@ func (r *HostResolver) ResolveHost(member Member) DesiredConfig {
 			continue
 		}
 		delete(desired.pushed, key)
+		if r.fleet != nil && setting.LacksPublicValue(r.fleet) {
+			desired.fixed = append(desired.fixed, key)
+		}
 		if setting.IsOldUnknown {
 			desired.required = append(desired.required, key)
 		}

@@ -112,7 +112,7 @@ func (h *reconciler) observeKnownKey(key string, previous *HostConfig) KeyState 
 	}
 	held := h.decodeHeldValue(key)
 	mayHaveApplied := previous.HasOpenPermit && (state.Held == state.Permitted || h.hasWrittenValue(key, state.Permitted))
-	isManaged := state.Rollout != "" || isPushed && (mayHaveApplied || h.desired.isHeld(previous, key))
+	isManaged := state.Rollout != "" || slices.Contains(h.desired.fixed, key) || isPushed && (mayHaveApplied || h.desired.isHeld(previous, key))
 	// Only a restored ledger lacks the permit of a write.
 	isUnknownWrite := held.isWritten && !held.isEdited && !held.isOriginal && state.Held != state.Permitted
 	switch {

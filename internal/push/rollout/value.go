@@ -131,7 +131,7 @@ func (c *ServiceConfig) SelectEffective(fleet *spec.FleetConfig, zones []snapsho
 	}
 	selectSettings := func(settings []Setting) (selected []Setting) {
 		for _, setting := range settings {
-			if setting.IsOutdatedCorrection(fleet, service) && !isException(setting) || setting.LacksPublicValue(fleet) {
+			if setting.IsOutdatedCorrection(fleet, service) && !isException(setting) {
 				continue
 			}
 			for _, zone := range listCurrentZones(setting, zones) {
