@@ -217,6 +217,20 @@ func (h *reconciler) isImageAhead(r *Rollout, key string) bool {
 	return !hasRecord && (!hasAllValues || !hasRemoval)
 }
 
+// hasImageOf reports whether the host's file has all values of layer, of which at least one is no removal.
+func (h *reconciler) hasImageOf(layer *Layer) (hasValue bool) {
+	for _, setting := range layer.Settings {
+		if !setting.appliesToZone(h.host.Zone) {
+			continue
+		}
+		if normalizeValue(h.request.GetHeld()[setting.Key].GetValue()) != normalizeValue(string(setting.Value)) {
+			return false
+		}
+		hasValue = hasValue || setting.Value != ""
+	}
+	return hasValue && h.view.HasVersion3()
+}
+
 // hasLeftZone reports whether the completed rollout r gave key a value in another zone than the host's recorded one. That zone must still
 // exist, because a recording that renames it must not take the value from all its hosts.
 func (h *reconciler) hasLeftZone(r *Rollout, key string) bool {

@@ -196,7 +196,7 @@ func (h *reconciler) observeImage(key string, held heldValue) KeyState {
 	}
 	for _, layer := range h.config.Layers {
 		setting, found := h.findSettingIn(layer.Settings, key)
-		if found && layer.IsLocked && len(layer.Hosts) > 0 && !h.host.IsController && held.part != "" && setting.Value == held.part {
+		if found && layer.IsLocked && len(layer.Hosts) > 0 && !h.host.IsController && setting.Value == held.part && (held.part != "" || len(history) == 0 && h.hasImageOf(&layer)) {
 			history = slices.Insert(history, 0, setting)
 		}
 	}

@@ -63,3 +63,20 @@ func TestJoinKeepsAnImageWithAllValuesOfAnUnfinishedRolloutThatUnsetsAKey(t *tes
 		f.assertState(h, `{"url":2}`, "")
 	}
 }
+
+func TestRevertRestoresAKeyThatAnImageLacksBecauseOfAnUnfinishedRollout(t *testing.T) {
+	for _, test := range []struct{ otherContent, image, expectedFile, expectedDifferences string }{
+		{`{"database":1}`, `{"url":2}`, `{"database":1}`, ""},
+		{`{"database":3}`, `{"url":2}`, "{}", "api-new [database] []"},
+		{`{"database":1}`, "{}", "{}", ""},
+	} {
+		f := newFileFleet(t, nil, `{"database":1}`, test.otherContent)
+		id := f.startSettings(rollout.Setting{Key: "database"}, rollout.Setting{Key: "url", Value: "2"})
+		f.runStage(id, f.hosts)
+		h := f.addHost("api-new", test.image)
+		f.pollHosts()
+		testsupport.AssertEqual(t, "file before the revert", h.readFile(), test.image)
+		f.revertRollouts(id)
+		f.assertState(h, test.expectedFile, test.expectedDifferences)
+	}
+}

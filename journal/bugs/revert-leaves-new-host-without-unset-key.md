@@ -1,0 +1,8 @@
+# revert-leaves-new-host-without-unset-key
+
+- Found by an independent tester (a model).
+- Symptom: A new host's image had the config of an unfinished rollout that renames a key. The revert removed the new key and never restored the old one, without drift.
+- Cause: The absence of a key in an image always counted as the host's own value.
+- Fix: It belongs to an unfinished rollout if the image also has all of that rollout's other values. The revert then writes the old value, or leaves drift if that is unknown.
+- Limit: For a rollout that only unsets keys, nothing tells its image from one that never had them.
+- Test: `TestRevertRestoresAKeyThatAnImageLacksBecauseOfAnUnfinishedRollout`
