@@ -174,7 +174,11 @@ func (d *decoder) readFault(node *yaml.Node) (fault Fault) {
 	parsePositiveDuration := newRangeParser(ParseDuration, Millisecond, maxDuration)
 	parameters := fields{
 		"set": func(name string, node *yaml.Node) {
-			fault.Set = d.readSettings(name, node, func(string, *yaml.Node) {})
+			fault.Set = d.readSettings(name, node, func(keyName string, value *yaml.Node) {
+				if keyName == repairTimeoutKey { // Only a worker resolves a fault's values.
+					readScalar(d, keyName, value, keysByName[keyName].parseValue)
+				}
+			})
 		},
 		"factor":     bindScalar(d, &fault.Factor, newRangeParser(ParseRatio, 1, 1000*One)),
 		"latency":    bindScalar(d, &fault.Latency, parsePositiveDuration),

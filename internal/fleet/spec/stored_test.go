@@ -59,3 +59,10 @@ func TestRepairTimeoutIsANumberOnlyIfAControllerDeclaresIt(t *testing.T) {
 		testsupport.AssertEqual(t, "the number is accepted with "+controllers, err == nil, expected)
 	}
 }
+
+func TestScenarioNeedsAUnitForTheRepairTimeout(t *testing.T) {
+	for value, expected := range map[string]bool{"450": false, "450s": true} {
+		_, err := ParsePolicy("", []byte("scenarios: [{name: a, faults: [{kind: bad_push, services: changed, at: 30m, set: {repair.startup_timeout: "+value+"}}]}]"))
+		testsupport.AssertEqual(t, value+" is accepted", err == nil, expected)
+	}
+}
