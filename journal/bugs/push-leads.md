@@ -24,3 +24,4 @@ These come from later code.
 | A new host shows drift after the adoption of a key that only one zone had pushed. | Not reproduced. By the code, the adopted value is then one that no agent may write, and a host that lacks it has drift, as the manual says. |
 | The history test failed on seed 700340. | The oracle was wrong: it lacked the aborted values with which the server rehearses a revert. The seed is now part of the test. |
 | `TestHostFilesFollowTheModelWithHaltsAndAdoptions` fails on seed 920174: one write has a missed revert and a later rollout, although it could have ended after the revert. | Not changed, and no promise is broken. Under a halt, the plan of that revert omitted a value, and the host then gets only the whole committed config. That was rehearsed, and its stage has the smallest budget and the longest bake. |
+| After two restores, an abort and a revert left a key unset, and the lost removal of a mapping no longer showed as drift. | Each was seen once, before the fix of second-restore-reverts-repeated-push-too-far.md. Neither was investigated. |

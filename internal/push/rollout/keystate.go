@@ -205,6 +205,12 @@ func (h *reconciler) observeImage(key string, held heldValue) KeyState {
 		return KeyState{Original: held.text}
 	}
 	oldest, given := history[len(history)-1], GetGivenValue(&h.recording.Config, h.host.Service, key)
+	isExported := func(setting Setting) bool {
+		return setting.CommitRevision != 0 && !setting.IsSecret && EqualValues(key, setting.Value, given)
+	}
+	if !EqualValues(key, given, oldest.Old) && slices.ContainsFunc(history, isExported) {
+		given = "" // An export says nothing about the value before the rollouts.
+	}
 	state := KeyState{Original: oldest.Old, Rollout: history[index].Rollout}
 	switch {
 	case oldest.IsSecret || oldest.IsOldUnknown || slices.Contains([]Value{oldest.Old, given}, NewValue(spec.RedactedValue)):

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/test/testsupport"
 )
@@ -78,5 +79,19 @@ func TestRevertRestoresAKeyThatAnImageLacksBecauseOfAnUnfinishedRollout(t *testi
 		testsupport.AssertEqual(t, "file before the revert", h.readFile(), test.image)
 		f.revertRollouts(id)
 		f.assertState(h, test.expectedFile, test.expectedDifferences)
+	}
+}
+
+func TestExportDoesNotHideTheOldValueOfANewHostsImage(t *testing.T) {
+	for key, old := range map[string]rollout.Value{"database": "", "max_retries": "2"} {
+		base := fmt.Sprintf("{%q:3}", key)
+		f := newFileFleet(t, nil, base, base)
+		id := f.endRollout(f.startSettings(rollout.Setting{Key: key, Value: "1", Old: old}))
+		f.recording.Config.Defaults = spec.Settings{key: "1"}
+		h := f.addHost("api-new", fmt.Sprintf("{%q:1}", key))
+		f.pollHosts()
+		f.revertRollouts(id)
+		f.runCatchUps()
+		testsupport.AssertEqual(t, "file", h.readFile(), base)
 	}
 }
