@@ -11,7 +11,7 @@ import (
 )
 
 // maxRepeatCount is how often a stage or a revert is at once rehearsed again after a change of heldValues. From then on only
-// modelled keys count, because no other alters a verdict. The stage then waits between its rehearsals, and the revert is refused.
+// modelled keys count, because no other alters a verdict. The stage then waits between its rehearsals; see also repeatRevert.
 const maxRepeatCount = 3
 
 type hostKey struct{ service, host, key string }

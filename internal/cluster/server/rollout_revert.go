@@ -118,15 +118,33 @@ func (l *leaderState) revertWithRehearsal(r *http.Request) (api.Rollout, error) 
 		return api.Rollout{}, err
 	}
 	requestID := getRequestID(r)
-	// The ledger asks again if the mix or the policy has changed during the rehearsal.
-	err = l.attemptRevert(r.Context(), requestID, intervention, 0)
-	for repeatCount := 1; errors.Is(err, ledger.ErrRevertNeedsVerdicts); repeatCount++ {
-		err = l.attemptRevert(r.Context(), requestID, intervention, repeatCount)
-	}
+	err = repeatRevert(func(repeatCount int) error { return l.attemptRevert(r.Context(), requestID, intervention, repeatCount) })
 	if err != nil {
 		return api.Rollout{}, err
 	}
 	return l.getRollout(r)
+}
+
+// heldValueChangeError is the result of heldValues.describeChange that voided the verdicts of a revert.
+type heldValueChangeError string
+
+func (e heldValueChangeError) Error() string { return string(e) }
+
+// repeatRevert calls attempt until its verdicts are current. Other pushes and other hosts are no reason for a refusal:
+// only one value that changes more than maxRepeatCount times is. repeatCount counts the changes of held values.
+func repeatRevert(attempt func(repeatCount int) error) error {
+	changeCounts, repeatCount := map[heldValueChangeError]int{}, 0
+	for {
+		err := attempt(repeatCount)
+		if change, isChange := errors.AsType[heldValueChangeError](err); isChange {
+			repeatCount++
+			if changeCounts[change]++; changeCounts[change] > maxRepeatCount {
+				return api.Errorf(api.CodeGateRefused, "%s, and during %d earlier ones; repeat the revert once that value is stable", change, maxRepeatCount)
+			}
+		} else if !errors.Is(err, ledger.ErrRevertNeedsVerdicts) { // The ledger asks again after a change of the mix or the policy.
+			return err
+		}
+	}
 }
 
 // attemptRevert takes the next turn of the stages, so that they cannot keep invalidating its rehearsal.
@@ -162,11 +180,8 @@ func (l *leaderState) attemptRevert(ctx context.Context, requestID string, inter
 	if err != nil {
 		return err
 	}
-	switch change, err := l.describeHeldValueChange(stage, held, repeatCount); {
-	case change != "" && repeatCount >= maxRepeatCount:
-		return api.Errorf(api.CodeGateRefused, "the revert was rehearsed %d times, and %s; repeat it once that value is stable", repeatCount+1, change)
-	case change != "" || err != nil:
-		return cmp.Or(err, error(ledger.ErrRevertNeedsVerdicts))
+	if change, err := l.describeHeldValueChange(stage, held, repeatCount); change != "" || err != nil {
+		return cmp.Or(err, error(heldValueChangeError(change)))
 	}
 	intervention.Rehearsed = &ledger.RehearsedRevert{
 		RehearsedMix: ledger.RehearsedMix{Snapshot: rehearsal.pinned.ID, MixRevision: mixRevision},
