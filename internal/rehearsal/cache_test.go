@@ -128,20 +128,23 @@ func TestCacheFreesOldRecordingsAndOldFetchedResultsBelowItsLimit(t *testing.T) 
 // Only the race detector fails this test reliably.
 func TestWaitingCallerGetsAControlWithItsKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cache, release := NewControlCache(1<<20), make(chan struct{})
-		for range 4 {
-			go func() {
-				run, _ := cache.getOrRun(t.Context(), testTicket, newTestKey(1), func(context.Context, *runqueue.Ticket) (*storedControl, error) {
-					<-release
-					return newTestRun(t.Context(), testTicket)
-				})
-				if run.key != newTestKey(1) {
-					t.Errorf("key = %v; expected %v", run.key, newTestKey(1))
-				}
-			}()
+		cache := NewControlCache(1 << 20)
+		for index := range byte(200) {
+			key, release := newTestKey(index+1), make(chan struct{})
+			for range 4 {
+				go func() {
+					run, _ := cache.getOrRun(t.Context(), testTicket, key, func(context.Context, *runqueue.Ticket) (*storedControl, error) {
+						<-release
+						return newTestRun(t.Context(), testTicket)
+					})
+					if run.key != key {
+						t.Errorf("key = %v; expected %v", run.key, key)
+					}
+				}()
+			}
+			synctest.Wait()
+			close(release)
+			synctest.Wait()
 		}
-		synctest.Wait()
-		close(release)
-		synctest.Wait()
 	})
 }
