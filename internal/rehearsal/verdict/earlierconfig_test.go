@@ -261,7 +261,7 @@ func TestATimeoutBelowTheLatencyOfASlowPeriodIsNoPlainPass(t *testing.T) {
 		slowP50     spec.Ratio
 		timeout     string
 		isPlainPass bool
-	}{{3000, "2s", false}, {3000, "10s", true}, {10, "2s", true}} {
+	}{{3000, "2s", false}, {3000, "10s", true}, {10, "2s", false}, {10, "10s", true}} {
 		db := snapshottest.Service{HostCount: 6, CPU: 0.2}
 		for sample := 0; sample < 720; sample += 10 {
 			db.Metrics = append(db.Metrics, newPoint(sample, 10, 25))

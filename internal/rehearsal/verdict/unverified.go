@@ -228,20 +228,23 @@ func hasSlowCallee(fleet *snapshot.Fleet, service int, timeout spec.Duration) bo
 	})
 }
 
-// describeSlowPeriod returns a reason if edit cuts the timeout below about a tenth of a callee's latencies in some recorded interval.
+// describeSlowPeriod returns a reason if edit cuts the timeout below a callee's 99th percentile in a recorded interval with over 1.5 times its mean latency.
 // The runs have each callee's mean latency throughout.
 func describeSlowPeriod(fleet *snapshot.Fleet, edit modelledEdit) string {
 	if edit.builtInKey != "request_timeout" || edit.After.RequestTimeout >= edit.Before.RequestTimeout {
 		return ""
 	}
-	timeout := int64(edit.After.RequestTimeout) * int64(spec.One)
-	// The geometric mean of the two percentiles is the 88th of a log-normal distribution.
-	isSlow := func(point snapshot.MetricsPoint) bool {
-		return multiply(divide(int64(point.LatencyP50Millis), timeout), divide(int64(max(point.LatencyP99Millis, point.LatencyP50Millis)), timeout)) > spec.One
-	}
+	timeout := spec.Ratio(edit.After.RequestTimeout) * spec.One
 	for _, call := range listOutgoingCalls(fleet.Calls, edit.Service) {
-		if callee := &fleet.Services[call.Callee]; slices.ContainsFunc(callee.Metrics, isSlow) && !isSlow(callee.GetMeanMetrics()) {
-			return fmt.Sprintf("over a tenth of the requests to %s took longer in a part of the recording, and the runs have only its mean latency", callee.Name)
+		callee := &fleet.Services[call.Callee]
+		mean := callee.GetMeanMetrics()
+		// Up to half of the requests can be as slow as the 99th percentile.
+		isSlow := func(point snapshot.MetricsPoint) bool {
+			return max(point.LatencyP50Millis, point.LatencyP99Millis) > timeout &&
+				(2*point.LatencyP50Millis > 3*mean.LatencyP50Millis || 2*point.LatencyP99Millis > 3*mean.LatencyP99Millis)
+		}
+		if slices.ContainsFunc(callee.Metrics, isSlow) {
+			return fmt.Sprintf("requests to %s took longer in a part of the recording, and the runs have only its mean latency", callee.Name)
 		}
 	}
 	return ""
