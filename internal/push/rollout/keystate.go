@@ -208,7 +208,7 @@ func (h *reconciler) observeImage(key string, held heldValue) KeyState {
 	isExported := func(setting Setting) bool {
 		return setting.CommitRevision != 0 && !setting.IsSecret && EqualValues(key, setting.Value, given)
 	}
-	if !EqualValues(key, given, oldest.Old) && slices.ContainsFunc(history, isExported) {
+	if !EqualValues(key, given, oldest.Old) && slices.ContainsFunc(history, isExported) && len(h.listOverwrittenValues(oldest.Rollout, key)) > 0 {
 		given = "" // An export says nothing about the value before the rollouts.
 	}
 	state := KeyState{Original: oldest.Old, Rollout: history[index].Rollout}

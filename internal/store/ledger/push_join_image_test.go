@@ -95,3 +95,14 @@ func TestExportDoesNotHideTheOldValueOfANewHostsImage(t *testing.T) {
 		testsupport.AssertEqual(t, "file", h.readFile(), base)
 	}
 }
+
+func TestNewHostGetsTheStatedOldValueAfterAnExportIfNoOtherHostShowsOne(t *testing.T) {
+	f := newFileFleet(t, spec.Settings{"max_retries": "3"}, `{"max_retries":3}`)
+	id := f.endRollout(f.startSettings(rollout.Setting{Key: "max_retries", Value: "1", Old: "3"}))
+	f.recording.Config.Defaults["max_retries"], f.hosts[0].request.Service = "1", "web"
+	h := f.addHost("api-new", `{"max_retries":1}`)
+	f.pollHosts()
+	f.revertRollouts(id)
+	f.runCatchUps()
+	testsupport.AssertEqual(t, "file", h.readFile(), `{"max_retries":3}`)
+}
