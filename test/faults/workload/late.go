@@ -2,7 +2,10 @@ package workload
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/kobaltline/twin/api"
 )
@@ -41,8 +44,24 @@ func (s *session) revertCompletedRollout(ctx context.Context, id string) error {
 	if s.completedCount++; s.completedCount%2 == 0 {
 		return nil
 	}
-	if err := s.sendIntervention(ctx, "/v1/rollouts/"+id+"/revert", api.ResumeRequest{}); err != nil {
+	switch err := s.sendIntervention(ctx, "/v1/rollouts/"+id+"/revert", api.ResumeRequest{}); {
+	case api.HasCode(err, api.CodeGateRefused):
+		list, listError := call[api.RehearsalList](ctx, s, http.MethodGet, "/v1/rehearsals?limit=200", nil)
+		if listError != nil || isRefusalForFailedRehearsal(err, id, list.Rehearsals) {
+			return listError
+		}
+		return err
+	case err != nil:
 		return err
 	}
 	return s.superviseRollout(ctx, id, true)
+}
+
+// isRefusalForFailedRehearsal reports whether refusal names the snapshot of a failed rehearsal of this revert,
+// whose verdicts the checker compares with the sequential engine's.
+func isRefusalForFailedRehearsal(refusal error, rolloutID string, rehearsals []api.RehearsalSummary) bool {
+	return slices.ContainsFunc(rehearsals, func(rehearsal api.RehearsalSummary) bool {
+		return rehearsal.Status == api.StatusFail && rehearsal.ChangeName == "revert of rollout "+rolloutID &&
+			strings.Contains(refusal.Error(), fmt.Sprintf("the change fails on snapshot %.12s ", rehearsal.Snapshot))
+	})
 }
