@@ -7,3 +7,4 @@
   and the change had passed on a snapshot with that value.
 - Failed attempt: The first fix assumed that second pass. An independent reviewer (a model) showed that a gate without it would then pass, and wrote its check.
 - Test: `TestOnlyAnUnappliedStageExplainsTheCommittedValueAfterAReimage`, with five histories that it must not excuse.
+- A second reviewer (a model) found that a pass from before the stage's own rehearsal also counted. It no longer does (TestOnlyCurrentPassesCountForAStage). The checker still does not compare that snapshot's other hosts, or require that the pass ended before the stage.

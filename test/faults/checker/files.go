@@ -140,16 +140,30 @@ func (c *checker) isBehind(host rehearsedHost, key string, held heldValue, now t
 	return c.isReimage(host.name, held)
 }
 
-// hasPassedWithValue reports whether the change of pushed has passed, in a rehearsal from before stage, on a snapshot in which host has value.
+// hasPassedWithValue reports whether host has value in one of listPassedSnapshots.
 func (c *checker) hasPassedWithValue(pushed api.Rollout, stage api.RolloutStage, host, key string, value spec.Value) bool {
-	return slices.ContainsFunc(c.rehearsals, func(read reply[api.Rehearsal]) bool {
-		rehearsed := read.document
-		if rehearsed.Change != pushed.Change || rehearsed.Status != api.StatusPass || rehearsed.SubmittedAt.After(stage.StartedAt) {
-			return false
-		}
-		other, isRehearsed := c.listRehearsedHosts(pushed, api.RolloutStage{Snapshot: rehearsed.Snapshot})[host]
+	return slices.ContainsFunc(c.listPassedSnapshots(pushed, stage), func(snapshotID string) bool {
+		other, isRehearsed := c.listRehearsedHosts(pushed, api.RolloutStage{Snapshot: snapshotID})[host]
 		return isRehearsed && other.values[key] == value
 	})
+}
+
+// listPassedSnapshots returns the snapshots on which the change of pushed has passed in a rehearsal that was submitted
+// between the first one on the snapshot of stage and the start of stage.
+func (c *checker) listPassedSnapshots(pushed api.Rollout, stage api.RolloutStage) (snapshotIDs []string) {
+	firstTime := endOfTime
+	for _, read := range c.rehearsals {
+		if own := read.document; own.Change == pushed.Change && own.Snapshot == stage.Snapshot && own.SubmittedAt.Before(firstTime) {
+			firstTime = own.SubmittedAt
+		}
+	}
+	for _, read := range c.rehearsals {
+		other := read.document
+		if other.Change == pushed.Change && other.Status == api.StatusPass && !other.SubmittedAt.Before(firstTime) && !other.SubmittedAt.After(stage.StartedAt) {
+			snapshotIDs = append(snapshotIDs, other.Snapshot)
+		}
+	}
+	return snapshotIDs
 }
 
 // hasUnappliedStage reports whether hasCaughtUpBelowStage holds for the rollout of the rehearsed value.

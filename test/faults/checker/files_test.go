@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/api"
@@ -33,4 +34,17 @@ func TestOnlyAnUnappliedStageExplainsTheCommittedValueAfterAReimage(t *testing.T
 		values := c.listHeldValues(host.name, history.UniqueKey)
 		testsupport.AssertEqual(t, name, c.hasUnappliedStage(host, history.UniqueKey, values[len(values)-1], convertSeconds(40)), name == "explained")
 	}
+}
+
+func TestOnlyCurrentPassesCountForAStage(t *testing.T) {
+	c := &checker{}
+	for second, rehearsed := range []api.RehearsalSummary{
+		{Snapshot: "stale", Status: api.StatusPass}, {Snapshot: "stage", Status: api.StatusPass}, {Snapshot: "failed", Status: api.StatusFail},
+		{Snapshot: "other change", Status: api.StatusPass, Change: "other"}, {Snapshot: "current", Status: api.StatusPass}, {Snapshot: "late", Status: api.StatusPass},
+	} {
+		rehearsed.SubmittedAt = convertSeconds(second)
+		c.rehearsals = append(c.rehearsals, reply[api.Rehearsal]{document: api.Rehearsal{RehearsalSummary: rehearsed}})
+	}
+	snapshotIDs := c.listPassedSnapshots(api.Rollout{}, api.RolloutStage{Snapshot: "stage", StartedAt: convertSeconds(4)})
+	testsupport.AssertEqual(t, "snapshots", strings.Join(snapshotIDs, ","), "stage,current")
 }
