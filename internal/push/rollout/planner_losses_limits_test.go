@@ -1,0 +1,51 @@
+package rollout
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
+)
+
+// requireLossReversal reports whether lost hosts reversed the rollout. Any other result than that or a completion fails the test.
+func (f *testFleet) requireLossReversal() bool {
+	f.Helper()
+	r := f.Rollout
+	isLossReversal := r.IsReversing && strings.Contains(r.Reason, "vanished")
+	if !isLossReversal && (r.IsReversing || r.Outcome != OutcomeComplete) {
+		f.Fatalf("outcome %q, reason %q, waiting for %q; expected a completion or a reversal for lost hosts", r.Outcome, r.Reason, r.WaitingFor)
+	}
+	return isLossReversal
+}
+
+func TestNewLeaderKnowsThatComparisonHostsWereReplaced(t *testing.T) {
+	runRollout := func(hasReplacements, hasNewLeader bool) bool {
+		f := newTestFleet(t, 6, 6, 2, 6)
+		f.runFor(270)
+		// All hosts outside the current stage vanish, whether or not they have the value.
+		for index, name := range slices.Sorted(maps.Keys(f.agents)) {
+			if service := f.agents[name].GetService(); f.Records[name].Stage < 2 {
+				delete(f.agents, name)
+				if hasReplacements {
+					f.connectHost(service, 100+index)
+				}
+			}
+		}
+		f.Recording = &Recording{}
+		for name, agent := range f.agents {
+			f.Recording.AddMember(Member{Name: name, Service: agent.GetService()})
+		}
+		f.runFor(10)
+		if hasNewLeader {
+			f.planner = nil
+		}
+		f.runFor(2000)
+		return f.requireLossReversal()
+	}
+	if runRollout(false, true) || runRollout(true, false) {
+		t.Fatal("the rollout reversed with only one of hasReplacements and hasNewLeader")
+	}
+	knownbug.Expect(t, "joined-hosts-hide-comparison-losses", runRollout(true, true), "the replacement of hosts in both groups reversed the rollout")
+}
