@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
@@ -18,6 +19,16 @@ func (f *testFleet) requireLossReversal() bool {
 		f.Fatalf("outcome %q, reason %q, waiting for %q; expected a completion or a reversal for lost hosts", r.Outcome, r.Reason, r.WaitingFor)
 	}
 	return isLossReversal
+}
+
+// findLastControl returns the last name of a connected host of api that no stage has listed, or "".
+func (f *testFleet) findLastControl() (control string) {
+	for _, name := range slices.Sorted(maps.Keys(f.agents)) {
+		if f.agents[name].GetService() == "api" && f.Records[name].Status == "" {
+			control = name
+		}
+	}
+	return control
 }
 
 func TestNewLeaderKnowsThatComparisonHostsWereReplaced(t *testing.T) {
@@ -48,4 +59,29 @@ func TestNewLeaderKnowsThatComparisonHostsWereReplaced(t *testing.T) {
 		t.Fatal("the rollout reversed with only one of hasReplacements and hasNewLeader")
 	}
 	knownbug.Expect(t, "joined-hosts-hide-comparison-losses", runRollout(true, true), "the replacement of hosts in both groups reversed the rollout")
+}
+
+func TestNewLeaderCarriesAbruptLossesAfterTheLastCheckpoint(t *testing.T) {
+	runRollout := func(isCheckpointStored, isControlMissing bool) bool {
+		f := newTestFleet(t, 6, 1, 1, 6)
+		f.Rollout.Services, f.Policy.MaxServicePercent = []string{"api"}, 100*spec.One
+		f.runFor(150)
+		checkpoint := f.Rollout.Checkpoint
+		f.disconnectStages(1)
+		f.runFor(3)
+		// The fixture stores a checkpoint every second, and a server every 5 s.
+		if !isCheckpointStored {
+			f.Rollout.Checkpoint = checkpoint
+		}
+		if isControlMissing {
+			delete(f.agents, f.findLastControl())
+		}
+		f.planner = nil
+		f.runFor(1000)
+		return f.requireLossReversal()
+	}
+	if !runRollout(true, true) || !runRollout(false, false) {
+		t.Fatal("the rollout completed although isCheckpointStored was true or isControlMissing was false")
+	}
+	knownbug.Expect(t, "losses-before-leader-change-pass-as-shutdowns", !runRollout(false, true), "the rollout completed after all 6 hosts of its first stage vanished")
 }
