@@ -6,7 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
@@ -84,4 +86,36 @@ func TestNewLeaderCarriesAbruptLossesAfterTheLastCheckpoint(t *testing.T) {
 		t.Fatal("the rollout completed although isCheckpointStored was true or isControlMissing was false")
 	}
 	knownbug.Expect(t, "losses-before-leader-change-pass-as-shutdowns", !runRollout(false, true), "the rollout completed after all 6 hosts of its first stage vanished")
+}
+
+func TestRebootOfOneComparisonHostDoesNotHideReimagedHosts(t *testing.T) {
+	runRollout := func(isControlRebooted bool) bool {
+		f := newTestFleet(t, 3)
+		f.Rollout.Services, f.Policy.MaxServicePercent = []string{"api"}, 100*spec.One
+		f.runFor(122)
+		// In stages 1 and 2, the hosts of the previous stage hang for 30 s and return without the value.
+		for stage := 1; stage <= 2 && !f.Rollout.IsReversing; stage++ {
+			f.runFor(30)
+			connected, control := maps.Clone(f.agents), f.findLastControl()
+			isHung := func(name string) bool { return f.Records[name].IsUpdated && f.Records[name].Stage == stage-1 }
+			maps.DeleteFunc(f.agents, func(name string, _ *twinv1.HostPresence) bool {
+				return isHung(name) || isControlRebooted && name == control
+			})
+			testsupport.AssertEqual(t, "disconnected host count", len(connected)-len(f.agents), map[bool]int{false: 3, true: 4}[isControlRebooted])
+			f.runFor(30)
+			f.agents = connected
+			for name, record := range f.Records {
+				if isHung(name) {
+					f.Records[name], _ = ApplyReport(f.Rollout, record, Report{})
+				}
+			}
+			f.runFor(62)
+		}
+		f.runFor(2000)
+		return f.requireLossReversal()
+	}
+	if !runRollout(false) {
+		t.Fatal("the rollout completed although isControlRebooted was false")
+	}
+	knownbug.Expect(t, "comparison-reboot-hides-reimaged-hosts", !runRollout(true), "the rollout completed after all 6 hosts of its first two stages hung and were reimaged")
 }
