@@ -87,6 +87,9 @@ func Bootstrap(dataDirectory, operatorName, operatorSecret string) error {
 		if _, err := applyUpgradeToVersion3(tx, version3Input{}); err != nil {
 			return err
 		}
+		if _, err := applyUpgradeToVersion4(tx, struct{}{}); err != nil {
+			return err
+		}
 		_, err := applyCreateToken(tx, input)
 		return err
 	})

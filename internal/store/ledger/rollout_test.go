@@ -42,6 +42,7 @@ func newStateMachine(t *testing.T, policy string) *stateMachine {
 	m := &stateMachine{T: t, store: store, wallTime: time.Unix(1_800_000_000, 0)}
 	m.requireError(commitCommand(m, upgradeCommand, upgradeInput{}), nil)
 	m.requireError(commitCommand(m, upgradeToVersion3Command, version3Input{}), nil)
+	m.requireError(commitCommand(m, upgradeToVersion4Command, struct{}{}), nil)
 	m.setPolicy(policy)
 	m.requireError(commitCommand(m, addSnapshotCommand, addSnapshotInput{Snapshot: Snapshot{ID: "recording", RecordingEnd: m.wallTime}}), nil)
 	return m

@@ -16,8 +16,10 @@ const (
 	// version2 stores the policy's rules, the desired config, the history, an index of snapshots and a state hash.
 	version2 = 2
 	// version3 changes rules and adds fields. Code that differs from version2 tests View.HasVersion3.
-	version3         = 3
-	supportedVersion = version3
+	version3 = 3
+	// version4 adds commands and fields. Code that differs from version3 tests View.HasVersion4.
+	version4         = 4
+	supportedVersion = version4
 )
 
 const (
@@ -93,7 +95,27 @@ func (l *Ledger) upgradeState(ctx context.Context, targetVersion int) error {
 	if err := l.upgradeToVersion2(ctx); err != nil || targetVersion < version3 {
 		return err
 	}
-	return l.upgradeToVersion3(ctx)
+	if err := proposeUpgrade(ctx, l, upgradeToVersion3Command); err != nil || targetVersion < version4 {
+		return err
+	}
+	return proposeUpgrade(ctx, l, upgradeToVersion4Command)
+}
+
+// proposeUpgrade commits a migration without input, unless the state has its version. The state must have the version before it.
+func proposeUpgrade[Input any](ctx context.Context, l *Ledger, upgrade command[Input, struct{}]) error {
+	var isUpgraded bool
+	err := l.Read(ctx, func(view *View) error {
+		isUpgraded = view.getVersion() >= upgrade.version
+		return nil
+	})
+	if err != nil || isUpgraded {
+		return err
+	}
+	if err := checkVersionSupport(l.ListReplicas(ctx), upgrade.version); err != nil {
+		return err
+	}
+	_, err = upgrade.proposeEntry(ctx, l, upgrade.version, "", *new(Input))
+	return err
 }
 
 func (l *Ledger) upgradeToVersion2(ctx context.Context) error {
@@ -149,9 +171,10 @@ func (l *Ledger) upgradeWhenSupported() {
 	loggedError := ""
 	for {
 		ctx, cancel := context.WithTimeout(context.Background(), upgradeTimeout)
-		err := l.upgradeState(ctx, supportedVersion)
+		// A restore comes first, because an upgrade needs every replica and its completion only a majority.
+		err := l.completeRestore(ctx)
 		if err == nil {
-			err = l.completeRestore(ctx)
+			err = l.upgradeState(ctx, supportedVersion)
 		}
 		cancel()
 		if err == nil {

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"context"
 	"strings"
 
 	"github.com/kobaltline/twin/internal/push/rollout"
@@ -24,22 +23,6 @@ const version2EventCounter = "version2_events"
 func (v *View) PrecedesVersion3(event Event) bool {
 	isFromRestore := strings.HasPrefix(event.Halt, rollout.RestoreHaltPrefix) && event.Kind == EventHalted
 	return !isFromRestore && (!v.HasVersion3() || event.Sequence <= v.getCounter(version2EventCounter))
-}
-
-func (l *Ledger) upgradeToVersion3(ctx context.Context) error {
-	var isUpgraded bool
-	err := l.Read(ctx, func(view *View) error {
-		isUpgraded = view.HasVersion3()
-		return nil
-	})
-	if err != nil || isUpgraded {
-		return err
-	}
-	if err := checkVersionSupport(l.ListReplicas(ctx), version3); err != nil {
-		return err
-	}
-	_, err = upgradeToVersion3Command.proposeEntry(ctx, l, version3, "", version3Input{})
-	return err
 }
 
 func applyUpgradeToVersion3(tx *transaction, _ version3Input) (none struct{}, err error) {

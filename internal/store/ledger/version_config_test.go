@@ -16,7 +16,7 @@ func TestCommittedConfigIsRefusedUntilRolloutsOfVersion1AreMigrated(t *testing.T
 		tx.putRecord(tableRolloutIndex, formatIndexKey(r.Sequence), r.ID)
 		tx.putRolloutV1(&r)
 	})
-	first, _, older := c.startCurrentRelease(0), c.startCurrentRelease(1), c.startOlderRelease(2)
+	first, _, older := c.startCurrentRelease(0), c.startCurrentRelease(1), c.startOlderRelease(2, version1)
 	testsupport.RequireError(t, first.RequireCommittedConfig(c.ctx), ErrUpgradePending)
 	testsupport.RequireNoError(t, older.Close())
 	c.startCurrentRelease(2)

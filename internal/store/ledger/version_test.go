@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -68,13 +67,18 @@ func (c *mixedCluster) startCurrentRelease(index int) *Ledger {
 	})))
 }
 
-// startOlderRelease starts a replica that reports no version, and stops at an entry of version2.
-func (c *mixedCluster) startOlderRelease(index int) *Ledger {
+// startOlderRelease starts a replica that stops at an entry after version. A release of version1 reports no version.
+func (c *mixedCluster) startOlderRelease(index, version int) *Ledger {
+	reportedVersion := version
+	if version == version1 {
+		reportedVersion = 0
+	}
 	return c.addReplica(index, &Ledger{node: testsupport.RequireValue(replication.Start(replication.Config{
 		Storage: getStorageOptions(c.directories[index]), Index: index, Peers: replicaAddresses,
-		Client: &http.Client{Transport: c}, Logger: slog.New(slog.DiscardHandler),
+		Client: &http.Client{Transport: c}, Logger: slog.New(slog.DiscardHandler), SupportedVersion: reportedVersion,
 		Apply: func(batch *storage.Batch, entry []byte) ([]byte, error) {
-			if !bytes.HasPrefix(entry, []byte(`{"version":1,`)) {
+			var decoded logEntry
+			if json.Unmarshal(entry, &decoded) != nil || decoded.Version > version {
 				return nil, errors.New("unsupported version")
 			}
 			return applyEntry(batch, entry)
@@ -99,7 +103,7 @@ func TestNewCommandsWaitUntilEveryReplicaSupportsThem(t *testing.T) {
 		testsupport.RequireValue(applySetPolicy(tx, setPolicyInput{Policy: Policy{Document: json.RawMessage(`{"max_stage_hosts":7}`)}}))
 		testsupport.RequireValue(applyAddSnapshot(tx, addSnapshotInput{Snapshot: Snapshot{ID: "recording"}}))
 	})
-	first, second, older := c.startCurrentRelease(0), c.startCurrentRelease(1), c.startOlderRelease(2)
+	first, second, older := c.startCurrentRelease(0), c.startCurrentRelease(1), c.startOlderRelease(2, version1)
 	_, err := first.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator")
 	testsupport.RequireError(t, err, ErrUpgradePending)
 	token := createTokenInput{ID: "token", Name: "alice", Role: RoleOperator, Hash: hashSecret("secret")}
@@ -122,9 +126,24 @@ func TestNewCommandsWaitUntilEveryReplicaSupportsThem(t *testing.T) {
 	// After a downgrade, the replica stops even at a command that it knows.
 	testsupport.AssertEqual(t, "version", c.readVersion(third), supportedVersion)
 	testsupport.RequireNoError(t, third.Close())
-	older = c.startOlderRelease(2)
+	older = c.startOlderRelease(2, version1)
 	testsupport.RequireValue(createTokenCommand.execute(c.ctx, first, "", token))
 	testsupport.WaitUntil(t, "the older replica stops", func() bool { return older.Err() != nil })
+}
+
+func TestVersion3CommandsWorkUntilTheLastReplicaSupportsVersion4(t *testing.T) {
+	c := newMixedCluster(t, func(_ int, tx *transaction) {
+		testsupport.RequireValue(applyUpgrade(tx, upgradeInput{}))
+		testsupport.RequireValue(applyUpgradeToVersion3(tx, version3Input{}))
+	})
+	first, _, older := c.startCurrentRelease(0), c.startCurrentRelease(1), c.startOlderRelease(2, version3)
+	testsupport.RequireError(t, first.upgradeState(c.ctx, version4), ErrUpgradePending)
+	testsupport.RequireValue(first.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator"))
+	testsupport.AssertEqual(t, "version with an older replica", c.readVersion(older), version3)
+
+	testsupport.RequireNoError(t, older.Close())
+	third := c.startCurrentRelease(2)
+	testsupport.WaitUntil(t, "the state is upgraded", func() bool { return c.readVersion(third) == version4 })
 }
 
 func TestReplicaThatDiffersFromTheMajorityStops(t *testing.T) {
