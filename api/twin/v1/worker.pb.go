@@ -449,8 +449,10 @@ type Heartbeat struct {
 	DecodeSeconds float64 `protobuf:"fixed64,16,opt,name=decode_seconds,json=decodeSeconds,proto3" json:"decode_seconds,omitempty"`
 	// Those of snapshot_ids whose runs occupy the worker's whole group.
 	DividedSnapshotIds []string `protobuf:"bytes,17,rep,name=divided_snapshot_ids,json=dividedSnapshotIds,proto3" json:"divided_snapshot_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The positions that the worker has seen. Only the first heartbeat of a session has them.
+	Positions     []*LedgerPosition `protobuf:"bytes,18,rep,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -602,9 +604,18 @@ func (x *Heartbeat) GetDividedSnapshotIds() []string {
 	return nil
 }
 
+func (x *Heartbeat) GetPositions() []*LedgerPosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 // HeartbeatAck answers every Heartbeat.
 type HeartbeatAck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent until the leader has compared Heartbeat.positions with its ledger.
+	Position      *LedgerPosition `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,6 +648,13 @@ func (x *HeartbeatAck) ProtoReflect() protoreflect.Message {
 // Deprecated: Use HeartbeatAck.ProtoReflect.Descriptor instead.
 func (*HeartbeatAck) Descriptor() ([]byte, []int) {
 	return file_twin_v1_worker_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HeartbeatAck) GetPosition() *LedgerPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
 }
 
 // Redirect tells a worker that this server does not lead.
@@ -1926,7 +1944,7 @@ var File_twin_v1_worker_proto protoreflect.FileDescriptor
 
 const file_twin_v1_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x14twin/v1/worker.proto\x12\atwin.v1\"\xb9\x01\n" +
+	"\x14twin/v1/worker.proto\x12\atwin.v1\x1a\x16twin/v1/position.proto\"\xb9\x01\n" +
 	"\x0eSessionRequest\x122\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x12.twin.v1.HeartbeatH\x00R\theartbeat\x12-\n" +
 	"\x06result\x18\x02 \x01(\v2\x13.twin.v1.TaskResultH\x00R\x06result\x129\n" +
@@ -1944,7 +1962,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"run_result\x18\x06 \x01(\v2\x12.twin.v1.RunResultH\x00R\trunResult\x12,\n" +
 	"\apreload\x18\a \x01(\v2\x10.twin.v1.PreloadH\x00R\apreloadB\t\n" +
-	"\amessage\"\x86\x05\n" +
+	"\amessage\"\xbd\x05\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12#\n" +
@@ -1965,8 +1983,10 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x11busy_core_seconds\x18\x0e \x01(\x01R\x0fbusyCoreSeconds\x122\n" +
 	"\x15preloaded_snapshot_id\x18\x0f \x01(\tR\x13preloadedSnapshotId\x12%\n" +
 	"\x0edecode_seconds\x18\x10 \x01(\x01R\rdecodeSeconds\x120\n" +
-	"\x14divided_snapshot_ids\x18\x11 \x03(\tR\x12dividedSnapshotIds\"\x0e\n" +
-	"\fHeartbeatAck\"1\n" +
+	"\x14divided_snapshot_ids\x18\x11 \x03(\tR\x12dividedSnapshotIds\x125\n" +
+	"\tpositions\x18\x12 \x03(\v2\x17.twin.v1.LedgerPositionR\tpositions\"C\n" +
+	"\fHeartbeatAck\x123\n" +
+	"\bposition\x18\x01 \x01(\v2\x17.twin.v1.LedgerPositionR\bposition\"1\n" +
 	"\bRedirect\x12%\n" +
 	"\x0eleader_address\x18\x01 \x01(\tR\rleaderAddress\"\x8b\x01\n" +
 	"\aPreload\x12\x1f\n" +
@@ -2131,6 +2151,7 @@ var file_twin_v1_worker_proto_goTypes = []any{
 	(*ResultAck)(nil),       // 19: twin.v1.ResultAck
 	(*TaskFailure)(nil),     // 20: twin.v1.TaskFailure
 	(*Analysis)(nil),        // 21: twin.v1.Analysis
+	(*LedgerPosition)(nil),  // 22: twin.v1.LedgerPosition
 }
 var file_twin_v1_worker_proto_depIdxs = []int32{
 	4,  // 0: twin.v1.SessionRequest.heartbeat:type_name -> twin.v1.Heartbeat
@@ -2144,27 +2165,29 @@ var file_twin_v1_worker_proto_depIdxs = []int32{
 	17, // 8: twin.v1.SessionResponse.run_result:type_name -> twin.v1.RunResult
 	7,  // 9: twin.v1.SessionResponse.preload:type_name -> twin.v1.Preload
 	13, // 10: twin.v1.Heartbeat.tasks:type_name -> twin.v1.TaskProgress
-	11, // 11: twin.v1.Preload.chunk_sources:type_name -> twin.v1.ChunkSources
-	0,  // 12: twin.v1.TaskIdentity.kind:type_name -> twin.v1.TaskKind
-	8,  // 13: twin.v1.Assignment.task:type_name -> twin.v1.TaskIdentity
-	11, // 14: twin.v1.Assignment.chunk_sources:type_name -> twin.v1.ChunkSources
-	10, // 15: twin.v1.Assignment.reuse:type_name -> twin.v1.Reuse
-	21, // 16: twin.v1.Assignment.analysis:type_name -> twin.v1.Analysis
-	15, // 17: twin.v1.RunRequests.requests:type_name -> twin.v1.RunRequest
-	0,  // 18: twin.v1.RunRequest.kind:type_name -> twin.v1.TaskKind
-	10, // 19: twin.v1.RunRequest.reuse:type_name -> twin.v1.Reuse
-	16, // 20: twin.v1.RunRequest.predicted_costs:type_name -> twin.v1.RunCosts
-	18, // 21: twin.v1.RunResult.result:type_name -> twin.v1.TaskResult
-	8,  // 22: twin.v1.TaskResult.task:type_name -> twin.v1.TaskIdentity
-	20, // 23: twin.v1.TaskResult.failure:type_name -> twin.v1.TaskFailure
-	16, // 24: twin.v1.TaskResult.costs:type_name -> twin.v1.RunCosts
-	10, // 25: twin.v1.TaskResult.spread:type_name -> twin.v1.Reuse
-	1,  // 26: twin.v1.TaskFailure.kind:type_name -> twin.v1.FailureKind
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	22, // 11: twin.v1.Heartbeat.positions:type_name -> twin.v1.LedgerPosition
+	22, // 12: twin.v1.HeartbeatAck.position:type_name -> twin.v1.LedgerPosition
+	11, // 13: twin.v1.Preload.chunk_sources:type_name -> twin.v1.ChunkSources
+	0,  // 14: twin.v1.TaskIdentity.kind:type_name -> twin.v1.TaskKind
+	8,  // 15: twin.v1.Assignment.task:type_name -> twin.v1.TaskIdentity
+	11, // 16: twin.v1.Assignment.chunk_sources:type_name -> twin.v1.ChunkSources
+	10, // 17: twin.v1.Assignment.reuse:type_name -> twin.v1.Reuse
+	21, // 18: twin.v1.Assignment.analysis:type_name -> twin.v1.Analysis
+	15, // 19: twin.v1.RunRequests.requests:type_name -> twin.v1.RunRequest
+	0,  // 20: twin.v1.RunRequest.kind:type_name -> twin.v1.TaskKind
+	10, // 21: twin.v1.RunRequest.reuse:type_name -> twin.v1.Reuse
+	16, // 22: twin.v1.RunRequest.predicted_costs:type_name -> twin.v1.RunCosts
+	18, // 23: twin.v1.RunResult.result:type_name -> twin.v1.TaskResult
+	8,  // 24: twin.v1.TaskResult.task:type_name -> twin.v1.TaskIdentity
+	20, // 25: twin.v1.TaskResult.failure:type_name -> twin.v1.TaskFailure
+	16, // 26: twin.v1.TaskResult.costs:type_name -> twin.v1.RunCosts
+	10, // 27: twin.v1.TaskResult.spread:type_name -> twin.v1.Reuse
+	1,  // 28: twin.v1.TaskFailure.kind:type_name -> twin.v1.FailureKind
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_twin_v1_worker_proto_init() }
@@ -2172,6 +2195,7 @@ func file_twin_v1_worker_proto_init() {
 	if File_twin_v1_worker_proto != nil {
 		return
 	}
+	file_twin_v1_position_proto_init()
 	file_twin_v1_worker_proto_msgTypes[0].OneofWrappers = []any{
 		(*SessionRequest_Heartbeat)(nil),
 		(*SessionRequest_Result)(nil),
