@@ -10,7 +10,7 @@ import (
 	"unicode"
 
 	"github.com/agnivade/levenshtein"
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 )
 
 // Envelope bounds an effect that nobody knows, as factors. A zero field is not stated.
@@ -31,7 +31,7 @@ func (d *decoder) bindEnvelope(envelope *Envelope) func(string, *yaml.Node) {
 
 // IsOpaque reports whether nobody stated the effect of a key: it is not built in or inert, and has no effects.
 func (f *FleetConfig) IsOpaque(key string) bool {
-	if keysByName[key] != nil || len(f.Keys[key].Effects) > 0 || f.IsControllerSetting(key) {
+	if keysByName[key] != nil || len(f.Keys[key].Effects) > 0 || f.IsControllerSetting(key) || slices.Contains(ContextKeys, key) {
 		return false
 	}
 	for _, name := range listKeyAndParents(key) {

@@ -22,7 +22,8 @@ var translations = []struct{ fields, keys *regexp.Regexp }{
 }
 
 // markerKeys report that other keys of a diff need an approval. They are no edits of their own.
-var markerKeys = []string{spec.AddedLimitsKey, spec.UnmodelledFieldsKey, spec.MissingRequestKey, spec.ReadinessDelayKey, spec.AddedReadinessDelayKey}
+var markerKeys = append([]string{spec.AddedLimitsKey, spec.UnmodelledFieldsKey, spec.MissingRequestKey, spec.ReadinessDelayKey, spec.AddedReadinessDelayKey},
+	spec.ContextKeys...)
 
 // findFixedKeys returns those of keys that translate an opaque one.
 func findFixedKeys(keys []string) map[string]bool {

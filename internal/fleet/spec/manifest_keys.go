@@ -1,0 +1,28 @@
+package spec
+
+// With these keys, a manifest's diff states what only the fleet can judge.
+const (
+	// CPURequestKey and MemoryRequestKey hold a pod's raised request, in cores and in bytes.
+	CPURequestKey    = "pod.cpu_request"
+	MemoryRequestKey = "pod.memory_request"
+	// AppliedReplicasKey holds the count to which an apply resets a workload that has an autoscaler.
+	AppliedReplicasKey = "pod.applied_replicas"
+)
+
+// ContextKeys lists those keys. They are inert.
+var ContextKeys = []string{CPURequestKey, MemoryRequestKey, AppliedReplicasKey}
+
+// With these opaque keys, an import states what a diff of one file cannot know about a service.
+const (
+	// MaxCPURequestKey and MaxMemoryRequestKey hold the largest request of a pod at which all pods fit on their nodes, in cores and in bytes.
+	MaxCPURequestKey    = "pod.max_cpu_request"
+	MaxMemoryRequestKey = "pod.max_memory_request"
+	// PrimaryServiceKey names the service to which a progressive-delivery controller copies the pod template.
+	PrimaryServiceKey = "pod.primary_service"
+	// MemoryTargetKey is true if the autoscaler has a target for memory utilization.
+	MemoryTargetKey = "hpa.memory_target"
+	// ResizedKey is true if the pods do not run with the resources of their manifest.
+	ResizedKey = "pod.resized"
+	// ManifestReplicasKey holds the count that the workload's manifest states.
+	ManifestReplicasKey = "pod.manifest_replicas"
+)
