@@ -11,7 +11,7 @@ import (
 	"strings"
 	"unicode"
 
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 	"golang.org/x/text/unicode/norm"
 )
 
@@ -27,7 +27,7 @@ type decoder struct {
 	// valueCount and byteCount measure what was read, which aliases can make far more than the text holds.
 	valueCount, byteCount int
 	valueLimit            int
-	// keepsUnportable makes readTree return an Unportable where it would otherwise fail.
+	// keepsUnportable makes readTree return an Unportable where it would otherwise fail, and compare repeated names itself.
 	keepsUnportable bool
 	err             error
 }
@@ -85,7 +85,7 @@ func (d *decoder) visitMappingAtDepth(name string, node *yaml.Node, mergeDepth i
 		switch {
 		case key.ShortTag() == "!!merge":
 			merges = append(merges, value)
-		case mergeIndexes[key.Value] == ownEntry:
+		case mergeIndexes[key.Value] == ownEntry && !d.keepsUnportable:
 			d.failf(key, "%q appears twice in %s", key.Value, name)
 		default:
 			mergeIndexes[key.Value] = ownEntry

@@ -9,11 +9,11 @@ import (
 	"os"
 	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"unicode/utf8"
 
-	"go.yaml.in/yaml/v3"
+	"github.com/tailscale/hujson"
+	"go.yaml.in/yaml/v4"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -22,6 +22,8 @@ import (
 // so the count of values, not the size of the text, bounds the memory.
 const (
 	maxDocumentBytes = 32 << 20
+	// maxDocumentDepth is far above that of a CustomResourceDefinition whose schema embeds a pod template.
+	maxDocumentDepth = 1000
 	// maxValueCount includes names, and values reached through aliases.
 	maxValueCount = 4_000_000
 	// maxRequestValueCount is the limit of the documents that clients send to a server: all but fleet.yaml.
@@ -78,6 +80,7 @@ func parseWithLimit[T any](file string, data []byte, valueLimit int, read func(*
 
 // LoadValues returns the non-empty documents of any YAML or JSON file, as trees of map[string]any, []any, string,
 // bool, json.Number and nil. A scalar that is not plain JSON, such as 0644, off or !Ref name, is an Unportable.
+// A name may be repeated with an equal value, as in the output of Helm's templates.
 func LoadValues(path string) ([]any, error) {
 	return loadDocument(path, ParseValues)
 }
@@ -86,7 +89,7 @@ func LoadValues(path string) ([]any, error) {
 func ParseValues(file string, data []byte) (documents []any, err error) {
 	err = visitDocuments(file, data, maxValueCount, func(d *decoder, roots []*yaml.Node) {
 		d.keepsUnportable = true
-		reader := treeReader{decoder: d, name: "the document", maxBytes: maxDocumentBytes}
+		reader := treeReader{decoder: d, name: "the document", maxBytes: maxDocumentBytes, maxDepth: maxDocumentDepth}
 		for _, root := range roots {
 			documents = append(documents, reader.readTree(root, 0))
 		}
@@ -138,10 +141,10 @@ func estimateValueCount(data []byte) (count int) {
 var versionDirectivePattern = regexp.MustCompile(`\A((?:\s*#.*\n)*\s*)%YAML +1\.2\b`)
 
 // parseTrees reads JSON with a JSON parser. It is not an exact subset of YAML: it also allows
-// surrogate pairs, escaped slashes and indentation with tabs.
+// surrogate pairs and indentation with tabs, and may have comments.
 func parseTrees(file string, data []byte) (roots []*yaml.Node, err error) {
-	if json.Valid(data) {
-		root, err := parseJSONTree(file, data)
+	if standard, isJSON := standardizeJSON(data); isJSON {
+		root, err := parseJSONTree(file, standard)
 		return []*yaml.Node{root}, err
 	}
 	stream := yaml.NewDecoder(bytes.NewReader(versionDirectivePattern.ReplaceAll(data, []byte("$1"))))
@@ -155,6 +158,18 @@ func parseTrees(file string, data []byte) (roots []*yaml.Node, err error) {
 		}
 		roots = append(roots, document.Content[0])
 	}
+}
+
+// standardizeJSON replaces the comments and trailing commas of JSON with spaces. isJSON is false for any other text.
+func standardizeJSON(data []byte) (standard []byte, isJSON bool) {
+	const maxContainerCount = 100_000 // The parser is recursive, and has no limit of its own on the depth.
+	if json.Valid(data) {
+		return data, true
+	} else if bytes.Count(data, []byte("["))+bytes.Count(data, []byte("{")) > maxContainerCount {
+		return nil, false
+	}
+	standard, err := hujson.Standardize(slices.Concat(data, []byte("\n"))) // A line comment needs its newline.
+	return standard, err == nil && json.Valid(standard)
 }
 
 // parseJSONTree converts valid JSON. It keeps the lines, the order and the duplicates of members.
@@ -192,12 +207,20 @@ func convertJSONToken(token json.Token) *yaml.Node {
 	case json.Delim('['):
 		return &yaml.Node{Kind: yaml.SequenceNode}
 	case nil:
-		return &yaml.Node{Kind: yaml.ScalarNode, Value: "null"}
+		return &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!null", Value: "null"}
 	}
-	if text, isString := token.(string); isString {
-		return &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Style: yaml.DoubleQuotedStyle, Value: text}
+	node := &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Value: fmt.Sprint(token)}
+	switch token := token.(type) {
+	case string:
+		node.Style = yaml.DoubleQuotedStyle
+	case bool:
+		node.Tag = "!!bool"
+	case json.Number:
+		if _, err := token.Float64(); err == nil { // As in YAML, a number that overflows is text.
+			node.Tag = "!!float"
+		}
 	}
-	return &yaml.Node{Kind: yaml.ScalarNode, Value: fmt.Sprint(token)}
+	return node
 }
 
 // syntaxHints name what editors and pasting from a web page leave behind, which the parser's messages do not.
@@ -211,14 +234,17 @@ var syntaxHints = []struct {
 }
 
 func convertSyntaxError(file string, data []byte, err error) error {
-	for _, hint := range syntaxHints {
-		if match := hint.pattern.FindIndex(data); match != nil {
-			err = fmt.Errorf("%w; %s in line %d", err, hint.advice, bytes.Count(data[:match[0]], []byte("\n"))+1)
+	line, cause := 0, err.Error()
+	if syntaxError, isSyntaxError := errors.AsType[*yaml.LoadError](err); isSyntaxError {
+		line, cause = syntaxError.Mark.Line, syntaxError.Message
+		if start := syntaxError.ContextMark.Line; start > 0 && start != line {
+			cause += fmt.Sprintf(" %s that starts in line %d", syntaxError.ContextMsg, start)
 		}
 	}
-	line, cause := 0, strings.TrimPrefix(err.Error(), "yaml: ")
-	if _, scanErr := fmt.Sscanf(cause, "line %d:", &line); scanErr == nil {
-		_, cause, _ = strings.Cut(cause, ": ")
+	for _, hint := range syntaxHints {
+		if match := hint.pattern.FindIndex(data); match != nil {
+			cause += fmt.Sprintf("; %s in line %d", hint.advice, bytes.Count(data[:match[0]], []byte("\n"))+1)
+		}
 	}
 	return Errorf(file, line, "invalid YAML: %s", cause)
 }

@@ -1,6 +1,6 @@
 package spec
 
-import "go.yaml.in/yaml/v3"
+import "go.yaml.in/yaml/v4"
 
 // Margins says by how much a candidate run may be worse than its control.
 type Margins struct {

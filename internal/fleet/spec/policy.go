@@ -5,7 +5,7 @@ import (
 	"net/url"
 	"strings"
 
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 )
 
 // Policy holds the required scenarios and the blast-radius limits.

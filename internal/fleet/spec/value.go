@@ -4,12 +4,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/big"
+	"reflect"
 	"regexp"
 	"strconv"
 	"strings"
 	"time"
 
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 )
 
 const (
@@ -126,7 +127,7 @@ func (d *decoder) readApplicationValue(name string, node *yaml.Node) Value {
 	if isNull(node) {
 		d.failf(node, "%s has no value; write \"\" for an empty string, or remove the key with `unset`", name)
 	}
-	reader := treeReader{decoder: d, name: name, maxBytes: maxValueBytes}
+	reader := treeReader{decoder: d, name: name, maxBytes: maxValueBytes, maxDepth: maxValueDepth}
 	return EncodeValue(reader.readTree(node, 0))
 }
 
@@ -136,14 +137,14 @@ type Unportable string
 // treeReader converts nodes to the form of decodeWithNumbers.
 type treeReader struct {
 	*decoder
-	name                string // for error messages
-	readBytes, maxBytes int
+	name                          string // for error messages
+	readBytes, maxBytes, maxDepth int
 }
 
 func (r *treeReader) readTree(node *yaml.Node, depth int) any {
 	r.readBytes += max(len(node.Value), 1)
-	if r.readBytes > r.maxBytes || depth > maxValueDepth {
-		r.failf(node, "%s: the value exceeds the limit of %d bytes or %d levels", r.name, r.maxBytes, maxValueDepth)
+	if r.readBytes > r.maxBytes || depth > r.maxDepth {
+		r.failf(node, "%s: the value exceeds the limit of %d bytes or %d levels", r.name, r.maxBytes, r.maxDepth)
 		return nil
 	}
 	var tree any
@@ -158,7 +159,11 @@ func (r *treeReader) readTree(node *yaml.Node, depth int) any {
 			if key.ShortTag() != "!!str" && !r.keepsUnportable {
 				r.failf(key, "%s: the name %s is not a string, and hosts would receive it as one; write %[2]q", r.name, key.Value)
 			}
-			members[readScalar(r.decoder, r.name, key, parseText)] = r.readTree(value, depth+1)
+			name, member := readScalar(r.decoder, r.name, key, parseText), r.readTree(value, depth+1)
+			if first, isRepeated := members[name]; isRepeated && !reflect.DeepEqual(first, member) {
+				r.failf(key, "%q appears twice in %s, with different values", name, r.name)
+			}
+			members[name] = member
 		})
 		tree = members
 	default:

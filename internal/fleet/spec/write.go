@@ -6,7 +6,7 @@ import (
 	"io"
 	"strings"
 
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 )
 
 // WriteYAML writes the JSON encoding of document as YAML, with the same order of fields and spelling of numbers.
@@ -28,6 +28,9 @@ func WriteYAML(output io.Writer, document any) error {
 // setStyles puts each list of scalars on one line, and quotes the strings that the encoder would leave ambiguous.
 func setStyles(node *yaml.Node) {
 	node.Style = 0
+	if node.Tag == "!!float" { // The encoder would write this tag before an integer.
+		node.Tag = ""
+	}
 	if node.Kind == yaml.SequenceNode && len(node.Content) > 0 && node.Content[0].Kind == yaml.ScalarNode {
 		node.Style = yaml.FlowStyle
 	}
