@@ -28,6 +28,7 @@ const recordingRetryInterval = time.Second
 type currentConfig struct {
 	recording atomic.Pointer[rollout.Recording]
 	committed atomic.Pointer[committedConfigs]
+	fixFinder mix.FixFinder
 
 	// mutex guards pinned, and makes concurrent submissions derive it once.
 	mutex  sync.Mutex
@@ -339,10 +340,11 @@ func (s *Server) pinConfigs(ctx context.Context, latestID string, configs mix.Co
 		return pinned, err
 	}
 	var past mix.Past
+	var fixes mix.Fixes
 	err = s.ledger.ReadLocal(func(view *ledger.View) error {
 		history := mix.DeclassifiedView{View: view, Fleet: &recording.Fleet}
 		configs = history.CompleteConfigs(configs)
-		past = mix.ReadPast(&recording.Fleet, configs, history)
+		past, fixes = mix.ReadPast(&recording.Fleet, configs, history), s.current.fixFinder.ReadFixes(&recording.Fleet, configs, view)
 		var drifted []rollout.HostConfig
 		for name := range view.ScanDriftedHosts() {
 			host, _ := view.GetHostConfig(name)
@@ -358,6 +360,7 @@ func (s *Server) pinConfigs(ctx context.Context, latestID string, configs mix.Co
 	if err = cmp.Or(err, snapshot.CheckModelVersion(recording.ID, recording.Manifest.ModelVersion, "the cluster")); err != nil {
 		return pinned, err
 	}
+	fixes.AddTo(&built)
 	pinned.recordingID = recording.ID
 	pinned.Snapshot, err = s.deriveSnapshot(ctx, recording, built)
 	return pinned, err

@@ -71,11 +71,7 @@ func (f *Fleet) normalizePushes(pushes []Push) (normalized []Push) {
 		push.Zones = slices.Compact(slices.Sorted(slices.Values(push.Zones)))
 		push.Hosts = slices.Compact(slices.Sorted(slices.Values(push.Hosts)))
 		push.Edit, push.Previous = f.Config.RedactEdit(push.Edit), f.Config.RedactEdit(push.Previous)
-		push.Baseline = f.Config.RedactEdit(push.Baseline)
-		push.Extremes = slices.Clone(push.Extremes)
-		for index, extreme := range push.Extremes {
-			push.Extremes[index].Edit = f.Config.RedactEdit(extreme.Edit)
-		}
+		push.Baseline, push.LatestFix = f.Config.RedactEdit(push.Baseline), f.normalizePushes(push.LatestFix)
 		if push.RemovedUnixMilli != 0 {
 			push.RemovedUnixMilli = f.SampleTime(f.findSampleFrom(push.RemovedUnixMilli)).UnixMilli()
 		}

@@ -34,8 +34,8 @@ type Push struct {
 	RemovedUnixMilli int64 `json:"removed_unix_ms,omitempty"`
 	// Baseline holds values against which the service's pushes are judged, instead of those of fleet.yaml.
 	Baseline spec.Edit `json:"baseline,omitzero"`
-	// Extremes holds the lowest and the highest values that the service's pushed keys have had since their baseline.
-	Extremes []Extreme `json:"extremes,omitempty"`
+	// LatestFix holds the Zones and the Edit of the pushes that the service had after its latest fix, on top of its baseline.
+	LatestFix []Push `json:"latest_fix,omitempty"`
 	// IsConcurrent marks, in the mix of a stage, a push of another rollout that the start of the stage's rollout was not rehearsed with.
 	IsConcurrent bool `json:"concurrent,omitempty"`
 	// IsAccepted marks a push of an unfinished or aborted rollout whose approved `accept` covers the service.
@@ -48,15 +48,6 @@ type Push struct {
 	StatedStartupTime spec.Duration `json:"stated_startup_time,omitempty"`
 	// IsOverride marks a push of Mix.Stage whose values replace those that the change gives to their keys. It adds no host to the fleet.
 	IsOverride bool `json:"override,omitempty"`
-}
-
-// Extreme is an earlier value of Key. Its Edit restores that value, and those of the keys that later rollouts changed together with Key.
-type Extreme struct {
-	Key  string `json:"key"`
-	Zone string `json:"zone,omitempty"` // empty for all zones
-	// Rank counts the earlier configs with a more extreme value of Key.
-	Rank int `json:"rank,omitempty"`
-	spec.Edit
 }
 
 // coversHost takes nil for a host whose name and zone are unknown.
@@ -144,12 +135,23 @@ func (f *Fleet) ListBaselineEdits(service string) (edits []spec.Edit) {
 	return edits
 }
 
-// ListExtremeValues returns the Extremes of a service's pushes.
-func (f *Fleet) ListExtremeValues(service string) (extremes []Extreme) {
+// GetLatestFix returns the LatestFix of a service's pushes, or nil.
+func (f *Fleet) GetLatestFix(service string) (fix []Push) {
 	for _, push := range f.pushIndex.listPushes(service) {
-		extremes = append(extremes, push.Extremes...)
+		fix = append(fix, push.LatestFix...)
 	}
-	return extremes
+	return fix
+}
+
+// SelectEdits returns the held edits of those pushes that cover zone. The empty zone selects the pushes of all zones.
+func SelectEdits(pushes []Push, zone string) (edits []spec.Edit) {
+	for _, push := range pushes {
+		if len(push.Zones) == 0 || slices.Contains(push.Zones, zone) {
+			push.IsHeld = true
+			edits = append(edits, push.Edit)
+		}
+	}
+	return edits
 }
 
 // GetMeasuredStartupTime returns the MeasuredStartupTime and the StatedStartupTime of a service's pushes, or 0.

@@ -14,16 +14,6 @@ func MeasureDifference(before, after *Config) (tenths int) {
 	return tenths
 }
 
-// IsMonotonic reports whether a numeric built-in key strictly rises, or strictly falls, through three configs.
-func IsMonotonic(name string, first, second, third *Config) bool {
-	key := keysByName[name]
-	if key == nil || key.getNumber == nil {
-		return false
-	}
-	a, b, c := key.getNumber(first), key.getNumber(second), key.getNumber(third)
-	return a < b && b < c || a > b && b > c
-}
-
 // GetValue returns the canonical value of a built-in key, or false if no built-in key has that name.
 func (c *Config) GetValue(name string) (Value, bool) {
 	key := keysByName[name]

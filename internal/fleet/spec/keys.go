@@ -25,8 +25,6 @@ type Key struct {
 	set      func(config *Config, text string) error
 	get      func(config *Config) string
 	reformat func(text string) (string, error)
-	// getNumber is nil unless the key is numeric.
-	getNumber func(*Config) int64
 	// compare returns the relative difference of two values in tenths, truncated. Unequal choices differ by 1.
 	compare  func(before, after *Config) int
 	multiply func(config *Config, factor Ratio) error // nil unless the key is numeric
@@ -212,7 +210,6 @@ func bindNumericKey[T ~int | ~int64](key Key, typeName string, field func(*Confi
 	key.compare = func(before, after *Config) int {
 		return int(10 * (*field(after) - *field(before)) / max(*field(before), *field(after), 1))
 	}
-	key.getNumber = func(config *Config) int64 { return int64(*field(config)) }
 	key.multiply = func(config *Config, factor Ratio) error {
 		if *field(config) == 0 || factor == One {
 			return nil

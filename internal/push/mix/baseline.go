@@ -11,7 +11,7 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// addBaseline gives push the values of its service's baseline that differ from fleet.yaml, and the extremes since. Only a person moves
+// addBaseline gives push the values of its service's baseline that differ from fleet.yaml. Only a person moves
 // a baseline: by giving the key another value, or by approving an `accept`. An import and the telemetry merely follow the pushes.
 func addBaseline(push *snapshot.Push, fleet *spec.FleetConfig, config rollout.ServiceConfig) {
 	resolveValues := sync.OnceValues(func() (map[string]spec.Setting, error) { return fleet.ResolveValues(push.Service, spec.Inferred{}) })
@@ -30,23 +30,12 @@ func addBaseline(push *snapshot.Push, fleet *spec.FleetConfig, config rollout.Se
 		isStated := func(value rollout.Value) bool {
 			return value == "" && stated.Value == "" || value != "" && spec.EqualValues(committed.Key, stated.Value, value.Decode())
 		}
-		addExtremes := func(setting rollout.Setting) {
-			if baseline := config.GetBaseline(setting); stated.Origin != spec.OriginGiven || isStated(baseline.Given) {
-				push.Extremes = append(push.Extremes, listExtremes(fleet, setting, baseline)...)
-			}
-		}
-		for _, setting := range config.Committed {
-			if setting.Key == committed.Key && setting.Zone != "" {
-				addExtremes(setting)
-			}
-		}
 		setting, hasBaseline := config.FindBaselineSetting(committed.Key, given)
 		// A zone's original value must not undo an import that no push explains.
 		if !hasBaseline || setting.Zone != "" && stated.Value != "" && !config.ExplainsValue(setting.Key, rollout.NewValue(stated.Value)) {
 			continue
 		}
 		baseline := config.GetBaseline(setting)
-		addExtremes(setting)
 		value, isReverted := baseline.Original, baseline.IsGivenReverted && isStated(baseline.Given)
 		if baseline.AcceptedRevision > 0 {
 			value = baseline.Accepted
@@ -58,19 +47,6 @@ func addBaseline(push *snapshot.Push, fleet *spec.FleetConfig, config rollout.Se
 			addValue(&push.Baseline, setting.Key, value)
 		}
 	}
-}
-
-func listExtremes(fleet *spec.FleetConfig, setting rollout.Setting, baseline rollout.Baseline) (extremes []snapshot.Extreme) {
-	for _, stored := range baseline.ListExtremes(setting.Key) {
-		extreme := snapshot.Extreme{Key: setting.Key, Zone: setting.Zone, Rank: stored.Rank}
-		for _, key := range slices.Sorted(maps.Keys(stored.Values)) {
-			if hasEffect(fleet, key) && !fleet.IsSecret(key) {
-				addValue(&extreme.Edit, key, stored.Values[key])
-			}
-		}
-		extremes = append(extremes, extreme)
-	}
-	return extremes
 }
 
 // AddStatedValues records in each edit what fleet.yaml gives to its key, and with an `accept` to all pushed keys

@@ -25,6 +25,21 @@ type fakeHistory struct {
 	others     []rollout.Rollout
 	stageHosts [][]string
 	hosts      map[string]rollout.HostConfig
+	// verdicts is indexed by change digest.
+	verdicts map[string]map[string]ledger.Verdict
+}
+
+func (h *fakeHistory) GetVerdicts(change, _ string) map[string]ledger.Verdict {
+	return h.verdicts[change]
+}
+
+func (h *fakeHistory) ListReplacedSettings(id, service string) []rollout.Setting {
+	for _, edit := range h.edits[id] {
+		if edit.Service == service {
+			return edit.Replaced
+		}
+	}
+	return nil
 }
 
 func (h *fakeHistory) GetRollout(id string) (rollout.Rollout, bool) {

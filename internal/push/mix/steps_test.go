@@ -1,6 +1,7 @@
 package mix
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -24,21 +25,27 @@ type stepSeries struct {
 	config    rollout.ServiceConfig
 	revision  uint64
 	history   fakeHistory
+	fixFinder FixFinder
+	// rehearsed names the scenarios whose verdicts commitChange saves.
+	rehearsed []string
 	// zones limits the changes, unless it is empty.
 	zones []string
 }
 
-func newStepSeries(t *testing.T, db snapshottest.Service, configYAML string) *stepSeries {
+func newStepSeries(t *testing.T, db snapshottest.Service, configYAML string, rehearsed ...string) *stepSeries {
 	db.Name = "db"
 	recording := snapshottest.New(t, snapshottest.Fleet{Services: []snapshottest.Service{db}, SparesPerZone: 60, ConfigYAML: configYAML})
-	return &stepSeries{T: t, recording: recording, history: fakeHistory{edits: map[string][]ledger.RolloutEdit{}}}
+	return &stepSeries{T: t, recording: recording, rehearsed: rehearsed, history: fakeHistory{edits: map[string][]ledger.RolloutEdit{}, verdicts: map[string]map[string]ledger.Verdict{}}}
 }
 
 func (s *stepSeries) pinChange(settings string) (*snapshot.Snapshot, *spec.Change) {
 	change := testsupport.RequireValue(spec.ParseChange("change", []byte("{services: [db], set: {"+settings+"}}")))
 	change.Edits[0].Zones = s.zones
 	const envelopeFactor = spec.One + spec.One/1000
-	return pinHistory(s.recording, Configs{"db": s.config}, &s.history), s.recording.Config.PinEnvelope(&change, spec.Envelope{CPUCost: envelopeFactor, StartupTime: envelopeFactor})
+	fleet, configs := &s.recording.Fleet, Configs{"db": s.config}
+	built := testsupport.RequireValue(Build(fleet, configs, ReadPast(fleet, configs, &s.history), Stage{}))
+	s.fixFinder.ReadFixes(fleet, configs, &s.history).AddTo(&built)
+	return testsupport.RequireValue(s.recording.DeriveMix(built)), s.recording.Config.PinEnvelope(&change, spec.Envelope{CPUCost: envelopeFactor, StartupTime: envelopeFactor})
 }
 
 func (s *stepSeries) commitChange(settings string) {
@@ -47,19 +54,28 @@ func (s *stepSeries) commitChange(settings string) {
 	edits.AddStatedValues(&pinned.Fleet, change)
 	committed := edits.GroupServices()[0].Settings
 	s.revision++
+	id, saved := fmt.Sprint(s.revision), map[string]ledger.Verdict{}
+	for _, name := range s.rehearsed {
+		saved[name] = ledger.Verdict{Canonical: testsupport.RequireValue(json.Marshal(s.evaluateScenario(settings, name)))}
+	}
+	s.history.others, s.history.verdicts[id] = append(s.history.others, rollout.Rollout{Definition: rollout.Definition{ID: id, ChangeDigest: id}}), saved
 	for index := range committed {
 		committed[index].Sequence, committed[index].CommitRevision = s.revision+1, s.revision
-		committed[index].Rollout, committed[index].CommittedAt = fmt.Sprint(s.revision), s.recording.SampleTime(s.recording.SampleCount)
+		committed[index].Rollout, committed[index].CommittedAt = id, s.recording.SampleTime(s.recording.SampleCount)
 	}
 	s.config.SetBaselines(committed, false)
-	s.history.edits[fmt.Sprint(s.revision)] = []ledger.RolloutEdit{{Service: "db", Replaced: s.config.CommitSettings(committed)}}
+	s.history.edits[id] = []ledger.RolloutEdit{{Service: "db", Replaced: s.config.CommitSettings(committed)}}
 }
 
 func (s *stepSeries) passesScenario(settings, name string) bool {
+	return s.evaluateScenario(settings, name).Result == verdict.Pass
+}
+
+func (s *stepSeries) evaluateScenario(settings, name string) verdict.Verdict {
 	pinned, change := s.pinChange(settings)
 	source := testsupport.RequireValue(spec.SelectScenarios(scenario.ListBuiltIn(), []string{name}))
 	outcome := testsupport.RequireValue(rehearsal.Executor{}.Evaluate(s.Context(), testsupport.RequireValue(rehearsal.NewFleet(pinned)), change, &source[0]))
-	return outcome.Verdict.Result == verdict.Pass
+	return outcome.Verdict
 }
 
 func TestRandomStepsEndWhereTheWholeChangeFails(t *testing.T) {
@@ -68,7 +84,7 @@ keys: {weight: {effects: {cpu_cost: value}}, cache: {effects: {cpu_cost: value, 
 defaults: {cache: 1}
 services: {db: {autoscaler.enabled: false, replicas: 120, weight: 1, startup_time: 25s}}`
 	for seed := range uint64(8) {
-		s, random := newStepSeries(t, snapshottest.Service{HostCount: 120, CPU: 0.65}, config), rand.New(rand.NewPCG(seed, 5))
+		s, random := newStepSeries(t, snapshottest.Service{HostCount: 120, CPU: 0.65}, config, "surge-fleet"), rand.New(rand.NewPCG(seed, 5))
 		values := map[string]float64{"cpu_cost": 1, "weight": 1, "cache": 1, "replicas": 120}
 		for {
 			key := []string{"cpu_cost", "weight", "cache", "replicas"}[random.IntN(4)]
@@ -101,7 +117,7 @@ func TestCutsAddUpFromTheHighestPushedValue(t *testing.T) {
 // findLowestLimits raises max_hosts from 20 to 80, and returns how far one change and a series of steps can lower it.
 func findLowestLimits(t *testing.T, formatLimit func(limit int) string) (wholeLimit, steppedLimit int) {
 	s := newStepSeries(t, snapshottest.Service{HostCount: 40, CPU: 0.3},
-		"services: {db: {autoscaler.enabled: true, autoscaler.target_cpu: 0.3, autoscaler.min_hosts: 10, autoscaler.max_hosts: 20}}")
+		"services: {db: {autoscaler.enabled: true, autoscaler.target_cpu: 0.3, autoscaler.min_hosts: 10, autoscaler.max_hosts: 20}}", "changed-surge")
 	s.commitChange(formatLimit(80))
 	wholeLimit, steppedLimit = 80, 80
 	for s.passesScenario(formatLimit(wholeLimit-4), "changed-load-ramp") {
@@ -160,7 +176,7 @@ func TestAddedHostsGetAValueThatAllRecordedHostsHave(t *testing.T) {
 }
 
 func TestAValueThatWasTradedAgainstAnotherKeyIsNoExtreme(t *testing.T) {
-	s := newStepSeries(t, snapshottest.Service{HostCount: 120, CPU: 0.75}, "services: {db: {autoscaler.enabled: false, replicas: 120, cpu_cost: 1}}")
+	s := newStepSeries(t, snapshottest.Service{HostCount: 120, CPU: 0.75}, "services: {db: {autoscaler.enabled: false, replicas: 120, cpu_cost: 1}}", "surge-fleet")
 	s.commitChange("replicas: 240, cpu_cost: 2")
 	s.commitChange("replicas: 122, cpu_cost: 1")
 	testsupport.AssertEqual(t, "pass of a cut above the stated size", s.passesScenario("replicas: 121", "surge-fleet"), true)
@@ -184,7 +200,7 @@ func TestBundledCutsAddUpFromTheHighestPushedValue(t *testing.T) {
 }
 
 func TestAZonesEarlierValueIsNoExtremeOfAnotherZone(t *testing.T) {
-	s := newStepSeries(t, snapshottest.Service{HostCount: 12, CPU: 0.75}, "services: {db: {autoscaler.enabled: false}}")
+	s := newStepSeries(t, snapshottest.Service{HostCount: 12, CPU: 0.75}, "services: {db: {autoscaler.enabled: false}}", "surge-fleet")
 	s.zones = []string{s.recording.Zones[0].Name}
 	s.commitChange("cpu_cost: 0.5")
 	s.commitChange("cpu_cost: 0.6")
@@ -193,7 +209,7 @@ func TestAZonesEarlierValueIsNoExtremeOfAnotherZone(t *testing.T) {
 }
 
 func TestAZonesStepsAddUpFromItsLowestPushedValue(t *testing.T) {
-	s := newStepSeries(t, snapshottest.Service{HostCount: 12, CPU: 0.85}, "services: {db: {autoscaler.enabled: false}}")
+	s := newStepSeries(t, snapshottest.Service{HostCount: 12, CPU: 0.85}, "services: {db: {autoscaler.enabled: false}}", "surge-fleet")
 	s.zones = []string{s.recording.Zones[0].Name}
 	s.commitChange("cpu_cost: 0.5")
 	testsupport.AssertEqual(t, "pass of the whole change", s.passesScenario("cpu_cost: 0.99", "surge-fleet"), false)
@@ -208,7 +224,7 @@ func TestAZonesStepsAddUpFromItsLowestPushedValue(t *testing.T) {
 }
 
 func TestATradedValueDoesNotHideTheCutsOfALaterLimit(t *testing.T) {
-	s := newStepSeries(t, snapshottest.Service{HostCount: 120, CPU: 0.8}, "services: {db: {autoscaler.enabled: false, replicas: 120, cpu_cost: 1}}")
+	s := newStepSeries(t, snapshottest.Service{HostCount: 120, CPU: 0.8}, "services: {db: {autoscaler.enabled: false, replicas: 120, cpu_cost: 1}}", "surge-fleet")
 	for _, step := range []string{"replicas: 240, cpu_cost: 2", "replicas: 122, cpu_cost: 1", "replicas: 170"} {
 		s.commitChange(step)
 	}
@@ -222,7 +238,7 @@ func TestHarmlessStepsOfZonesAndSeveralKeysPassWithoutAnApproval(t *testing.T) {
 	for seed := range uint64(3) {
 		s := newStepSeries(t, snapshottest.Service{HostCount: 30, CPU: 0.3}, `
 defaults: {load_shedding: true, reload: hot, repair.failure_threshold: 3, repair.startup_grace: 2m}
-services: {db: {autoscaler.enabled: false, replicas: 30, cpu_cost: 1, startup_time: 30s}}`)
+services: {db: {autoscaler.enabled: false, replicas: 30, cpu_cost: 1, startup_time: 30s}}`, "surge-fleet")
 		random := rand.New(rand.NewPCG(seed, 6))
 		for index := range 15 {
 			settings := fmt.Sprintf("cpu_cost: %.3f, startup_time: %ds", 0.97+0.05*random.Float64(), 28+random.IntN(4))
@@ -254,7 +270,7 @@ func TestAnAcceptMovesTheBaselineOfAControllersOwnSetting(t *testing.T) {
 }
 
 func TestAStepIsNotChargedWithAKeyThatChangedTogetherWithItsOwn(t *testing.T) {
-	s := newStepSeries(t, snapshottest.Service{HostCount: 12, CPU: 0.65}, "services: {db: {autoscaler.enabled: false}}")
+	s := newStepSeries(t, snapshottest.Service{HostCount: 12, CPU: 0.65}, "services: {db: {autoscaler.enabled: false}}", "surge-fleet")
 	s.commitChange("repair.startup_grace: 110s")
 	s.commitChange("repair.startup_grace: 3m, cpu_cost: 1.3")
 	testsupport.AssertEqual(t, "pass", s.passesScenario("repair.startup_grace: 4m", "surge-fleet"), true)
@@ -262,7 +278,7 @@ func TestAStepIsNotChargedWithAKeyThatChangedTogetherWithItsOwn(t *testing.T) {
 
 // passesLastStepAfterFix reports whether the last step of a failing change passes, if the step before it also sets otherSettings.
 func passesLastStepAfterFix(t *testing.T, otherSettings string) bool {
-	s := newStepSeries(t, snapshottest.Service{HostCount: 1, CPU: 0.2}, "services: {db: {autoscaler.enabled: false, startup_time: 5m, repair.startup_grace: 30s}}")
+	s := newStepSeries(t, snapshottest.Service{HostCount: 1, CPU: 0.2}, "services: {db: {autoscaler.enabled: false, startup_time: 5m, repair.startup_grace: 30s}}", "changed-restart")
 	s.commitChange("startup_time: 159s")
 	s.commitChange("startup_time: 160s, repair.startup_grace: 2h")
 	testsupport.AssertEqual(t, "pass of the whole change", s.passesScenario("startup_time: 260s", "changed-restart"), false)
@@ -280,7 +296,7 @@ func TestAFixBesideAStepDoesNotHideLaterBundledSteps(t *testing.T) {
 
 func TestAFixAtAnyIndexOfALongSeriesDoesNotHideTheLaterSteps(t *testing.T) {
 	for _, fixIndex := range []int{1, 7, 30} {
-		s := newStepSeries(t, snapshottest.Service{HostCount: 1, CPU: 0.2}, "services: {db: {autoscaler.enabled: false, startup_time: 5m, repair.startup_grace: 30s}}")
+		s := newStepSeries(t, snapshottest.Service{HostCount: 1, CPU: 0.2}, "services: {db: {autoscaler.enabled: false, startup_time: 5m, repair.startup_grace: 30s}}", "changed-restart")
 		s.commitChange("startup_time: 130s")
 		for index, seconds := 0, 131; seconds <= 258; index, seconds = index+1, seconds+1 {
 			graceSeconds := 30
@@ -296,7 +312,7 @@ func TestAFixAtAnyIndexOfALongSeriesDoesNotHideTheLaterSteps(t *testing.T) {
 
 func TestASeriesOfTradesDoesNotBlockAHarmlessCut(t *testing.T) {
 	for _, tradeCount := range []int{3, 12, 40} {
-		s := newStepSeries(t, snapshottest.Service{HostCount: 120, CPU: 0.6}, "services: {db: {autoscaler.enabled: false, replicas: 120, cpu_cost: 1}}")
+		s := newStepSeries(t, snapshottest.Service{HostCount: 120, CPU: 0.6}, "services: {db: {autoscaler.enabled: false, replicas: 120, cpu_cost: 1}}", "surge-fleet")
 		for index := range tradeCount + 1 {
 			costPercent := 200 - 100*index/tradeCount
 			s.commitChange(fmt.Sprintf("replicas: %d, cpu_cost: %.2f", 122*costPercent/100, float64(costPercent)/100))

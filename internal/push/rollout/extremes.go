@@ -6,6 +6,8 @@ import (
 	"strings"
 )
 
+// No rule reads the extremes. The apply code of ledger version 3 stores them, and must keep its results.
+
 // maxBundledConfigCount bounds the configs in Baseline.BundledLowest, and those in Baseline.BundledHighest.
 const maxBundledConfigCount = 16
 
@@ -85,26 +87,6 @@ func decodeBundledConfigs(encoded Value) (configs []map[string]Value) {
 		configs = append(configs, decodeStatedValues(Value(line)))
 	}
 	return configs
-}
-
-// Extreme holds an earlier value of a key, with the values that other keys had beside it.
-type Extreme struct {
-	Values map[string]Value
-	// Rank is the index in Baseline.BundledLowest or Baseline.BundledHighest. It is 0 for a value without other keys.
-	Rank int
-}
-
-// ListExtremes returns each extreme of key. Those without other keys come first.
-func (b *Baseline) ListExtremes(key string) (extremes []Extreme) {
-	for _, value := range slices.Compact([]Value{"", b.Lowest, b.Highest})[1:] {
-		extremes = append(extremes, Extreme{Values: map[string]Value{key: value}})
-	}
-	for _, bundled := range slices.Compact([]Value{b.BundledLowest, b.BundledHighest}) {
-		for rank, config := range decodeBundledConfigs(bundled) {
-			extremes = append(extremes, Extreme{config, rank})
-		}
-	}
-	return extremes
 }
 
 // findZoneBaseline returns the baseline of the committed setting with the key and the zone of setting, or the zero value.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 )
@@ -94,7 +95,7 @@ func computeSizeLimit(config *spec.Config, hostCount, spareCount int) int {
 }
 
 // findLargestSize returns computeSizeLimit of a service's current config. With isCut, that is at least the size in
-// fleet.yaml: if each cut also lowered the load of the next, small steps could lower both without end.
+// each reference config: if each cut also lowered the load of the next, small steps could lower both without end.
 func findLargestSize(prepared *model.Prepared, service, hostCount, spareCount int, isCut bool) int {
 	config, _, err := prepared.ResolveEdit(service, spec.Edit{})
 	name := prepared.Snapshot.Services[service].Name
@@ -106,12 +107,10 @@ func findLargestSize(prepared *model.Prepared, service, hostCount, spareCount in
 	if !isCut {
 		return size
 	}
-	for _, extreme := range prepared.Snapshot.ListExtremeValues(name) {
-		extreme.IsHeld = true
-		if _, earlier, err := prepared.ResolveEdit(service, extreme.Edit); err == nil && extreme.Zone == "" {
-			// The hosts that a higher CPU cost needed were no headroom.
-			size = max(size, int(spec.Ratio(computeSizeLimit(earlier, hostCount, spareCount))*config.CPUCost/max(earlier.CPUCost, config.CPUCost, 1)))
-		}
+	fixEdits := append(prepared.Snapshot.ListBaselineEdits(name), snapshot.SelectEdits(prepared.Snapshot.GetLatestFix(name), "")...)
+	if fix, err := prepared.Snapshot.Config.Resolve(name, prepared.GetBaselineInferred(service), fixEdits...); err == nil {
+		// The hosts that a higher CPU cost needed were no headroom.
+		size = max(size, int(spec.Ratio(computeSizeLimit(&fix, hostCount, spareCount))*config.CPUCost/max(fix.CPUCost, config.CPUCost, 1)))
 	}
 	return max(size, computeSizeLimit(&baseline, hostCount, spareCount))
 }

@@ -60,6 +60,9 @@ type AssessmentPart struct {
 	// Unexercised lists the keys that are unverified unless another scenario exercises them.
 	Unexercised []UnverifiedKey `json:"unexercised,omitempty"`
 	Envelope    *spec.Envelope  `json:"envelope,omitempty"`
+	// FixedServices lists the first of FixedCount changed services for which the change improves a check by more than its margin.
+	FixedServices []string `json:"fixed_services,omitempty"`
+	FixedCount    int      `json:"fixed_count,omitempty"`
 	// Remedy is nil in a passing verdict.
 	Remedy *Remedy `json:"remedy,omitempty"`
 }

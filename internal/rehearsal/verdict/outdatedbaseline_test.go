@@ -2,6 +2,8 @@ package verdict_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -10,6 +12,11 @@ import (
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
+
+// isStoppedByEarlierSteps reports whether the change fails, or needs an approval because its baseline is outdated.
+func (r rehearsalResult) isStoppedByEarlierSteps() bool {
+	return len(r.failed) > 0 || slices.ContainsFunc(r.Unverified, func(key verdict.UnverifiedKey) bool { return strings.Contains(key.Reason, "baseline") })
+}
 
 func TestOutdatedBaselineOfOneKeyHidesNoStepsOfOthers(t *testing.T) {
 	const autoscaled = "services: {db: {autoscaler.enabled: true, autoscaler.min_hosts: 12, autoscaler.max_hosts: 12}}"
@@ -24,9 +31,9 @@ func TestOutdatedBaselineOfOneKeyHidesNoStepsOfOthers(t *testing.T) {
 		earlier.AppliedUnixMilli, earlier.Baseline.Set = 1, spec.Settings{test.key: spec.Value(test.baseline)}
 		pushed := deriveFleet(fleet, snapshot.Mix{Pushes: []snapshot.Push{earlier, newPush("db", "cpu_cost", "1.15")}})
 		result := rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {"+test.step+"}"), "surge-fleet")
-		testsupport.AssertEqual(t, "failure with "+name, len(result.failed) > 0 && result.hasNote(verdict.NoteEarlierSteps), true)
+		testsupport.AssertEqual(t, "failure or approval with "+name, result.isStoppedByEarlierSteps(), true)
 		result = rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {cpu_cost: 1.14}"), "surge-fleet")
-		testsupport.AssertEqual(t, "failures of an improvement with "+name, len(result.failed), 0)
+		testsupport.AssertEqual(t, "failure or approval of an improvement with "+name, result.isStoppedByEarlierSteps(), false)
 	}
 }
 
@@ -36,12 +43,12 @@ func TestStepsOfDifferentKeysAddUpBehindAnOutgrownMemoryLimit(t *testing.T) {
 		earlier := newPush("db", "memory_limit", "1")
 		earlier.AppliedUnixMilli, earlier.Baseline.Set = 1, spec.Settings{"memory_limit": baselineLimit}
 		pushed := deriveFleet(fleet, snapshot.Mix{Pushes: []snapshot.Push{earlier, newPush("db", "cpu_cost", "1.15")}})
-		return len(rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {replicas: 119}"), "surge-fleet").failed) > 0
+		return rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {replicas: 119}"), "surge-fleet").isStoppedByEarlierSteps()
 	}
 	if !isBlocked("1") {
 		t.Fatal("the step passes without an outgrown limit")
 	}
-	testsupport.AssertEqual(t, "failure with an outgrown limit", isBlocked("0.5"), true)
+	testsupport.AssertEqual(t, "failure or approval with an outgrown limit", isBlocked("0.5"), true)
 }
 
 func TestOnlyOutgrownKeysLeaveTheBaseline(t *testing.T) {
@@ -63,7 +70,19 @@ func TestOnlyOutgrownKeysLeaveTheBaseline(t *testing.T) {
 		pushed := derivePushes(fleet, earlier, newPush("db", "cpu_cost", "1.15"))
 		for step, isBlocked := range map[string]bool{"replicas: 119": test.isBlocked, "replicas: 121": false, "cpu_cost: 1.14": false, "drain_time: 4m": false} {
 			result := rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {"+step+"}"), "no-fault", "surge-fleet")
-			testsupport.AssertEqual(t, fmt.Sprint("failure of ", step, " with the baseline ", test.baseline), len(result.failed) > 0, isBlocked)
+			testsupport.AssertEqual(t, fmt.Sprint("failure or approval of ", step, " with the baseline ", test.baseline), result.isStoppedByEarlierSteps(), isBlocked)
 		}
+	}
+}
+
+func TestAFixReplacesAnOutgrownBaseline(t *testing.T) {
+	fleet := newCallerFleet(t, idleService, snapshottest.Service{HostCount: 120, CPU: 0.65, PeakMemory: 0.8}, "")
+	fix := newPush("db", "memory_limit", "1")
+	fix.AppliedUnixMilli, fix.Baseline.Set, fix.LatestFix = 1, spec.Settings{"memory_limit": "0.5"}, []snapshot.Push{{Edit: fix.Edit}}
+	for earlierCost, isBlocked := range map[string]bool{"1": false, "1.002": false, "1.15": true} {
+		pushed := derivePushes(fleet, fix, newPush("db", "cpu_cost", earlierCost))
+		result := rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {replicas: 119}"), "surge-fleet")
+		testsupport.AssertEqual(t, "failure after the cost "+earlierCost, len(result.failed) > 0, isBlocked)
+		testsupport.AssertEqual(t, "failure or approval after the cost "+earlierCost, result.isStoppedByEarlierSteps(), isBlocked)
 	}
 }

@@ -71,6 +71,8 @@ func TestARecordingOfAPushedSizeDoesNotMoveTheBaselineAtOnce(t *testing.T) {
 	push.AppliedUnixMilli = fleet.Snapshot.SampleTime(appliedSample).UnixMilli()
 	pushed := deriveFleet(fleet, snapshot.Mix{Pushes: []snapshot.Push{push}})
 	result := rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {replicas: 89}"), "surge-entry-points")
+	testsupport.AssertEqual(t, "failures of a further cut", len(result.failed), 1)
+	result = rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {cpu_cost: 1.001}"), "surge-entry-points")
 	testsupport.AssertEqual(t, "failure with earlier steps", len(result.failed) > 0 && result.hasNote(verdict.NoteEarlierSteps), true)
 }
 
