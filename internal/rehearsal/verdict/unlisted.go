@@ -1,0 +1,61 @@
+package verdict
+
+import (
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+)
+
+// The model truncates a list that exceeds max_backends. A real balancer may instead reject it and keep a stale one, whose hosts
+// the next scale-in removes. No run shows that, so the configs decide whether a service can outgrow its list.
+
+// checkUnlistedHosts returns, in a scenario without faults, a violation for each service that the change lets exceed max_backends by more hosts.
+func (e *Evaluation) checkUnlistedHosts() (violations []Violation) {
+	for index := 0; len(e.source.Faults) == 0 && index < len(e.effects.Services); index++ {
+		effect := &e.effects.Services[index]
+		if effect.After.MaxBackends == 0 {
+			continue
+		}
+		current := &scenario.Effect{Service: effect.Service}
+		before, after := e.countUnlistedHosts(current, effect.Before), e.countUnlistedHosts(effect, effect.After)
+		if limit := max(before, e.acceptedLimits[Subject{effect.Service, CheckUnlistedHosts}]); after > limit {
+			violations = append(violations, Violation{Check: CheckUnlistedHosts, Service: e.getServiceName(effect.Service), Control: before, Candidate: after, Limit: limit})
+		}
+	}
+	return truncate(violations, maxViolationCount/2)
+}
+
+// countUnlistedHosts returns by how many hosts the largest size of config exceeds its max_backends. effect has the edit that leads
+// to config. An autoscaler.max_hosts that twin only assumes does not count; the key is then unverified.
+func (e *Evaluation) countUnlistedHosts(effect *scenario.Effect, config *spec.Config) spec.Ratio {
+	size := config.Replicas
+	if config.Autoscaler.Enabled {
+		size = config.Autoscaler.MaxHosts
+		if assumesMaxHosts(e.prepared, effect) {
+			size = config.Autoscaler.MinHosts
+		}
+	}
+	if config.MaxBackends == 0 {
+		return 0
+	}
+	return convertCount(max(size-config.MaxBackends, 0))
+}
+
+// assumesMaxHosts reports whether neither the fleet nor the edit of effect states the service's autoscaler.max_hosts.
+func assumesMaxHosts(prepared *model.Prepared, effect *scenario.Effect) bool {
+	fleet := &prepared.Snapshot.Fleet
+	name := fleet.Services[effect.Service].Name
+	// Prepare has resolved the same layers, so there is no error.
+	values, _ := fleet.Config.ResolveValues(name, prepared.GetInferred(effect.Service), append(fleet.ListServiceEdits(name), effect.Edit)...)
+	origin := values["autoscaler.max_hosts"].Origin
+	return origin == spec.OriginInferred || origin == spec.OriginDefault
+}
+
+// describeUnknownGrowth returns a reason if edit limits the backends of a service whose largest size is unknown.
+func describeUnknownGrowth(prepared *model.Prepared, edit modelledEdit) string {
+	before, after := edit.Before.MaxBackends, edit.After.MaxBackends
+	if edit.builtInKey != "max_backends" || after == 0 || before > 0 && after > before || !edit.After.Autoscaler.Enabled || !assumesMaxHosts(prepared, edit.Effect) {
+		return ""
+	}
+	return "whenever the autoscaler exceeds the limit, callers may keep a stale list of its hosts; state autoscaler.max_hosts in fleet.yaml"
+}
