@@ -10,7 +10,7 @@ import (
 const maxAcceptanceCount = 20_000
 
 // acceptableChecks are the checks that measure an amount of harm.
-var acceptableChecks = []string{"failed_requests", "error_spike", "recovery", "churn", "oscillation", "cost"}
+var acceptableChecks = []string{"failed_requests", "error_spike", "recovery", "churn", "oscillation", "cost", "unlisted_hosts"}
 
 // Acceptance is a deliberate trade-off: it raises the limit of one check.
 type Acceptance struct {

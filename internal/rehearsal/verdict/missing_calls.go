@@ -23,14 +23,16 @@ func (e *Evaluation) listKeysWithMissingCalls() (unverified unverifiedList) {
 	for index := range e.effects.Groups {
 		group := &e.effects.Groups[index]
 		if group.Before.MissingCallShare == spec.One {
-			unverified.addKeys(e.getServiceName(group.Service), e.listEffectiveKeys(group), "calls.csv omits calls from or to the service")
+			unverified.addKeys(e.getServiceName(group.Service), e.listEffectiveKeys(group), formatReason("calls.csv omits calls from or to the service",
+				"at each fault of the service or of those callers and callees, more requests may fail than the runs show", remedyTelemetry))
 		} else if addsCalls(group) {
 			if downstream == nil {
 				downstream = e.mapDownstreamMissingCalls()
 			}
 			if missing := downstream[group.Service]; multiply(missing.share, computeCallIncrease(group)) > maxUnsimulatedLoad {
 				unverified.addKeys(e.getServiceName(group.Service), e.listEffectiveKeys(group),
-					fmt.Sprintf("it adds calls, and calls.csv understates those of %s, whose %s is %s", e.getServiceName(missing.service), spec.MissingCallShareKey, missing.share))
+					formatReason(fmt.Sprintf("it adds calls, and calls.csv understates those of %s, whose %s is %s", e.getServiceName(missing.service), spec.MissingCallShareKey, missing.share),
+						riskCalleeLoad, "rehearse on a recording that has all calls of that service"))
 			}
 		}
 	}

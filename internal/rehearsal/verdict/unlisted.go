@@ -57,5 +57,6 @@ func describeUnknownGrowth(prepared *model.Prepared, edit modelledEdit) string {
 	if edit.builtInKey != "max_backends" || after == 0 || before > 0 && after > before || !edit.After.Autoscaler.Enabled || !assumesMaxHosts(prepared, edit.Effect) {
 		return ""
 	}
-	return "whenever the autoscaler exceeds the limit, callers may keep a stale list of its hosts; state autoscaler.max_hosts in fleet.yaml"
+	return formatReason("the fleet does not state how far the service can grow",
+		"whenever it outgrows the limit, its callers may keep a stale host list, and fail requests", "state autoscaler.max_hosts in fleet.yaml")
 }

@@ -42,7 +42,7 @@ func (e *Evaluation) listKeysWithAssumedInputs() (unverified unverifiedList) {
 					return !slices.ContainsFunc(append(fleet.Config.ListAffectedKeys(key), key), func(name string) bool { return strings.HasPrefix(name, "autoscaler.") })
 				})
 			}
-			unverified.addKeys(e.getServiceName(group.Service), keys, fmt.Sprintf("the autoscaler reads the input %s, and %s", input, missing))
+			unverified.addKeys(e.getServiceName(group.Service), keys, formatReason(fmt.Sprintf("the autoscaler reads the input %s, and %s", input, missing), riskLateScaling, remedyTelemetry))
 		}
 	}
 	return unverified
@@ -52,7 +52,8 @@ func (e *Evaluation) listKeysWithAssumedInputs() (unverified unverifiedList) {
 func (e *Evaluation) listNarrowedUpgrades() (unverified unverifiedList) {
 	isRelative := slices.ContainsFunc(e.source.Faults, func(fault spec.Fault) bool { return fault.Services.IsRelative() })
 	if count := len(e.effects.Services); isRelative && count > 0 && count < len(e.effects.Targets) {
-		unverified.addKeys("", e.listLiveUpgradeKeys(), "faults on the changed services select only the edited ones; submit the upgrade as a change of its own")
+		unverified.addKeys("", e.listLiveUpgradeKeys(), formatReason("faults on the changed services select only the edited ones",
+			"at each such fault of another service, the new controller may fail more of its requests", "submit the upgrade as a change of its own"))
 	}
 	return unverified
 }
@@ -65,7 +66,7 @@ func (e *Evaluation) listUnfaithfulUpgrades(fidelity *Fidelity) (unverified unve
 	}
 	deviations := e.mapDeviations(fidelity)
 	for _, service := range slices.Sorted(maps.Keys(deviations)) {
-		unverified.addKeys(e.getServiceName(service), keys, "the replay does not follow the recording: "+deviations[service])
+		unverified.addKeys(e.getServiceName(service), keys, formatReason("the replay does not follow the recording: "+deviations[service], riskOverload, remedyFidelity))
 	}
 	return unverified
 }
