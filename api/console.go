@@ -58,18 +58,23 @@ type SectionKind string
 
 // The section kinds, in their order in a Summary.
 const (
-	SectionError    SectionKind = "error"
-	SectionEdits    SectionKind = "edits"
-	SectionHarm     SectionKind = "harm"
-	SectionFailure  SectionKind = "failure"
-	SectionRemedy   SectionKind = "remedy"
-	SectionEvidence SectionKind = "evidence"
-	SectionMissing  SectionKind = "missing"
+	SectionError         SectionKind = "error"
+	SectionEdits         SectionKind = "edits"
+	SectionHarm          SectionKind = "harm"
+	SectionFailure       SectionKind = "failure"
+	SectionRemedy        SectionKind = "remedy"
+	SectionEvidence      SectionKind = "evidence"
+	SectionOtherFailures SectionKind = "other_failures"
+	SectionMissing       SectionKind = "missing"
 )
 
 // RehearsalOverview is the body of GET /v1/rehearsals/{id}/summary: the Summary, and what only a cluster knows.
 type RehearsalOverview struct {
 	Summary
+	// Edits is set if the verdicts lack an edit or a long value. It has all of them, as has the Summary.
+	Edits []verdict.KeyEdit `json:"edits,omitempty"`
+	// Acceptances describes each entry of the change's `accept`.
+	Acceptances []string `json:"acceptances,omitempty"`
 	// Stages are those of the change. The last one repeats until every target host has the change.
 	Stages []spec.Stage `json:"stages"`
 	// ComingStages are those that a start would have, under the present policy and with the latest recording's hosts.
@@ -93,7 +98,17 @@ type Admission struct {
 	// Drift describes, by service, the drift that a new approval would cover. RefusalWithoutDrift says what else it would.
 	Drift               map[string]string `json:"drift,omitempty"`
 	RefusalWithoutDrift string            `json:"refusal_without_drift,omitempty"`
+	// ApprovalScope lists everything that a new approval would allow.
+	ApprovalScope []string `json:"approval_scope,omitempty"`
+	// Superseded describes LockingRollouts. ActiveRollout is the unfinished rollout of this same change.
+	Superseded    []RolloutSummary `json:"superseded,omitempty"`
+	ActiveRollout *RolloutSummary  `json:"active_rollout,omitempty"`
+	// State is the ExpectedStateParameter of an approval or a start that rests on this document.
+	State string `json:"state,omitempty"`
 }
+
+// ExpectedStateParameter is the query parameter that makes a request conditional on the State of an Admission or a RolloutSummary.
+const ExpectedStateParameter = "expected_state"
 
 // Disconnections names the nodes that the leader has lost. Each list is sorted.
 type Disconnections struct {

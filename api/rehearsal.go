@@ -96,12 +96,20 @@ type Rehearsal struct {
 	verdict.Assessment
 	// MissingRequired names the policy's scenarios that have no verdict.
 	MissingRequired []string `json:"missing_required"`
+	// OtherFailures holds those of MissingRequired that the change has failed on this snapshot in another rehearsal.
+	OtherFailures []OtherFailure `json:"other_failures,omitempty"`
 	// Verdicts are in the order of the requested scenarios.
 	Verdicts []Verdict `json:"verdicts"`
 	// Pending lists the requested scenarios that have no verdict.
 	Pending []PendingScenario `json:"pending,omitempty"`
 	// FirstFailureSeconds is the time from the submission until a failing verdict was saved, if one was.
 	FirstFailureSeconds *float64 `json:"first_failure_seconds,omitempty"`
+}
+
+// OtherFailure is a saved failing verdict, reduced to its first violation.
+type OtherFailure struct {
+	Scenario  string            `json:"scenario"`
+	Violation verdict.Violation `json:"violation"`
 }
 
 // PendingScenario is the progress of a scenario without a verdict.

@@ -32,6 +32,21 @@ const (
 // IsFinal reports whether a rollout with this status has ended.
 func (s RolloutStatus) IsFinal() bool { return s != RolloutRunning && s != RolloutHalted }
 
+// Phase is a rollout's status together with its direction, its wait and its catch-up.
+type Phase string
+
+// The phases besides the values of RolloutStatus.
+const (
+	PhaseWaiting         Phase = "waiting"
+	PhaseRollingBack     Phase = "rolling back"
+	PhaseRollbackWaiting Phase = "rollback waiting"
+	PhaseRollbackHalted  Phase = "rollback halted"
+	PhaseCatchingUp      Phase = "catching up"
+	PhaseCatchUpWaiting  Phase = "catch-up waiting"
+	PhaseCatchUpHalted   Phase = "catch-up halted"
+	PhaseCatchUpFailed   Phase = "catch-up failed"
+)
+
 // Direction says whether stages apply a change or remove it.
 type Direction string
 
@@ -54,6 +69,10 @@ type RolloutSummary struct {
 	ID        string        `json:"id,omitempty"`
 	Status    RolloutStatus `json:"status,omitempty"`
 	Direction Direction     `json:"direction"`
+	// Phase refines Status for display: see the Phase constants.
+	Phase Phase `json:"phase,omitempty"`
+	// State changes with the outcome, the direction, the halts and each failure of a catch-up. See ExpectedStateParameter.
+	State string `json:"state,omitempty"`
 	// Reason says why the rollout was reversed or aborted.
 	Reason string `json:"reason,omitempty"`
 	// WaitingFor says what keeps the next stage from starting, other than a bake or a halt.
@@ -82,8 +101,10 @@ type RolloutSummary struct {
 type Rollout struct {
 	RolloutSummary
 	RolloutProgress
-	Stages []RolloutStage `json:"stages"`
-	Edits  []KeyEdit      `json:"edits,omitempty"`
+	// NextStep says when or whether hosts change next.
+	NextStep string         `json:"next_step,omitempty"`
+	Stages   []RolloutStage `json:"stages"`
+	Edits    []KeyEdit      `json:"edits,omitempty"`
 	// Approval is the one that the start consumed.
 	Approval *Approval `json:"approval,omitempty"`
 }

@@ -40,6 +40,8 @@ type Scan struct {
 	ID      string `json:"id"`
 	Service string `json:"service,omitempty"`
 	SearchState
+	// Outdated says what has changed since the start of the scan, whose findings may then no longer hold.
+	Outdated string `json:"outdated,omitempty"`
 	// Faults were injected into ProbedCount of ServiceCount services.
 	ServiceCount int `json:"service_count"`
 	ProbedCount  int `json:"probed_count"`

@@ -32,6 +32,8 @@ type Status struct {
 	// LostChunkCount counts the chunks of stored snapshots that no server has.
 	LostChunkCount int `json:"lost_chunk_count,omitempty"`
 	HostDifferences
+	// Warnings is the result of ListWarnings.
+	Warnings []Warning `json:"warnings,omitempty"`
 	// Error is set if the cluster has no leader.
 	Error *Error `json:"error,omitempty"`
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -36,7 +37,7 @@ func (r *reportFiles) printRehearsal(command *cobra.Command, cluster *client.Cli
 		return spec.Errorf("", 0, "report of rehearsal %s: %v", result.ID, err)
 	}
 	writeText := func(output io.Writer) {
-		writeRehearsal(output, result)
+		writeRehearsal(output, completeEdits(command.Context(), cluster, result))
 		writeNextStep(command.Context(), output, cluster, result)
 	}
 	if err := printResult(command, result, writeText); err != nil {
@@ -77,6 +78,19 @@ func writeReport(path string, result api.Rehearsal, render func(api.Rehearsal) [
 	return os.WriteFile(path, render(result), 0o644)
 }
 
+// completeEdits adds the edits that the verdicts omit. If the cluster does not answer, the report counts them instead.
+func completeEdits(ctx context.Context, cluster *client.Client, result api.Rehearsal) api.Rehearsal {
+	if cluster == nil || report.HasAllEdits(result.Assessment) {
+		return result
+	}
+	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
+	defer cancel()
+	if overview, err := cluster.GetRehearsalOverview(ctx, result.ID); err == nil && len(overview.Edits) > 0 {
+		result.Edits, result.EditCount = overview.Edits, len(overview.Edits)
+	}
+	return result
+}
+
 func writeRehearsal(output io.Writer, result api.Rehearsal) {
 	fmt.Fprintf(output, "%s", report.RenderText(result))
 }
@@ -108,7 +122,7 @@ func describeAdmission(ctx context.Context, cluster *client.Client, id string) s
 	}
 	refusal := "A rollout cannot start yet: " + admission.Refusal
 	if admission.NeedsApproval {
-		return fmt.Sprintf("%s\nNext: twin approve %s --reason TEXT", refusal, id)
+		return fmt.Sprintf("%s\nAn approval allows:\n  %s\nNext: twin approve %s --reason TEXT", refusal, strings.Join(admission.ApprovalScope, "\n  "), id)
 	}
 	return refusal
 }

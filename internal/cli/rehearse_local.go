@@ -13,6 +13,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
+	"github.com/kobaltline/twin/internal/rehearsal/report"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
@@ -87,6 +88,7 @@ func (l *localRehearsal) run(command *cobra.Command) api.Rehearsal {
 	})
 	result := collectLocalVerdicts(l.scenarios, &verdictsByDigest)
 	result.AddPreviousValues(l.fleet.Snapshot.Config.RemovePreviousSecrets(request.Change))
+	result.Edits = report.SortEdits(&l.fleet.Snapshot.Config, result.Edits)
 	result.Change, result.ChangeName, result.Snapshot = request.Change.Digest(), request.Change.Name, l.fleet.Snapshot.ID
 	result.Priority, result.SubmittedAt, result.ElapsedSeconds = request.Priority, l.startTime, time.Since(l.startTime).Seconds()
 	if ctx.Err() != nil {

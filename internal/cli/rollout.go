@@ -173,22 +173,21 @@ func newRolloutResumeCommand() *cobra.Command {
 }
 
 func writeRolloutList(output io.Writer, list api.RolloutList) {
-	fmt.Fprintln(output, "ID\tSTATUS\tDIRECTION\tCHANGE\tSTAGES\tUPDATED\tSTARTED\tBY")
+	fmt.Fprintln(output, "ID\tSTATUS\tDIRECTION\tCHANGE\tSTAGES\tUPDATED\tSTARTED\tBY\tPHASE")
 	for _, r := range list.Rollouts {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%.40s\t%d\t%d/%d\t%s\t%s\n", r.ID, r.Status, r.Direction, cmp.Or(r.ChangeName, r.Change),
-			r.StageCount, r.UpdatedHostCount, r.TargetHostCount, r.StartedAt.Format(time.RFC3339), r.StartedBy)
+		fmt.Fprintf(output, "%s\t%s\t%s\t%.40s\t%d\t%d/%d\t%s\t%s\t%s\n", r.ID, r.Status, r.Direction, cmp.Or(r.ChangeName, r.Change),
+			r.StageCount, r.UpdatedHostCount, r.TargetHostCount, r.StartedAt.Format(time.RFC3339), r.StartedBy, r.Phase)
 	}
 }
 
 func writeRollout(output io.Writer, r api.Rollout) {
 	fmt.Fprintf(output, "Rollout:\t%s\nStatus:\t%s (%s)\nChange:\t%s (rehearsal %s, snapshot %.12s)\nUpdated:\t%d of %d hosts, %d unhealthy\n",
 		r.ID, r.Status, r.Direction, cmp.Or(r.ChangeName, r.Change), r.Rehearsal, r.Snapshot, r.UpdatedHostCount, r.TargetHostCount, r.UnhealthyHostCount)
-	const maxEditCount = 10
-	for _, edit := range r.Edits[:min(len(r.Edits), maxEditCount)] {
-		fmt.Fprintf(output, "Edit:\t%v\n", edit)
+	if r.Phase != "" {
+		fmt.Fprintf(output, "Phase:\t%s\nNext step:\t%s\n", r.Phase, r.NextStep)
 	}
-	if len(r.Edits) > maxEditCount {
-		fmt.Fprintf(output, "\tand %d more, which --json lists\n", len(r.Edits)-maxEditCount)
+	for _, edit := range r.Edits {
+		fmt.Fprintf(output, "Edit:\t%v\n", edit)
 	}
 	if r.Approval != nil {
 		fmt.Fprintf(output, "Approved by:\t%s: %q\n", r.Approval.ApprovedBy, r.Approval.Reason)

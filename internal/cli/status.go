@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"time"
 
-	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/kobaltline/twin/api"
@@ -31,39 +29,14 @@ func newStatusCommand() *cobra.Command {
 	}
 }
 
-func writeDisconnected(output io.Writer, noun string, count int, names []string) {
-	if count == 0 {
-		return
-	}
-	names = names[:min(len(names), maxStatusHostCount)]
-	fmt.Fprintf(output, "\nDISCONNECTED: %s: %s", english.Plural(count, noun, ""), strings.Join(names, ", "))
-	if count > len(names) {
-		fmt.Fprintf(output, " and %d more", count-len(names))
-	}
-	fmt.Fprintln(output)
-}
-
 func writeStatus(output io.Writer, status api.Status) {
 	fmt.Fprintf(output, "Leader: %s\n\nSERVER\tSTATE\tTERM\tAPPLIED\tWAITING FOR\n", cmp.Or(status.Leader, "none"))
 	for _, replica := range status.Replicas {
 		fmt.Fprintf(output, "%s\t%s\t%d\t%d\t%s\n", replica.Address, replica.State, replica.Term, replica.AppliedIndex, cmp.Or(replica.WaitingFor, "-"))
 	}
-	for _, halt := range status.Halts {
-		fmt.Fprintf(output, "\nHALTED: %d of %d agents have confirmed %s\n", halt.ConfirmedCount, halt.AgentCount, formatHalt(halt.Halt))
-	}
-	writeDisconnected(output, "worker", len(status.Disconnected.Workers), status.Disconnected.Workers)
-	writeDisconnected(output, "relay", len(status.Disconnected.Relays), status.Disconnected.Relays)
-	writeDisconnected(output, "agent", status.Disconnected.HostCount, status.Disconnected.Hosts)
-	if count := len(status.DuplicateHosts); count > 0 {
-		fmt.Fprintf(output, "\nDUPLICATE: %d host names, such as %q, have a second agent, which gets no permit\n", count, status.DuplicateHosts[0])
-	}
-	if count := len(status.ExpiringCertificates); count > 0 {
-		first := status.ExpiringCertificates[0]
-		fmt.Fprintf(output, "\nRENEW: %d certificates expire within 30 days, first that of %s %q at %s\n",
-			count, first.Role, first.Name, first.ExpiresAt.Format(time.RFC3339))
-	}
-	if status.LostChunkCount > 0 {
-		fmt.Fprintf(output, "\nLOST: no server has %d snapshot chunks; upload their snapshots again, or delete them\n", status.LostChunkCount)
+	// A leader of an earlier release sends no Warnings.
+	for _, warning := range status.ListWarnings() {
+		fmt.Fprintf(output, "\n%s: %s\n", strings.ToUpper(warning.Kind), warning.Message)
 	}
 	if status.Error != nil {
 		fmt.Fprintf(output, "\n%s\n", status.Error.Message)
@@ -89,10 +62,4 @@ func writeStatus(output io.Writer, status api.Status) {
 		fmt.Fprintf(output, "%s\t%d\n", relay.Address, relay.HostCount)
 	}
 	writeHostDifferences(output, status.HostDifferences, maxStatusHostCount)
-	for _, alarm := range status.Alarms {
-		fmt.Fprintf(output, "\nALARM: the gate is closed for change %.12s: %s\n", alarm.Change, alarm.Message)
-	}
-	for _, quarantine := range status.Quarantines {
-		fmt.Fprintf(output, "\nQUARANTINED: controller %.12s: %s\n", quarantine.ControllerDigest, quarantine.Message)
-	}
 }

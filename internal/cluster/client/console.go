@@ -28,3 +28,8 @@ func (c *Client) CreateSignInLink(ctx context.Context) (link SignInLink, err err
 	}
 	return link, err
 }
+
+// GetRehearsalOverview returns the summary of a rehearsal.
+func (c *Client) GetRehearsalOverview(ctx context.Context, id string) (api.RehearsalOverview, error) {
+	return Call[api.RehearsalOverview](ctx, c, http.MethodGet, "/v1/rehearsals/"+EscapeSegment(id)+"/summary", nil)
+}

@@ -1,17 +1,17 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/report"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -23,7 +23,7 @@ func (l *leaderState) readDecodedRehearsal(ctx context.Context, id string) (api.
 	}
 	rehearsal := api.Rehearsal{
 		RehearsalSummary: document.RehearsalSummary, Assessment: document.Assessment, MissingRequired: document.MissingRequired,
-		Verdicts: make([]api.Verdict, len(document.Verdicts)),
+		OtherFailures: document.OtherFailures, Verdicts: make([]api.Verdict, len(document.Verdicts)),
 	}
 	for index, encoded := range document.Verdicts {
 		if err := json.Unmarshal(encoded, &rehearsal.Verdicts[index]); err != nil {
@@ -38,18 +38,21 @@ func (l *leaderState) getRehearsalOverview(r *http.Request) (overview api.Rehear
 	if err != nil {
 		return overview, err
 	}
+	err = l.addChangeContext(r.Context(), &rehearsal, &overview)
+	if overview.Edits != nil {
+		rehearsal.Edits, rehearsal.EditCount = overview.Edits, len(overview.Edits)
+	}
 	overview.Summary = report.SummarizeRehearsal(rehearsal)
-	err = l.addChangeContext(r.Context(), rehearsal.ID, &overview)
 	return overview, err
 }
 
-// addChangeContext fills in the stages, the end of the recording and the callers.
-func (l *leaderState) addChangeContext(ctx context.Context, rehearsalID string, overview *api.RehearsalOverview) error {
+// addChangeContext fills in the fields of overview that need the change or its snapshot.
+func (l *leaderState) addChangeContext(ctx context.Context, rehearsal *api.Rehearsal, overview *api.RehearsalOverview) error {
 	var change *spec.Change
 	var stored ledger.Snapshot
 	var policy *decodedPolicy
 	err := l.ledger.ReadLocal(func(view *ledger.View) error {
-		record, err := readRehearsal(view, rehearsalID)
+		record, err := readRehearsal(view, rehearsal.ID)
 		if err == nil {
 			stored, _ = view.GetSnapshot(record.Snapshot)
 			change, err = record.decodeChange()
@@ -64,14 +67,42 @@ func (l *leaderState) addChangeContext(ctx context.Context, rehearsalID string, 
 	}
 	overview.Stages, overview.RecordingEnd = change.GetStages(), stored.RecordingEnd
 	overview.ComingStages = l.hub.PreviewStages(change, &policy.Policy)
+	verdicts := make([]verdict.Verdict, len(rehearsal.Verdicts))
+	for index := range verdicts {
+		verdicts[index] = rehearsal.Verdicts[index].Verdict
+	}
+	overview.Acceptances = report.ListAcceptances(change.Accept, verdicts)
 	if stored.ID == "" {
 		return nil
 	}
 	topology, err := l.topologies.getTopology(ctx, stored.ID)
-	if err == nil {
-		overview.Callers = listUnchangedCallers(&topology.Fleet, change.Services)
+	if err != nil {
+		return err
+	}
+	overview.Callers = listUnchangedCallers(&topology.Fleet, change.Services)
+	if !report.HasAllEdits(rehearsal.Assessment) {
+		overview.Edits, err = l.listAllEdits(ctx, topology, change)
 	}
 	return err
+}
+
+// listAllEdits resolves the edits of change on topology, without the values that are secret there or in the newest recording.
+func (l *leaderState) listAllEdits(ctx context.Context, topology *snapshot.Snapshot, change *spec.Change) ([]verdict.KeyEdit, error) {
+	fleet, configError := l.getRedactionConfig(ctx)
+	resolved, err := l.resolveEdits(ctx, topology, change)
+	if err = cmp.Or(err, configError); err != nil {
+		return nil, err
+	}
+	var assessment verdict.Assessment
+	absent := new(spec.Value(""))
+	for _, edit := range resolved.Describe(&topology.Config) {
+		assessment.Edits = append(assessment.Edits, verdict.KeyEdit{
+			Service: edit.Service, Zone: edit.Zone, Key: edit.Key, Old: *cmp.Or(edit.Old, absent), New: *cmp.Or(edit.New, absent),
+		})
+	}
+	assessment.AddPreviousValues(change)
+	assessment.RedactEdits(fleet)
+	return report.SortEdits(&topology.Config, assessment.Edits), nil
 }
 
 func listUnchangedCallers(fleet *snapshot.Fleet, changed spec.ServiceSet) (callers []string) {
@@ -86,40 +117,4 @@ func listUnchangedCallers(fleet *snapshot.Fleet, changed spec.ServiceSet) (calle
 	}
 	slices.Sort(callers)
 	return slices.Compact(callers)
-}
-
-// getAdmission makes the checks of a start that need no rehearsal. It changes nothing.
-func (l *leaderState) getAdmission(r *http.Request) (*api.Admission, error) {
-	admission := &api.Admission{}
-	attempt, err := l.newStartAttempt(r.Context(), api.RolloutRequest{Rehearsal: r.PathValue("id")})
-	if err == nil {
-		err = attempt.checkAdmission(r.Context(), admission)
-	}
-	if errors.Is(err, ledger.ErrGateRefused) || api.HasCode(err, api.CodeGateRefused) {
-		admission.Refusal, err = err.Error(), nil
-	}
-	return admission, err
-}
-
-func (a *startAttempt) checkAdmission(ctx context.Context, admission *api.Admission) error {
-	recording, err := a.resolveStart(ctx)
-	if err != nil {
-		return err
-	}
-	return a.ledger.ReadLocal(func(view *ledger.View) error {
-		if err := a.listApprovalReasons(view, recording); err != nil {
-			return err
-		}
-		described := view.DescribeAdmission(a.start, time.Now())
-		admission.NeedsApproval, admission.LockingRollouts = described.NeedsApproval, described.LockingRollouts
-		admission.Approval = (*api.Approval)(described.Approval)
-		if len(a.start.Drift) > 0 {
-			withoutDrift := a.start
-			admission.Drift, withoutDrift.Drift = a.start.Drift, nil
-			if err := view.CheckAdmission(&withoutDrift, time.Now()); err != nil {
-				admission.RefusalWithoutDrift = err.Error()
-			}
-		}
-		return view.CheckAdmission(&a.start, time.Now())
-	})
 }

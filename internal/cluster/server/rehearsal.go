@@ -16,6 +16,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/report"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -33,6 +34,7 @@ type rehearsalDocument struct {
 	api.RehearsalSummary
 	verdict.Assessment
 	MissingRequired     []string              `json:"missing_required"`
+	OtherFailures       []api.OtherFailure    `json:"other_failures,omitempty"`
 	Verdicts            []json.RawMessage     `json:"verdicts"`
 	Pending             []api.PendingScenario `json:"pending,omitempty"`
 	FirstFailureSeconds *float64              `json:"first_failure_seconds,omitempty"`
@@ -148,6 +150,9 @@ func (r *rehearsalRecord) buildDocument(
 			document.MissingRequired = append(document.MissingRequired, required[index].Name)
 		}
 	}
+	if document.OtherFailures, err = r.listOtherFailures(view, required); err != nil {
+		return document, err
+	}
 	assessment, err := r.assessVerdicts(encodedVerdicts)
 	// The assessment has the edits of every verdict, so they are parsed only if it has a secret.
 	if assessment.RedactEdits(fleet) {
@@ -157,8 +162,32 @@ func (r *rehearsalRecord) buildDocument(
 	}
 	if len(document.Pending) == 0 {
 		document.Assessment = assessment
+		document.Edits = report.SortEdits(fleet, assessment.Edits)
 	}
 	return document, err
+}
+
+// listOtherFailures returns the required scenarios that r does not request, and that its change has failed on its snapshot.
+func (r *rehearsalRecord) listOtherFailures(view *ledger.View, required scenarioSet) (failures []api.OtherFailure, err error) {
+	if !r.isPartial(required) {
+		return nil, nil
+	}
+	verdicts := view.GetVerdicts(r.Change, r.Snapshot)
+	for _, requested := range r.Scenarios {
+		delete(verdicts, requested.Digest)
+	}
+	for index := range required {
+		saved := verdicts[required[index].Digest]
+		if saved.Result != ledger.ResultFail {
+			continue
+		}
+		var decoded verdict.Verdict
+		if err := json.Unmarshal(saved.Canonical, &decoded); err != nil {
+			return nil, api.Errorf(api.CodeInternal, "decode the verdict of scenario %s: %v", required[index].Name, err)
+		}
+		failures = append(failures, api.OtherFailure{Scenario: required[index].Name, Violation: append(decoded.Violations, verdict.Violation{})[0]})
+	}
+	return failures, nil
 }
 
 func (r *rehearsalRecord) assessVerdicts(encodedVerdicts [][]byte) (verdict.Assessment, error) {

@@ -45,6 +45,7 @@ func summarizeRollout(view *ledger.View, r *rollout.Rollout) api.RolloutSummary 
 	if r.HasEnded() {
 		summary.Status = api.RolloutStatus(r.Outcome)
 	}
+	addPhase(&summary, r)
 	return summary
 }
 
@@ -65,6 +66,7 @@ func (s *Server) describeRollout(ctx context.Context, id string, includeHosts bo
 			return err
 		}
 		document.RolloutProgress = s.hub.DescribeProgress(view, r, &policy.Policy)
+		document.NextStep = describeNextStep(&document, r)
 		for _, stage := range view.ListStages(id) {
 			entry := api.RolloutStage{
 				Index: stage.Index, Direction: api.GetDirection(stage.IsReverse), Budget: stage.Budget, HostCount: stage.HostCount,

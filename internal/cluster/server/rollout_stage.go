@@ -124,7 +124,7 @@ func (g *stageGate) haltRollout(ctx context.Context, r *rollout.Rollout, request
 	if waitingFor = rollout.WaitingForOperator + cause; r.WaitingFor != waitingFor {
 		return waitingFor, nil
 	}
-	_, err = g.ledger.SaveHalt(ctx, rollout.HaltRecord{ID: "gate-" + rand.Text(), Rollout: r.ID, CreatedBy: gateSubmitter})
+	err = g.ledger.SaveExplainedHalt(ctx, rollout.HaltRecord{ID: "gate-" + rand.Text(), Rollout: r.ID, CreatedBy: gateSubmitter}, cause)
 	if err == nil {
 		g.updateQueue(func() { request.repeatedAt = time.Time{} })
 	}

@@ -36,6 +36,8 @@ type startAttempt struct {
 	rehearsedEdits      mix.Edits
 	rehearsedSnapshotID string
 	start               ledger.RolloutStart
+	// checkState refuses a conditional request whose state has changed.
+	checkState func() error
 }
 
 func (l *leaderState) startRollout(r *http.Request) (api.Rollout, error) {
@@ -53,6 +55,10 @@ func (l *leaderState) startRollout(r *http.Request) (api.Rollout, error) {
 	}
 	a, err := l.newStartAttempt(ctx, request)
 	if err != nil {
+		return api.Rollout{}, err
+	}
+	a.checkState = func() error { return l.checkAdmissionState(r, request.Rehearsal) }
+	if err := a.checkState(); err != nil {
 		return api.Rollout{}, err
 	}
 	a.start.Definition.ID, a.start.Definition.StartedBy = id, getCaller(r).Name
@@ -170,6 +176,9 @@ func (a *startAttempt) passGate(ctx context.Context) error {
 	}
 	if errors.Is(err, ledger.ErrGateRefused) && len(rehearsals) > 0 {
 		return api.Errorf(api.CodeGateRefused, "rehearsal %s, with the current config and the newest recording: %v", strings.Join(rehearsals, " and "), err)
+	}
+	if err == nil && a.request.Supersede {
+		err = a.checkState() // A superseded rollout may have been halted or reversed during the rehearsal.
 	}
 	if err != nil || a.request.DryRun {
 		return err

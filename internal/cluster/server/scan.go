@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -34,7 +35,7 @@ func (l *leaderState) startScan(r *http.Request) (any, error) {
 	}
 	record := ledger.Search{
 		Kind: scanKind, ID: getRequestID(r)[:rehearsalIDLength], Caller: getCaller(r).Name, Subject: request.Service,
-		InputKey: fmt.Sprintf("%s %d", pinned.ID, policy.revision), TimeLimitSeconds: request.TimeLimitSeconds,
+		InputKey: formatScanInputKey(pinned.ID, policy), TimeLimitSeconds: request.TimeLimitSeconds,
 	}
 	initial := api.Scan{ID: record.ID, Service: request.Service, SearchState: search.NewState(pinned.ID), Findings: []api.Finding{}}
 	return l.startSearch(r.Context(), record, initial)
@@ -65,9 +66,51 @@ func (l *leaderState) executeScan(record ledger.Search, saved ledger.SearchConte
 // getScan takes the ID "latest" for the most recently requested scan of the whole fleet.
 func (l *leaderState) getScan(r *http.Request) (any, error) {
 	id := r.PathValue("id")
-	document, err := l.waitForSearch(r, scanKind, func(scan ledger.Search) bool { return scan.ID == id || id == "latest" && scan.Subject == "" })
-	if document == nil && err == nil {
+	var inputKey string
+	document, err := l.waitForSearch(r, scanKind, func(scan ledger.Search) bool {
+		inputKey = scan.InputKey
+		return scan.ID == id || id == "latest" && scan.Subject == ""
+	})
+	if err != nil {
+		return nil, err
+	}
+	if document == nil {
 		return nil, api.Errorf(api.CodeNotFound, "there is no scan %.80q; start one with `twin scan`", id)
 	}
-	return document, err
+	var scan api.Scan
+	encoded, err := json.Marshal(document)
+	if err := cmp.Or(err, json.Unmarshal(encoded, &scan)); err != nil {
+		return nil, err
+	}
+	scan.Outdated = l.describeScanInputChange(r.Context(), scan.Snapshot, inputKey)
+	return scan, nil
+}
+
+func formatScanInputKey(snapshotID string, policy *decodedPolicy) string {
+	return fmt.Sprintf("%s %d", snapshotID, policy.revision)
+}
+
+// describeScanInputChange returns "" only if a new scan would have the same input as the one of snapshotID and inputKey.
+func (l *leaderState) describeScanInputChange(ctx context.Context, snapshotID, inputKey string) (change string) {
+	pinned, err := l.pinCommitted(ctx)
+	if err == nil {
+		err = l.ledger.ReadLocal(func(view *ledger.View) error {
+			policy, err := l.readPolicy(view)
+			scanned, _ := view.GetSnapshot(snapshotID)
+			switch {
+			case err != nil || formatScanInputKey(pinned.ID, policy) == inputKey:
+			case cmp.Or(scanned.Parent, scanned.ID) != pinned.recordingID:
+				change = "another recording is now the newest"
+			case snapshotID != pinned.ID:
+				change = "the config has changed since"
+			default:
+				change = "the policy has changed since"
+			}
+			return err
+		})
+	}
+	if err != nil {
+		return fmt.Sprintf("the current config is unknown: %v", err)
+	}
+	return change
 }

@@ -59,6 +59,7 @@ func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
 	if status.Alarms, status.Quarantines, err = s.listNondeterminism(); err != nil && status.Error == nil {
 		status.Error = api.ConvertError(err)
 	}
+	status.Warnings = status.ListWarnings()
 	writeJSON(w, http.StatusOK, status)
 }
 

@@ -43,7 +43,7 @@ func TestRehearsalPageShowsThePolicysStagesAndTheAcceptedScenarios(t *testing.T)
 		"accept: [{service: catalog, check: cost, up_to: 10, scenarios: [calm]}]}")
 	c.loadURL(c.cluster.WebURL + "/#/rehearsals/" + c.rehearseSample("fast", 0).ID)
 	c.waitForText("[aria-label='What changes']", "stages of 1 host (bake 7\u00a0min)")
-	c.waitForText("[aria-label='What changes']", "up to 10 in calm")
+	c.waitForText("[aria-label='What changes']", "up to 10.0 host-hours in calm")
 }
 
 func TestRolloutPageKeepsSpacesAndWarnsOfLaterHalts(t *testing.T) {
@@ -79,8 +79,8 @@ func TestBannerReportsAHaltThatCommitsLate(t *testing.T) {
 	tab.waitForText(".banner", "The halt of all rollouts has committed")
 }
 
-// startAgent runs a host of the service catalog, and returns the path of its config file.
-func (c consoleTest) startAgent(arguments ...string) string {
+// startAgent runs a host of the service catalog with an empty disk.
+func (c consoleTest) startAgent(arguments ...string) (process *localcluster.Process, configPath string) {
 	directory := c.t.TempDir()
 	relay, agent := c.cluster.ListProcesses(pki.RoleRelay)[0], &localcluster.Process{Role: pki.RoleAgent, LogPath: filepath.Join(directory, "log")}
 	agent.Argv = append([]string{
@@ -89,7 +89,7 @@ func (c consoleTest) startAgent(arguments ...string) string {
 	}, arguments...)
 	testsupport.RequireNoError(c.t, agent.Start())
 	c.t.Cleanup(agent.Kill)
-	return filepath.Join(directory, "config.json")
+	return agent, filepath.Join(directory, "config.json")
 }
 
 func TestEvidenceIsShownAsUnmeasuredUntilItIsDue(t *testing.T) {

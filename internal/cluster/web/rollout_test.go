@@ -140,7 +140,7 @@ func TestOperatorApprovesStartsResumesAndRevertsByKeyboard(t *testing.T) {
 	c.waitForCount("[aria-label=Stages] tbody tr", 3)
 	c.waitForText("[aria-label=Edits] td:last-child", "18")
 	c.waitForText("[aria-label=Stages]", "Still to come")
-	c.waitForText(".statistics", "\u00a0min")
+	c.waitForText(".statistics", "in 29m")
 	c.activateByKeyboard("Show 1 host")
 	c.waitForCount(".hosts li", 1)
 	c.checkAppearance("rollout-running")

@@ -1,52 +1,27 @@
 package report
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
+	"strings"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
-const maxAssessmentLines = 8
-
-// groupByService returns one line for each distinct text, with the services that have it.
+// groupByService returns one line for each distinct text, with all services that have it.
 func groupByService[T any](items []T, describe func(T) (service, text string)) (lines []string) {
 	var texts []string
 	servicesByText := map[string][]string{}
 	for _, item := range items {
 		service, text := describe(item)
-		if !slices.Contains(texts, text) {
+		if servicesByText[text] == nil {
 			texts = append(texts, text)
 		}
 		servicesByText[text] = append(servicesByText[text], service)
 	}
 	for _, text := range texts {
-		lines = append(lines, formatNames(servicesByText[text])+": "+text)
-	}
-	return lines
-}
-
-func limitLines(lines []string) []string {
-	if len(lines) <= maxAssessmentLines {
-		return lines
-	}
-	return append(lines[:maxAssessmentLines], fmt.Sprintf("and %d more; see the JSON result", len(lines)-maxAssessmentLines))
-}
-
-// ListEdits describes the change's keys with their old and new values.
-func ListEdits(assessment verdict.Assessment) []string {
-	lines := limitLines(groupByService(assessment.Edits, func(edit verdict.KeyEdit) (service, text string) {
-		text = fmt.Sprintf("%s %s -> %s", edit.Key, cmp.Or(edit.Old, "(not stated)"), cmp.Or(edit.New, "(unset)"))
-		if edit.Zone != "" {
-			text += " in zone " + edit.Zone
-		}
-		return cmp.Or(edit.Service, "all services"), text
-	}))
-	if omittedCount := assessment.EditCount - len(assessment.Edits); omittedCount > 0 {
-		lines = append(lines, fmt.Sprintf("edits that are not listed: %d", omittedCount))
+		lines = append(lines, strings.Join(servicesByText[text], ", ")+": "+text)
 	}
 	return lines
 }
@@ -66,13 +41,17 @@ func DescribeEvidence(assessment verdict.Assessment) (lines []string) {
 				envelope.CPUCost, envelope.StartupTime),
 			"The live stages reverse the rollout if they measure more, or if hosts fail. They cannot see wrong output.")
 	}
-	unverified := groupByService(assessment.Unverified, func(key verdict.UnverifiedKey) (service, text string) {
-		return key.Service, key.Key + ": " + key.Reason
-	})
-	if len(unverified) > 0 {
-		lines = append(append(lines, limitLines(unverified)...), "A rollout needs an operator's approval.")
+	if unverified := ListUnverified(assessment.Unverified); len(unverified) > 0 {
+		lines = append(append(lines, unverified...), "A rollout needs an operator's approval.")
 	}
 	return lines
+}
+
+// ListUnverified returns one line for each key and reason.
+func ListUnverified(keys []verdict.UnverifiedKey) []string {
+	return groupByService(keys, func(key verdict.UnverifiedKey) (service, text string) {
+		return key.Service, key.Key + ": " + key.Reason
+	})
 }
 
 // listRemedies returns what to add to the change file, so that a failed change passes.
@@ -88,7 +67,7 @@ func listRemedies(rehearsal api.Rehearsal) (sections []api.SummarySection) {
 		entries = append(entries, fmt.Sprintf("{service: %q, check: %s, up_to: %s}", acceptance.Service, acceptance.Check, acceptance.UpTo))
 	}
 	if len(entries) > 0 {
-		addRemedy("If the harm is deliberate, list it under accept; that needs an approval", limitLines(entries)...)
+		addRemedy("If the harm is deliberate, list it under accept; that needs an approval", entries...)
 	}
 	return sections
 }

@@ -24,7 +24,7 @@ type harmPhrase struct {
 var harmPhrases = []harmPhrase{
 	{verdict.CheckFailedRequests, "%s of its requests fail, instead of %s"},
 	{verdict.CheckRecovery, "%s of its requests still fail in the last 30 minutes, instead of %s"},
-	{verdict.CheckErrorSpike, "%s of its requests fail in the worst five minutes, instead of %s"},
+	{verdict.CheckErrorSpike, "%s of its requests fail in one of its three worst five-minute periods, instead of %s in the period of equal rank"},
 	{verdict.CheckChurn, "repair restarts or reimages its hosts %s times, instead of %s"},
 	{verdict.CheckOscillation, "the autoscaler changes direction %s times, instead of %s"},
 	{verdict.CheckCost, "it uses %s, instead of %s"},

@@ -103,6 +103,9 @@ func formatTally(rehearsal api.Rehearsal) string {
 	if pendingCount := rehearsal.ScenarioCount - len(rehearsal.Verdicts); pendingCount > 0 {
 		tally += fmt.Sprintf(", %d without a verdict", pendingCount)
 	}
+	if count := len(rehearsal.OtherFailures); count > 0 {
+		tally += fmt.Sprintf(" here, and %d failed in other rehearsals", count)
+	}
 	return fmt.Sprintf("%s (%.1f s, %.1f core-seconds)", tally, rehearsal.ElapsedSeconds, rehearsal.CPUSeconds)
 }
 

@@ -61,7 +61,14 @@ func listSections(rehearsal api.Rehearsal, failures []api.Verdict) []api.Summary
 	}
 	addSection(api.SectionEvidence, "Replay without the change, against the recording", fidelity...)
 	addSection(api.SectionEvidence, "Limits of the evidence", listCaveats(rehearsal)...)
-	addSection(api.SectionMissing, "Required scenarios without a verdict; the gate needs all of them", formatNames(rehearsal.MissingRequired))
+	var otherFailureLines []string
+	missing := slices.Clone(rehearsal.MissingRequired)
+	for _, failure := range rehearsal.OtherFailures {
+		otherFailureLines = append(otherFailureLines, failure.Scenario+": "+FormatViolation(failure.Violation))
+		missing = slices.DeleteFunc(missing, func(name string) bool { return name == failure.Scenario })
+	}
+	addSection(api.SectionOtherFailures, "Failed in other rehearsals of this change on this snapshot", otherFailureLines...)
+	addSection(api.SectionMissing, "Required scenarios that this rehearsal lacks; the gate needs all of them", formatNames(missing))
 	return sections
 }
 

@@ -20,6 +20,10 @@ func (l *Ledger) SaveHalt(ctx context.Context, halt rollout.HaltRecord) (rollout
 }
 
 func applyHalt(tx *transaction, input rollout.HaltRecord) (rollout.HaltRecord, error) {
+	return tx.recordHalt(input, "")
+}
+
+func (tx *transaction) recordHalt(input rollout.HaltRecord, cause string) (rollout.HaltRecord, error) {
 	if err := rollout.ValidateHalt(input.GetHalt()); err != nil {
 		return input, newRefusal(ErrInvalid, "%v", err)
 	}
@@ -35,7 +39,7 @@ func applyHalt(tx *transaction, input rollout.HaltRecord) (rollout.HaltRecord, e
 	}
 	tx.putHalt(halt)
 	if !halt.IsCleared {
-		tx.recordEvent(Event{Kind: EventHalted, Actor: halt.CreatedBy, Rollout: halt.Rollout, Halt: halt.ID})
+		tx.recordEvent(Event{Kind: EventHalted, Actor: halt.CreatedBy, Rollout: halt.Rollout, Halt: halt.ID, Detail: cause})
 	}
 	return halt, nil
 }

@@ -88,11 +88,11 @@ export function formatMeasure(check: string, value: number): string {
 
 const CHECK_DESCRIPTIONS: Record<string, string> = {
   failed_requests: "failed requests",
-  error_spike: "errors in the worst 5 minutes",
+  error_spike: "errors in one of the 3 worst 5-minute periods",
   recovery: "errors in the last 30 minutes",
-  churn: "restarts and reimages by repair",
+  churn: "restarts and reimages by repair, at equal host counts",
   oscillation: "reversals of scaling direction",
-  cost: "host time",
+  cost: "host time, used or requested",
   rollout: "end of the staged push",
   crash_containment: "hosts that a crashing value reaches",
 };
@@ -109,8 +109,8 @@ function formatEdit({ services, zones, set = {}, multiply = {}, unset = [] }: Ed
     ...Object.entries(multiply).map(([key, factor]) => `${key} × ${factor}`),
     ...unset.map((key) => `unset ${key}`),
   ];
-  const scope = (Array.isArray(services) ? formatNames(services) : "all services") + (zones ? ` in ${formatNames(zones)}` : "");
-  return `${formatNames(operations) || "no edit"} on ${scope}`;
+  const scope = (Array.isArray(services) ? services.join(", ") : "all services") + (zones ? ` in ${zones.join(", ")}` : "");
+  return `${operations.join(", ") || "no edit"} on ${scope}`;
 }
 
 export function formatChange(change: Change): string {

@@ -4,6 +4,7 @@ import type { Identity } from "./api/cluster";
 import { loadToken, storeToken, TOKEN_EVENT } from "./api/request";
 import { useResource } from "./api/resource";
 import { ClusterPage } from "./cluster/ClusterPage";
+import { ActionProvider } from "./components/ActionButton";
 import { IdentityContext } from "./identity";
 import { QueuePage } from "./rehearsals/QueuePage";
 import { RehearsalPage } from "./rehearsals/RehearsalPage";
@@ -58,7 +59,7 @@ function Layout({ route }: { route: string[] }) {
       </nav>
       <HaltProvider>
         <main key={pageKey} tabIndex={-1}>
-          {selectPage(route)}
+          <ActionProvider>{selectPage(route)}</ActionProvider>
         </main>
       </HaltProvider>
     </IdentityContext.Provider>

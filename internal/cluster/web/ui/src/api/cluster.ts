@@ -1,6 +1,5 @@
 // The fields that the console reads of the cluster documents.
 import type { PendingScenario } from "./rehearsal";
-import type { Halt } from "./rollout";
 import type { HostDifferences } from "./service";
 
 export type Role = "viewer" | "proposer" | "operator";
@@ -16,14 +15,9 @@ export interface Status extends HostDifferences {
   queued_tasks: number;
   running_tasks: number;
   workers: Worker[];
-  alarms: { change: string; message: string }[];
-  quarantines: { controller_digest: string; message: string }[];
+  warnings?: { kind: string; error?: boolean; message: string }[];
   relays: unknown[] | null;
   agent_count: number;
-  disconnected?: { workers?: string[]; relays?: string[]; hosts?: string[]; host_count?: number };
-  duplicate_hosts?: string[];
-  halts: Halt[] | null;
-  expiring_certificates?: { role: string; name: string; expires_at: string }[];
   cpu_seconds: number;
   leader: string;
   error?: { message: string };

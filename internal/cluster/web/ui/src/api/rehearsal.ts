@@ -1,6 +1,5 @@
 // The fields that the console reads of the rehearsal documents. Durations are strings in Go syntax.
-import type { ComingStage } from "./rollout";
-import type { Approval, KeyEdit } from "./rollout";
+import type { Approval, ComingStage, KeyEdit, RolloutSummary } from "./rollout";
 
 export interface RehearsalSummary {
   id: string;
@@ -32,10 +31,11 @@ export interface RehearsalOverview {
   coming_stages?: ComingStage[];
   recording_end?: string;
   callers?: string[];
+  acceptances?: string[];
 }
 
 export interface SummarySection {
-  kind: "error" | "edits" | "harm" | "failure" | "remedy" | "evidence" | "missing";
+  kind: "error" | "edits" | "harm" | "failure" | "remedy" | "evidence" | "other_failures" | "missing";
   title: string;
   lines: string[];
 }
@@ -44,15 +44,16 @@ export interface Admission {
   refusal?: string;
   needs_approval?: boolean;
   approval?: Approval;
-  locking_rollouts?: string[];
-  drift?: Record<string, string>;
-  refusal_without_drift?: string;
+  approval_scope?: string[];
+  superseded?: RolloutSummary[];
+  active_rollout?: RolloutSummary;
+  state: string;
 }
 
 export interface Rehearsal extends RehearsalSummary {
   edits?: KeyEdit[];
   evidence?: "modelled" | "bounded" | "unverified";
-  missing_required: string[];
+  other_failures?: unknown[];
   verdicts: Verdict[];
   pending?: PendingScenario[];
 }
@@ -72,7 +73,6 @@ export interface RehearsalInput {
 export interface Change extends Edit {
   edits?: Edit[];
   controllers?: Record<string, unknown>;
-  accept?: { service?: string; check: string; up_to: number; scenarios?: string[] }[];
 }
 
 export interface Edit {

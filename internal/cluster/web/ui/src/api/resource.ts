@@ -1,8 +1,11 @@
 import { useLayoutEffect, useState } from "preact/hooks";
-import { type ApiError, sendRequest } from "./request";
+import { ApiError, sendRequest } from "./request";
 
 const RETRY_MILLISECONDS = 1000;
 const POLL_TIMEOUT_MILLISECONDS = 15_000;
+const SETTLED_INTERVAL_MILLISECONDS = 10_000;
+/** A poll without an answer after this time marks the previous document as out of date. */
+const STALE_MILLISECONDS = 4000;
 const REFRESH_EVENT = "twin-refresh";
 
 /** Makes every polled resource load at once, as after a request that changed something. */
@@ -16,8 +19,8 @@ export interface Resource<Document> {
 
 interface Polling<Document> {
   intervalMilliseconds: number;
-  /** Polling stops at a document for which this returns true. */
-  isFinal?: (document: Document) => boolean;
+  /** A document for which this returns true changes rarely, and is polled at SETTLED_INTERVAL_MILLISECONDS. */
+  isSettled?: (document: Document) => boolean;
 }
 
 /** Loads path if it is defined, retries transient errors, and polls while the tab is visible. Unmounting aborts the request. */
@@ -42,14 +45,19 @@ export function useResource<Document>(path: string | undefined, polling?: Pollin
       const signal = polling
         ? AbortSignal.any([controller.signal, AbortSignal.timeout(POLL_TIMEOUT_MILLISECONDS)])
         : controller.signal;
+      const error = new ApiError("unavailable", `server ${location.host} is slow to answer`);
+      const markStale = () => setState((previous) => (previous.data && !previous.error ? { ...previous, error } : previous));
+      if (polling) timer = setTimeout(markStale, STALE_MILLISECONDS);
       const result: Resource<Document> = await sendRequest<Document>(path, { signal }).then(
         (data) => ({ data }),
         (error) => ({ error }),
       );
+      clearTimeout(timer);
       if (controller.signal.aborted) return;
       setState((previous) => ({ path, data: previous.path === path ? previous.data : undefined, ...result }));
       if (result.error?.isRetryable) scheduleLoad(RETRY_MILLISECONDS);
-      else if (polling && !(result.data && polling.isFinal?.(result.data))) scheduleLoad(polling.intervalMilliseconds);
+      else if (result.data && polling?.isSettled?.(result.data)) scheduleLoad(SETTLED_INTERVAL_MILLISECONDS);
+      else if (polling) scheduleLoad(polling.intervalMilliseconds);
     };
     void loadDocument();
     return () => {

@@ -1,8 +1,11 @@
 // The fields that the console reads of the rollout and halt documents.
+import { encodeUrl } from "./request";
 
 export interface RolloutSummary {
   id: string;
   status: "running" | "halted" | "complete" | "reverted" | "aborted";
+  phase: string;
+  state: string;
   direction: "forward" | "reverse";
   reason?: string;
   waiting_for?: string;
@@ -23,7 +26,7 @@ export interface Rollout extends RolloutSummary {
   stages: RolloutStage[];
   edits?: KeyEdit[];
   approval?: Approval;
-  next_stage_in_seconds?: number;
+  next_step: string;
   coming_stages?: ComingStage[];
   health?: HealthCheck[];
   unmeasured?: string[];
@@ -80,6 +83,7 @@ export interface Halt {
   rollout?: string;
   all?: boolean;
   committed: boolean;
+  cleared: boolean;
   created_by?: string;
   created_at?: string;
   agent_count: number;
@@ -90,12 +94,9 @@ export interface Halt {
 
 export const isActive = ({ status }: RolloutSummary) => status === "running" || status === "halted";
 
-/** Distinguishes the running rollouts that do not simply advance. */
-export function getDisplayStatus({ status, direction, waiting_for: waitingFor }: RolloutSummary): string {
-  if (status !== "running") return status;
-  if (direction === "reverse") return waitingFor ? "rollback waiting" : "rolling back";
-  return waitingFor ? "waiting" : status;
-}
+/** Returns the path of an action that the server refuses unless the rollout still has this state. */
+export const getActionPath = ({ id, state }: RolloutSummary, action: "abort" | "resume" | "revert") =>
+  encodeUrl`/v1/rollouts/${id}/${action}?expected_state=${state}`;
 
 /** Consecutive stages of one size. */
 export interface ComingStage {

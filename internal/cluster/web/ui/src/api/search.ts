@@ -12,6 +12,7 @@ export interface SearchState {
 export interface Scan extends SearchState {
   id: string;
   service?: string;
+  outdated?: string;
   service_count: number;
   probed_count: number;
   findings: Finding[];

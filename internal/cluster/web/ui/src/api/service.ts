@@ -33,6 +33,7 @@ export interface HostDifferences {
 
 export interface HostDifference {
   host: string;
+  service: string;
   keys?: { key: string; desired: unknown; held?: unknown }[];
   error?: string;
 }

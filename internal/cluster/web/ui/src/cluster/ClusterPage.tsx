@@ -6,7 +6,7 @@ import { type Column, Table } from "../components/Table";
 import { formatNumber } from "../format";
 import { RateChart } from "./RateChart";
 import { RunningTasks } from "./RunningTasks";
-import { isVoting, Warnings } from "./Warnings";
+import { Warnings } from "./Warnings";
 import { Workers } from "./Workers";
 
 const REPLICA_COLUMNS: Column<Status["replicas"][number]>[] = [
@@ -24,14 +24,14 @@ const REPLICA_COLUMNS: Column<Status["replicas"][number]>[] = [
 ];
 
 function ClusterSummary({ status, coreCount }: { status: Status; coreCount: number }) {
-  const votingCount = status.replicas.filter(isVoting).length;
+  const votingCount = status.replicas.filter(({ state }) => state === "leader" || state === "follower").length;
   return (
     <>
       <Warnings status={status} />
       {status.leader && (
         <Statistics
           values={{
-            "Healthy replicas": `${votingCount} of ${status.replicas.length}`,
+            "Voting replicas": `${votingCount} of ${status.replicas.length}`,
             Workers: formatNumber(status.workers.length),
             Cores: formatNumber(coreCount),
             "Queue depth": formatNumber(status.queue_depth),

@@ -2,11 +2,11 @@ import type { HostDifference, HostDifferences } from "../api/service";
 import { formatCount, formatNames, formatValue } from "../format";
 import { Notice } from "./feedback";
 
-function describeHost({ host, keys = [], error }: HostDifference): string {
+function describeHost({ host, service, keys = [], error }: HostDifference): string {
   const details = keys.map(({ key, desired, held }) =>
     held === undefined ? `lacks ${key} = ${formatValue(desired)}` : `${key} is ${formatValue(held)}, not ${formatValue(desired)}`,
   );
-  return `${host} (${[...details, ...(error ? [error] : [])].join("; ")})`;
+  return `${host} of ${service} (${[...details, ...(error ? [error] : [])].join("; ")})`;
 }
 
 export function HostDifferenceNotices({ differences }: { differences: HostDifferences }) {

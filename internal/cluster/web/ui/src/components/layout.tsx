@@ -3,6 +3,8 @@ import { type ComponentChildren, createContext } from "preact";
 import { useEffect } from "preact/hooks";
 import { Badge } from "./feedback";
 
+const UNSCROLLED_LINE_COUNT = 40;
+
 interface PageHeaderProps {
   title: string;
   status?: string;
@@ -71,5 +73,20 @@ export function FilterInput({ label, value, onChange }: { label: string; value: 
       value={value}
       onInput={(event) => onChange(event.currentTarget.value)}
     />
+  );
+}
+
+/** A list that is never cut. A long one scrolls. */
+export function Lines({ lines }: { lines: string[] }) {
+  const isLong = lines.length > UNSCROLLED_LINE_COUNT;
+  return (
+    <>
+      {isLong && <p class="secondary">{lines.length} entries:</p>}
+      <ul class={isLong ? "lines long" : "lines"} tabIndex={isLong ? 0 : undefined}>
+        {lines.map((line) => (
+          <li>{line}</li>
+        ))}
+      </ul>
+    </>
   );
 }

@@ -1,7 +1,7 @@
 // The top of a rehearsal's page. Its sentences are the server's summary, which the CLI prints too.
 import type { RehearsalOverview, SummarySection } from "../api/rehearsal";
 import { Badge, Notice } from "../components/feedback";
-import { Panel } from "../components/layout";
+import { Lines, Panel } from "../components/layout";
 import { formatChange, formatComingStages, formatDuration, formatTimestamp } from "../format";
 import { getScenarioUrl, getServiceUrl } from "../routing";
 import { Interactions } from "../scenario/Interactions";
@@ -16,17 +16,7 @@ type AnswerProps = RehearsalDocuments & { overview: RehearsalOverview };
 const selectSections = (overview: RehearsalOverview, kind: SummarySection["kind"]) =>
   overview.sections.filter((section) => section.kind === kind);
 
-function Lines({ lines }: { lines: string[] }) {
-  return (
-    <ul class="lines">
-      {lines.map((line) => (
-        <li>{line}</li>
-      ))}
-    </ul>
-  );
-}
-
-function renderSection({ title, lines }: SummarySection) {
+function renderSection({ title, lines }: Pick<SummarySection, "title" | "lines">) {
   return (
     <div>
       <h3>{title}</h3>
@@ -35,17 +25,16 @@ function renderSection({ title, lines }: SummarySection) {
   );
 }
 
-function Edits({ rehearsal, input, overview }: AnswerProps) {
-  const [edits] = selectSections(overview, "edits");
+const listEdits = ({ input, overview }: AnswerProps) =>
+  selectSections(overview, "edits")[0]?.lines ?? [formatChange(input.change)];
+
+function Edits(props: AnswerProps) {
+  const { rehearsal, overview } = props;
   const services = [...new Set(rehearsal.edits?.map(({ service }) => service))].filter(Boolean);
-  const accepted = input.change.accept?.map(
-    ({ service, check, up_to: limit, scenarios }) =>
-      `${service ?? "fleet"}: ${check} up to ${limit} in ${scenarios?.join(", ") ?? "every scenario"}`,
-  );
   return (
     <Panel title="What changes">
-      <Lines lines={edits?.lines ?? [formatChange(input.change)]} />
-      {accepted && <p>It accepts harm: {accepted.join("; ")}.</p>}
+      <Lines lines={listEdits(props)} />
+      {overview.acceptances && renderSection({ title: "Harm that it accepts", lines: overview.acceptances })}
       {overview.coming_stages && (
         <p class="secondary">Stages under the present policy: {formatComingStages(overview.coming_stages)}.</p>
       )}
@@ -95,6 +84,11 @@ export function Answer(props: AnswerProps) {
       <div class="columns answer">
         <div class="stack">
           <Edits {...props} />
+          {selectSections(overview, "other_failures").map(({ title, lines }) => (
+            <Panel title={title}>
+              <Lines lines={lines} />
+            </Panel>
+          ))}
           {selectSections(overview, "harm").map(({ title, lines }) => (
             <Panel title={title}>
               <Lines lines={lines} />
@@ -107,7 +101,7 @@ export function Answer(props: AnswerProps) {
         {rehearsal.status === "pass" && (
           <Panel title="What to do">
             {selectSections(overview, "missing").map(renderSection)}
-            <RolloutStart rehearsal={rehearsal} />
+            <RolloutStart rehearsal={rehearsal} edits={listEdits(props)} />
           </Panel>
         )}
         {rehearsal.status === "fail" && (

@@ -29,7 +29,7 @@ function RehearsalDetails({ rehearsal, input }: RehearsalDocuments) {
   // The server ignores the query. A new path makes useResource discard the summary of the unfinished rehearsal.
   const overview = useResource<RehearsalOverview>(
     encodeUrl`/v1/rehearsals/${rehearsal.id}/summary?ended=${String(hasEnded(rehearsal))}`,
-    { intervalMilliseconds: 2000, isFinal: () => hasEnded(rehearsal) },
+    { intervalMilliseconds: 2000, isSettled: () => hasEnded(rehearsal) },
   );
   const [scenarios, setScenarios] = useUrlParameter("scenarios");
   const hasAnswer = rehearsal.status === "pass" || rehearsal.status === "fail";
@@ -37,7 +37,7 @@ function RehearsalDetails({ rehearsal, input }: RehearsalDocuments) {
     <>
       <PageHeader
         title={formatChangeName(rehearsal)}
-        status={getDisplayStatus(rehearsal)}
+        status={rehearsal.status === "pass" && rehearsal.other_failures ? "failed elsewhere" : getDisplayStatus(rehearsal)}
         breadcrumbs={[{ title: "Rehearsals", url: "#/" }]}
         description={overview.data?.tally}
       >

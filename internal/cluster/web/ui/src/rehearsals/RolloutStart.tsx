@@ -1,18 +1,76 @@
 import type { Admission, Rehearsal } from "../api/rehearsal";
 import { encodeUrl } from "../api/request";
 import { useResource } from "../api/resource";
-import type { Rollout } from "../api/rollout";
+import type { Rollout, RolloutSummary } from "../api/rollout";
 import { ActionButton } from "../components/ActionButton";
-import { Loaded, Message, Notice } from "../components/feedback";
+import { Badge, Loaded, Message, Notice } from "../components/feedback";
+import { Lines } from "../components/layout";
 import { formatChangeName, formatTimestamp } from "../format";
 import { getRolloutUrl } from "../routing";
 
 /** Each check resolves every edit on the leader. An action on this page reloads it at once. */
 const POLLING = { intervalMilliseconds: 15_000 };
 
-function AdmissionDetails({ rehearsal, admission }: { rehearsal: Rehearsal; admission: Admission }) {
-  const { refusal, approval, needs_approval: needsApproval, locking_rollouts: lockingRollouts = [], drift = {} } = admission;
-  const mustSupersede = lockingRollouts.length > 0;
+interface StartProps {
+  rehearsal: Rehearsal;
+  /** The lines that describe the change. */
+  edits: string[];
+}
+
+type AdmissionProps = StartProps & { admission: Admission };
+
+function ApproveButton({ rehearsal, edits, admission }: AdmissionProps) {
+  return (
+    <ActionButton
+      label="Approve"
+      requiredRole="operator"
+      isPrimary
+      path={encodeUrl`/v1/rehearsals/${rehearsal.id}/approve?expected_state=${admission.state}`}
+    >
+      <p>This allows one start of {formatChangeName(rehearsal)}. The history keeps your name and your reason.</p>
+      <Lines lines={edits} />
+      <h3>What you approve</h3>
+      <Lines lines={admission.approval_scope ?? []} />
+      <input name="reason" aria-label="Reason" placeholder="Reason" required />
+    </ActionButton>
+  );
+}
+
+function StartButton({ rehearsal, edits, admission: { superseded = [], state } }: AdmissionProps) {
+  const mustSupersede = superseded.length > 0;
+  return (
+    <ActionButton<Rollout>
+      label={mustSupersede ? "Supersede and start" : "Start rollout"}
+      requiredRole="proposer"
+      isPrimary={!mustSupersede}
+      path={encodeUrl`/v1/rollouts?expected_state=${state}`}
+      body={{ rehearsal: rehearsal.id, supersede: mustSupersede, supersede_only: superseded.map(({ id }) => id) }}
+      getNextUrl={({ id }) => getRolloutUrl(id)}
+    >
+      <p>This pushes {formatChangeName(rehearsal)} to live hosts, stage by stage.</p>
+      <Lines lines={edits} />
+      {superseded.map((rollout) => (
+        <p>
+          It aborts rollout {rollout.id} of {formatChangeName(rollout)}, which is <Badge status={rollout.phase} />. Its values
+          stay on its hosts until a stage reaches them.
+        </p>
+      ))}
+    </ActionButton>
+  );
+}
+
+function ActiveRollout({ rollout }: { rollout: RolloutSummary }) {
+  return (
+    <Notice severity="info">
+      This change is {rollout.direction === "reverse" ? "being rolled back" : "rolling out"}:{" "}
+      <a href={getRolloutUrl(rollout.id)}>rollout {rollout.id}</a> <Badge status={rollout.phase} />
+    </Notice>
+  );
+}
+
+function AdmissionDetails(props: AdmissionProps) {
+  const { refusal, approval, needs_approval: needsApproval, superseded = [], active_rollout: activeRollout } = props.admission;
+  if (activeRollout) return <ActiveRollout rollout={activeRollout} />;
   return (
     <>
       {refusal ? (
@@ -30,54 +88,19 @@ function AdmissionDetails({ rehearsal, admission }: { rehearsal: Rehearsal; admi
         </p>
       )}
       <div class="toolbar">
-        {needsApproval && (
-          <ActionButton
-            label="Approve"
-            requiredRole="operator"
-            isPrimary
-            path={encodeUrl`/v1/rehearsals/${rehearsal.id}/approve`}
-            body={{ drift_only: Object.keys(drift) }}
-          >
-            <p>This allows one start of {formatChangeName(rehearsal)}. The history keeps your name and your reason.</p>
-            {Object.entries(drift).map(([service, description]) => (
-              <p>
-                It allows a push over the drift of {service}: {description}
-              </p>
-            ))}
-            {admission.refusal_without_drift && (
-              <p>
-                Besides, <Message text={admission.refusal_without_drift} />
-              </p>
-            )}
-            <input name="reason" aria-label="Reason" placeholder="Reason" required />
-          </ActionButton>
-        )}
-        {(!refusal || (mustSupersede && !needsApproval)) && (
-          <ActionButton<Rollout>
-            label={mustSupersede ? "Supersede and start" : "Start rollout"}
-            requiredRole="proposer"
-            isPrimary={!mustSupersede}
-            path="/v1/rollouts"
-            body={{ rehearsal: rehearsal.id, supersede: mustSupersede, supersede_only: lockingRollouts }}
-            getNextUrl={({ id }) => getRolloutUrl(id)}
-          >
-            <p>This pushes {formatChangeName(rehearsal)} to live hosts, stage by stage.</p>
-            {mustSupersede && (
-              <p>It aborts rollout {lockingRollouts.join(" and ")}, whose values stay on its hosts until a stage reaches them.</p>
-            )}
-          </ActionButton>
-        )}
-        {lockingRollouts.map((id) => (
+        {needsApproval && <ApproveButton {...props} />}
+        {(!refusal || (superseded.length > 0 && !needsApproval)) && <StartButton {...props} />}
+        {superseded.map(({ id }) => (
           <a href={getRolloutUrl(id)}>Open rollout {id}</a>
         ))}
-        <a href={encodeUrl`#/rollouts?q=${rehearsal.id}`}>Rollouts of this rehearsal</a>
+        <a href={encodeUrl`#/rollouts?q=${props.rehearsal.id}`}>Rollouts of this rehearsal</a>
       </div>
     </>
   );
 }
 
 /** What the gate says about a passed rehearsal, with the buttons that approve and start it. */
-export function RolloutStart({ rehearsal }: { rehearsal: Rehearsal }) {
-  const resource = useResource<Admission>(encodeUrl`/v1/rehearsals/${rehearsal.id}/admission`, POLLING);
-  return <Loaded resource={resource}>{(admission) => <AdmissionDetails rehearsal={rehearsal} admission={admission} />}</Loaded>;
+export function RolloutStart(props: StartProps) {
+  const resource = useResource<Admission>(encodeUrl`/v1/rehearsals/${props.rehearsal.id}/admission`, POLLING);
+  return <Loaded resource={resource}>{(admission) => <AdmissionDetails {...props} admission={admission} />}</Loaded>;
 }

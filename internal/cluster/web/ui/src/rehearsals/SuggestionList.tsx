@@ -19,7 +19,10 @@ function describeSearch({ status, suggestions, rehearsed_count: rehearsedCount, 
 /** The passing alternatives to a failed change. The search uses workers, so only a button starts it. */
 export function SuggestionList({ rehearsalId }: { rehearsalId: string }) {
   const path = encodeUrl`/v1/rehearsals/${rehearsalId}/suggestions`;
-  const resource = useResource<Suggestions>(path, { intervalMilliseconds: 1500, isFinal: ({ status }) => status === "complete" });
+  const resource = useResource<Suggestions>(path, {
+    intervalMilliseconds: 1500,
+    isSettled: ({ status }) => status === "complete",
+  });
   const searchButton = (
     <div class="toolbar">
       <ActionButton label="Find alternatives" requiredRole="proposer" isPrimary path={path} />

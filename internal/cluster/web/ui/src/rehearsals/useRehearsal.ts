@@ -7,9 +7,9 @@ export interface RehearsalDocuments {
   input: RehearsalInput;
 }
 
-/** Loads a rehearsal's input, and polls its result until it ends. */
+/** Loads a rehearsal's input, and polls its result, which a new policy or another rehearsal can change after its end. */
 export function useRehearsal(id: string): Resource<RehearsalDocuments> {
-  const result = useResource<Rehearsal>(encodeUrl`/v1/rehearsals/${id}`, { intervalMilliseconds: 500, isFinal: hasEnded });
+  const result = useResource<Rehearsal>(encodeUrl`/v1/rehearsals/${id}`, { intervalMilliseconds: 500, isSettled: hasEnded });
   const input = useResource<RehearsalInput>(encodeUrl`/v1/rehearsals/${id}/input`);
   return { data: result.data && input.data && { rehearsal: result.data, input: input.data }, error: result.error ?? input.error };
 }

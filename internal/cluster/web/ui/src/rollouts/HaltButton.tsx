@@ -1,7 +1,9 @@
 import { type ComponentChildren, createContext } from "preact";
-import { useContext, useRef, useState } from "preact/hooks";
+import { useContext, useEffect, useRef, useState } from "preact/hooks";
 import { type ApiError, encodeUrl, sendRequest } from "../api/request";
 import { refreshResources, useResource } from "../api/resource";
+import type { Halt } from "../api/rollout";
+import { RoleHint } from "../components/ActionButton";
 import { Notice } from "../components/feedback";
 import { useHasRole } from "../identity";
 
@@ -38,16 +40,22 @@ async function deliverHalt(id: string, scope: string, onRetry: (error: ApiError)
   }
 }
 
-/** A server keeps proposing a halt that it has received, so the notice watches for its commit. */
+/** A server keeps proposing a halt that it has received, so the notice follows it until a resume clears it. */
 function HaltNotice({ scope, halt, onDismiss }: { scope: string; halt: UnconfirmedHalt; onDismiss: () => void }) {
   const { id, isSending, error } = halt;
-  const { data } = useResource<{ committed: boolean }>(isSending ? undefined : encodeUrl`/v1/halts/${id}`, {
-    intervalMilliseconds: 2000,
-    isFinal: ({ committed }) => committed,
-  });
+  const current = useResource<Halt>(isSending ? undefined : encodeUrl`/v1/halts/${id}?limit=0`, { intervalMilliseconds: 2000 });
+  const isCleared = current.data?.cleared;
+  useEffect(() => void (isCleared && onDismiss()), [isCleared]);
   const subject = `The halt of ${scope ? `rollout ${scope}` : "all rollouts"}`;
   const dismissButton = !isSending && <button onClick={onDismiss}>Dismiss</button>;
-  return data?.committed ? (
+  if (current.data?.committed && current.error) {
+    return (
+      <Notice severity="error">
+        {subject} may have been resumed: {current.error.message}. {dismissButton}
+      </Notice>
+    );
+  }
+  return current.data?.committed ? (
     <Notice severity="success">
       {subject} has committed. {dismissButton}
     </Notice>
@@ -93,13 +101,11 @@ export function HaltButton({ rolloutId = "" }: { rolloutId?: string }) {
   const isSending = halts[rolloutId]?.isSending;
   const label = rolloutId ? "Halt rollout" : "Halt all rollouts";
   return (
-    <button
-      class="danger"
-      disabled={!hasRole || isSending}
-      title={hasRole ? undefined : "Halting needs the proposer role"}
-      onClick={() => sendHalt(rolloutId)}
-    >
-      {isSending ? "Halting…" : label}
-    </button>
+    <>
+      <button class="danger" disabled={!hasRole} aria-disabled={isSending} onClick={() => isSending || sendHalt(rolloutId)}>
+        {isSending ? "Halting…" : label}
+      </button>
+      <RoleHint requiredRole="proposer" />
+    </>
   );
 }

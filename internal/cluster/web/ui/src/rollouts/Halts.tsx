@@ -1,11 +1,11 @@
 import { useState } from "preact/hooks";
 import { encodeUrl } from "../api/request";
 import { useResource } from "../api/resource";
-import type { Halt, RolloutSummary } from "../api/rollout";
+import { getActionPath, type Halt, type RolloutSummary } from "../api/rollout";
 import { ActionButton } from "../components/ActionButton";
-import { Badge, Loaded, Notice, ProgressBar } from "../components/feedback";
+import { Badge, Loaded, Message, Notice, ProgressBar } from "../components/feedback";
 import { Panel } from "../components/layout";
-import { formatChangeName, formatDigest, formatNames, formatNumber, formatTimestamp } from "../format";
+import { formatChangeName, formatDigest, formatNumber, formatTimestamp } from "../format";
 import { HostList, LISTED_HOST_COUNT } from "./HostList";
 
 function Confirmations({ haltId }: { haltId: string }) {
@@ -22,15 +22,23 @@ function Confirmations({ haltId }: { haltId: string }) {
   );
 }
 
-function ResumeButton({ halt }: { halt: Halt }) {
+function ResumeButton({ halt, rollouts }: { halt: Halt; rollouts: RolloutSummary[] }) {
+  const rollout = rollouts.find(({ id }) => id === halt.rollout);
+  const path = halt.rollout ? encodeUrl`/v1/rollouts/${halt.rollout}/resume` : "/v1/rollouts/resume";
   return (
     <ActionButton
       label={halt.rollout ? "Resume" : "Resume all"}
       requiredRole="operator"
-      path={halt.rollout ? encodeUrl`/v1/rollouts/${halt.rollout}/resume` : "/v1/rollouts/resume"}
+      path={rollout?.halts.some(({ id }) => id === halt.id) ? getActionPath(rollout, "resume") : path}
       body={{ halts: [halt.id] }}
     >
       <p>This clears the halt by {halt.created_by}. Hosts change again unless another halt stops them.</p>
+      {rollout?.direction === "reverse" && <p>What continues is the rollback of {formatChangeName(rollout)}.</p>}
+      {rollout?.waiting_for && (
+        <p>
+          It waits for <Message text={rollout.waiting_for} />
+        </p>
+      )}
     </ActionButton>
   );
 }
@@ -52,7 +60,7 @@ function HaltPanel({ halt, rollouts, isInitiallyOpen }: { halt: Halt; rollouts: 
     >
       {exemptNames.length > 0 && (
         <Notice severity="warning">
-          This halt does not stop the rollback of {formatNames(exemptNames)}: those hosts are changing. A new halt would stop it.
+          This halt does not stop the rollback of {exemptNames.join(", ")}: those hosts are changing. A new halt would stop it.
         </Notice>
       )}
       <div class="toolbar">
@@ -65,7 +73,7 @@ function HaltPanel({ halt, rollouts, isInitiallyOpen }: { halt: Halt; rollouts: 
         <button aria-expanded={isOpen} onClick={() => setIsOpen(!isOpen)}>
           {isOpen ? "Hide agents" : "Show agents"}
         </button>
-        {halt.committed && <ResumeButton halt={halt} />}
+        {halt.committed && <ResumeButton halt={halt} rollouts={rollouts} />}
       </div>
       {isOpen && <Confirmations haltId={halt.id} />}
     </Panel>

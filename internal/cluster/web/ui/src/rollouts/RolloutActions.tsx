@@ -1,18 +1,27 @@
-import { encodeUrl } from "../api/request";
-import { isActive, type Rollout } from "../api/rollout";
+import { getActionPath, isActive, type Rollout } from "../api/rollout";
 import { ActionButton } from "../components/ActionButton";
+import { Message } from "../components/feedback";
+import { formatCount } from "../format";
 
-/** The buttons that revert and abort. The one that resumes belongs to the halt that it clears. */
+/** The buttons that revert, abort, and resume a failed catch-up. The one that clears a halt belongs to that halt. */
 export function RolloutActions({ rollout }: { rollout: Rollout }) {
-  const path = encodeUrl`/v1/rollouts/${rollout.id}`;
-  const isRollingBack = rollout.status === "running" && rollout.direction === "reverse";
+  const isReversing = rollout.direction === "reverse";
+  const updatedHosts = formatCount(rollout.updated_host_count, "host");
   return (
     <>
-      {rollout.status !== "reverted" && !isRollingBack && (
+      {rollout.phase === "catch-up failed" && rollout.halts.length === 0 && (
+        <ActionButton label="Resume catch-up" requiredRole="operator" path={getActionPath(rollout, "resume")}>
+          <p>This gives the rollout's values to further hosts, although the catch-up has failed.</p>
+          <p>
+            It waits for <Message text={rollout.waiting_for ?? ""} />
+          </p>
+        </ActionButton>
+      )}
+      {rollout.status !== "reverted" && !(rollout.status === "running" && isReversing) && (
         <ActionButton
           label="Revert"
           requiredRole="operator"
-          path={`${path}/revert`}
+          path={getActionPath(rollout, "revert")}
           body={{ halts: rollout.halts.map(({ id }) => id) }}
         >
           <p>
@@ -23,8 +32,19 @@ export function RolloutActions({ rollout }: { rollout: Rollout }) {
         </ActionButton>
       )}
       {isActive(rollout) && (
-        <ActionButton label="Abort" requiredRole="operator" path={`${path}/abort`}>
-          <p>This ends the rollout. The updated hosts keep the new values, and the others the old ones.</p>
+        <ActionButton
+          label={isReversing ? "Abort rollback" : "Abort"}
+          requiredRole="operator"
+          path={getActionPath(rollout, "abort")}
+        >
+          {isReversing ? (
+            <p>
+              This ends the <b>rollback</b>. The hosts that it has not reached, now {updatedHosts}, keep the values that it would
+              remove. The rollback's reason: <Message text={rollout.reason ?? "none recorded"} />
+            </p>
+          ) : (
+            <p>This ends the rollout. The updated hosts keep the new values, and the others the old ones.</p>
+          )}
         </ActionButton>
       )}
     </>

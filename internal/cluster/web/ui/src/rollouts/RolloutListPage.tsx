@@ -1,5 +1,5 @@
 import { useResource } from "../api/resource";
-import { getDisplayStatus, type RolloutSummary } from "../api/rollout";
+import { type RolloutSummary } from "../api/rollout";
 import { Badge, Loaded, ProgressBar } from "../components/feedback";
 import { FilterInput, PageHeader, Panel } from "../components/layout";
 import { type Column, Table } from "../components/Table";
@@ -14,7 +14,7 @@ const LIST_LIMIT = 1000;
 
 const COLUMNS: Column<RolloutSummary>[] = [
   { title: "Change", renderCell: (row) => <a href={getRolloutUrl(row.id)}>{formatChangeName(row)}</a> },
-  { title: "Status", renderCell: (row) => <Badge status={getDisplayStatus(row)} /> },
+  { title: "Status", renderCell: (row) => <Badge status={row.phase} /> },
   { title: "Updated hosts", renderCell: (row) => <ProgressBar value={row.updated_host_count} max={row.target_host_count} /> },
   { title: "ID", renderCell: (row) => <code>{formatDigest(row.id)}</code> },
   { title: "Started by", renderCell: (row) => row.started_by },
@@ -27,7 +27,7 @@ export function RolloutListPage() {
   const list = useResource<{ rollouts: RolloutSummary[] }>(`/v1/rollouts?limit=${LIST_LIMIT}`, { intervalMilliseconds: 1500 });
   const [filter, setFilter] = useUrlParameter("q");
   const matchesRollout = (row: RolloutSummary) =>
-    matchesFilter(filter, row.id, row.rehearsal, formatChangeName(row), row.started_by, row.status, getDisplayStatus(row));
+    matchesFilter(filter, row.id, row.rehearsal, formatChangeName(row), row.started_by, row.status, row.phase);
   const isTruncated = list.data?.rollouts.length === LIST_LIMIT;
   const emptyText = filter ? "No match." : "No rollout. Start one from the page of a rehearsal that has passed.";
   return (

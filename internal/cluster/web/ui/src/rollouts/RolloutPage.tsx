@@ -1,24 +1,15 @@
 import { encodeUrl } from "../api/request";
 import { useResource } from "../api/resource";
-import { getDisplayStatus, isActive, type Rollout } from "../api/rollout";
+import { type Rollout } from "../api/rollout";
 import { Loaded, Message, Notice } from "../components/feedback";
 import { PageHeader, Statistics } from "../components/layout";
-import { formatChangeName, formatCount, formatDigest, formatDuration, formatNumber, formatTimestamp } from "../format";
+import { formatChangeName, formatCount, formatDigest, formatNumber, formatTimestamp } from "../format";
 import { getRehearsalUrl } from "../routing";
 import { HaltButton } from "./HaltButton";
 import { Halts } from "./Halts";
 import { History } from "./History";
 import { RolloutActions } from "./RolloutActions";
 import { Edits, Health, HostProblems, Stages } from "./tables";
-
-function describeNextStep(rollout: Rollout): string {
-  const { status, waiting_for: waitingFor, next_stage_in_seconds: seconds } = rollout;
-  if (status === "halted" || rollout.halts.some((halt) => halt.rollout || rollout.catching_up)) return "after a resume";
-  if (rollout.catching_up) return waitingFor ? "waiting" : "hosts are catching up";
-  if (status !== "running") return "none";
-  if (seconds) return `in ${formatDuration(Math.ceil(seconds))}`;
-  return waitingFor ? "waiting" : "due";
-}
 
 function RolloutDetails({ rollout }: { rollout: Rollout }) {
   const { approval, unchecked_host_count: uncheckedCount } = rollout;
@@ -44,7 +35,7 @@ function RolloutDetails({ rollout }: { rollout: Rollout }) {
           "Updated hosts": `${formatNumber(rollout.updated_host_count)} of ${formatNumber(rollout.target_host_count)}`,
           "Unhealthy hosts": formatNumber(rollout.unhealthy_host_count),
           Direction: rollout.direction,
-          [rollout.coming_stages ? "Next stage" : "Next step"]: describeNextStep(rollout),
+          [rollout.coming_stages ? "Next stage" : "Next step"]: rollout.next_step,
         }}
       />
       <div class="columns">
@@ -67,10 +58,12 @@ function RolloutDetails({ rollout }: { rollout: Rollout }) {
 export function RolloutPage({ id }: { id: string }) {
   const resource = useResource<Rollout>(encodeUrl`/v1/rollouts/${id}`, { intervalMilliseconds: 1000 });
   const rollout = resource.data;
-  const canHalt = !rollout || isActive(rollout) || rollout.catching_up;
+  // A complete or reverted rollout changes each host that returns without its values.
+  const canHalt = rollout ? rollout.status !== "aborted" : resource.error?.code !== "not_found";
+  const isChanging = !rollout || rollout.next_step !== "none";
   const description = rollout && (
     <>
-      Started by {rollout.started_by} on {formatTimestamp(rollout.started_at)} from rehearsal{" "}
+      Rollout <code>{rollout.id}</code>, started by {rollout.started_by} on {formatTimestamp(rollout.started_at)} from rehearsal{" "}
       <a href={getRehearsalUrl(rollout.rehearsal)}>{formatDigest(rollout.rehearsal)}</a>
     </>
   );
@@ -78,14 +71,14 @@ export function RolloutPage({ id }: { id: string }) {
     <>
       <PageHeader
         title={rollout ? formatChangeName(rollout) : formatDigest(id)}
-        status={rollout && getDisplayStatus(rollout)}
+        status={rollout?.phase}
         description={description}
         breadcrumbs={[{ title: "Rollouts", url: "#/rollouts" }]}
       >
         {rollout && <RolloutActions rollout={rollout} />}
-        {canHalt && <HaltButton rolloutId={id} />}
+        {canHalt && isChanging && <HaltButton rolloutId={id} />}
       </PageHeader>
-      {(canHalt || rollout.halts.some((halt) => halt.rollout)) && <Halts rolloutId={id} rollouts={rollout ? [rollout] : []} />}
+      {canHalt && <Halts rolloutId={id} rollouts={rollout ? [rollout] : []} />}
       <Loaded resource={resource}>{(loaded) => <RolloutDetails rollout={loaded} />}</Loaded>
     </>
   );

@@ -26,8 +26,9 @@ export function ScanButton({ service }: { service?: string }) {
   );
 }
 
-function describeEmptyResult({ status, findings }: Scan): string {
+function describeEmptyResult({ status, findings, outdated }: Scan): string {
   if (findings.length > 0) return "No match.";
+  if (outdated) return "It says nothing about loops in the present fleet.";
   return status === "complete" ? "The scan found no loop." : "No loop in the services probed so far.";
 }
 
@@ -40,6 +41,7 @@ function Findings({ scan }: { scan: Scan }) {
   const probedLabel = `${formatNumber(scan.probed_count)} of ${formatCount(scan.service_count, "service")} probed`;
   return (
     <>
+      {scan.outdated && <Notice severity="warning">This scan is outdated: {scan.outdated}. Scan again.</Notice>}
       {scan.error && <Notice severity="warning">There may be more findings: {scan.error.message}</Notice>}
       <div class="panel toolbar">
         <b>{formatCount(scan.findings.length, "finding")}, worst first</b>
@@ -62,7 +64,7 @@ function Findings({ scan }: { scan: Scan }) {
 export function ScanPage({ id }: { id?: string }) {
   const resource = useResource<Scan>(encodeUrl`/v1/scans/${id || "latest"}`, {
     intervalMilliseconds: 1500,
-    isFinal: ({ status }) => status !== "running",
+    isSettled: ({ status }) => status !== "running",
   });
   const isAbsent = resource.error?.code === "not_found";
   const service = resource.data?.service;
@@ -70,7 +72,7 @@ export function ScanPage({ id }: { id?: string }) {
     <>
       <PageHeader
         title={service ? `Scan of ${service}` : "Scan"}
-        status={isAbsent ? undefined : resource.data?.status}
+        status={isAbsent ? undefined : resource.data?.outdated ? "outdated" : resource.data?.status}
         description="A scan injects faults into the simulated fleet, and finds the loops and outages that outlast them."
       >
         <ScanButton service={service} />

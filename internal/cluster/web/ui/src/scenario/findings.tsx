@@ -84,6 +84,12 @@ export function Violations({ verdict, ...links }: ServiceLinks & { verdict: Verd
           },
         ]}
       />
+      {verdict.violations.some(({ check }) => check === "error_spike") && (
+        <p class="secondary">
+          error_spike ranks the 5-minute periods of each run by error rate, and compares the 3 worst rank by rank. A row has the
+          rank with the largest increase, so its values can be below the peaks of the chart.
+        </p>
+      )}
     </Panel>
   );
 }

@@ -1,6 +1,6 @@
 import { encodeUrl } from "../api/request";
 import { useResource } from "../api/resource";
-import { getDisplayStatus, type KeyEdit } from "../api/rollout";
+import { type KeyEdit } from "../api/rollout";
 import type { Config, Service, ServiceCall } from "../api/service";
 import { Badge, Loaded } from "../components/feedback";
 import { PageHeader, Panel } from "../components/layout";
@@ -55,7 +55,7 @@ function PastChanges({ service }: { service: Service }) {
         emptyText="No rollout has changed this service."
         columns={[
           { title: "Change", renderCell: (row) => <a href={getRolloutUrl(row.id)}>{formatChangeName(row)}</a> },
-          { title: "Status", renderCell: (row) => <Badge status={getDisplayStatus(row)} /> },
+          { title: "Status", renderCell: (row) => <Badge status={row.phase} /> },
           { title: "Edits", renderCell: (row) => row.edits?.map(renderEdit) },
           { title: "Started by", renderCell: (row) => row.started_by },
           { title: "Started", renderCell: (row) => formatTimestamp(row.started_at) },
