@@ -20,6 +20,7 @@ func newChangeDiffCommand() *cobra.Command {
 		Use:   "diff OLD_FILE NEW_FILE",
 		Short: "Print the change between two versions of a Kubernetes manifest or an application's file",
 		Long: "Print the change between two versions of a Kubernetes manifest, or of an application's YAML or JSON file.\n" +
+			"Two directories of manifests are compared as two sets of objects.\n" +
 			"If nothing that runs differs, the output is empty, or {} with --json, and the exit code is still 0.",
 		Example: `  twin change diff <(git show main:cart.yaml) cart.yaml > change.yaml
   twin change diff old/settings.json settings.json --service cart`,

@@ -3,6 +3,10 @@ package manifest
 import (
 	"cmp"
 	"maps"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
@@ -19,6 +23,14 @@ func diffApplicationFiles(oldFile, newFile file, service string, checkEdit EditC
 		return nil, err
 	}
 	escapeOwnKeys(before.fields, after.fields)
+	if oldFile.isChartValues(before) || newFile.isChartValues(after) {
+		for _, workload := range []*Workload{before, after} {
+			for name := range workload.fields {
+				workload.sources[name] = fieldSource{&object{isChartValues: true}, name}
+			}
+		}
+		checkEdit = func(_, _ []byte, _ map[string]string) error { return nil } // No host has the file.
+	}
 	for _, fields := range []map[string]any{before.fields, after.fields} {
 		for name, value := range fields {
 			// The type of a built-in key decides what a spelling such as `off` means.
@@ -35,6 +47,22 @@ func diffApplicationFiles(oldFile, newFile file, service string, checkEdit EditC
 		return nil, newFile.wrapError(err)
 	}
 	return change, nil
+}
+
+var (
+	chartFilePattern = regexp.MustCompile(`(^|[-._])values([-._].*)?\.ya?ml$|^(Chart|kustomization|helmfile)\.ya?ml$`)
+	// chartMarkPattern matches the usual names under which a chart takes the count, size, placement and probes of pods.
+	chartMarkPattern = regexp.MustCompile(`(^|\.)(\w*[rR]eplicaCount|(min|max)Replicas|resources\.(limits|requests)|resourcesPreset|autoscaling\.enabled|` +
+		`nodeSelector|tolerations|(node|pod|podAnti)Affinity|topologySpreadConstraints|podDisruptionBudget|(liveness|readiness|startup)Probe)(\.|$)`)
+	chartImagePattern = regexp.MustCompile(`(^|\.)(image\.(repository|tag|pullPolicy)|deploy(ment)?\.replicas|ingress\.enabled|podAnnotations|fullnameOverride)(\.|$)`)
+)
+
+// isChartValues reports whether the file, whose fields are in content, is the input of a tool that renders objects. A pipeline's copy may have any name.
+func (f file) isChartValues(content *Workload) bool {
+	return chartFilePattern.MatchString(filepath.Base(f.path)) || strings.HasPrefix(getMember[string](f.getFirstTree(), "apiVersion"), "kustomize.config.k8s.io/") ||
+		slices.ContainsFunc(slices.Collect(maps.Keys(content.fields)), func(name string) bool {
+			return chartMarkPattern.MatchString(name) || chartImagePattern.MatchString(name)
+		})
 }
 
 // escapeOwnKeys escapes the name of a built-in key if its old value is none of that key, and its new one is neither that nor a mapping.

@@ -3,8 +3,10 @@ package manifest
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 
@@ -16,8 +18,6 @@ type file struct {
 	path      string
 	content   []byte
 	documents []any
-	// namespaces has those that the other version states for objects without one.
-	namespaces map[objectID]string
 }
 
 func loadFile(path string) (loaded file, err error) {
@@ -36,8 +36,8 @@ func (f file) getFirstTree() map[string]any {
 }
 
 func (f file) wrapError(err error) error {
-	if err == nil {
-		return nil
+	if located, isInputError := errors.AsType[*spec.InputError](err); err == nil || isInputError && located.File != "" {
+		return err
 	}
 	return spec.Errorf(f.path, 0, "%v", err)
 }
@@ -50,84 +50,91 @@ func (f file) isManifest() bool {
 	})
 }
 
-// DiffFiles returns the change from one version of a file to another, or nil if nothing that runs differs. Every
-// difference is part of it, as a built-in key or as an opaque one. service is the target of an application's file, of a
-// manifest's only workload, and of the objects that belong to no workload. Errors are of type *spec.InputError.
+func (f file) listObjects() (objects []object) {
+	for _, document := range f.documents {
+		objects = append(objects, listObjects(f.path, document)...)
+	}
+	return objects
+}
+
+// DiffFiles returns the change from one version of a file, or of a directory of manifests, to another, or nil if nothing
+// that runs differs. Every difference is part of it, as a built-in key or as an opaque one. service is the target of an
+// application's file, of the only workload, and of the objects that belong to no workload. Errors are of type *spec.InputError.
 func DiffFiles(oldPath, newPath, service string, checkEdit EditChecker) (*spec.Change, error) {
-	oldFile, oldErr := loadFile(oldPath)
-	newFile, newErr := loadFile(newPath)
-	if err := cmp.Or(oldErr, newErr); err != nil {
+	var oldObjects, newObjects []object
+	var oldErr, newErr error
+	if info, err := os.Stat(newPath); err == nil && info.IsDir() {
+		oldObjects, oldErr = loadDirectory(oldPath)
+		newObjects, newErr = loadDirectory(newPath)
+	} else {
+		var oldFile, newFile file
+		oldFile, oldErr = loadFile(oldPath)
+		newFile, newErr = loadFile(newPath)
+		if oldErr == nil && newErr == nil && !oldFile.isManifest() && !newFile.isManifest() {
+			return diffApplicationFiles(oldFile, newFile, service, checkEdit)
+		}
+		oldObjects, newObjects = oldFile.listObjects(), newFile.listObjects()
+	}
+	if err := cmp.Or(oldErr, newErr, checkTypes(oldObjects), checkTypes(newObjects)); err != nil {
 		return nil, err
 	}
-	if !oldFile.isManifest() && !newFile.isManifest() {
-		return diffApplicationFiles(oldFile, newFile, service, checkEdit)
-	}
-	oldFile.namespaces, newFile.namespaces = oldFile.findOmittedNamespaces(newFile), newFile.findOmittedNamespaces(oldFile)
-	before, oldOthers, oldErr := readManifestFile(oldFile, nil)
-	after, newOthers, newErr := readManifestFile(newFile, nil)
-	if err := cmp.Or(oldErr, newErr); err != nil {
-		return nil, err
-	}
+	change, err := diffObjects(oldObjects, newObjects, service)
+	return change, file{path: newPath}.wrapError(err)
+}
+
+// diffObjects returns the change from one set of objects to another. It does not matter which file has an object.
+func diffObjects(oldObjects, newObjects []object, service string) (*spec.Change, error) {
+	fillOmittedNamespaces(oldObjects, newObjects)
+	fillOmittedNamespaces(newObjects, oldObjects)
+	before, oldOthers, oldErr := readWorkloads(oldObjects, nil)
+	after, newOthers, newErr := readWorkloads(newObjects, nil)
 	mainNames, err := selectMainContainers(before, after)
-	if err == nil && len(mainNames) > 0 {
-		before, _, oldErr = readManifestFile(oldFile, mainNames)
-		after, _, newErr = readManifestFile(newFile, mainNames)
+	if len(mainNames) > 0 {
+		before, _, oldErr = readWorkloads(oldObjects, mainNames)
+		after, _, newErr = readWorkloads(newObjects, mainNames)
 	}
-	if err := cmp.Or(newFile.wrapError(err), oldErr, newErr); err != nil {
+	if err := cmp.Or(oldErr, newErr, err); err != nil {
 		return nil, err
 	}
 	for _, other := range newOthers {
 		// Without this check, the workload would count as removed.
-		if id := other.WorkloadID; before[id] != nil && before[id].hasPods && !after.findOrAdd(id).hasPods && getMember[any](other.tree, "spec", "template") != nil {
-			return nil, spec.Errorf(newPath, 0, "workload %q: its new kind %.40q is not one of %s", id.Name, other.kind, strings.Join(workloadKinds, ", "))
+		if id := other.WorkloadID; before[id] != nil && before[id].hasPods && !after.findOrAdd(id).hasPods && other.getTemplate() != nil {
+			return nil, fmt.Errorf("workload %q: its new kind %.40q is not one of %s", id.Name, other.kind, strings.Join(workloadKinds, ", "))
 		}
 	}
-	if err := assignObjects(before, after, oldOthers, newOthers); err != nil {
+	if err := assignObjects(before, after, oldOthers, newOthers, service != ""); err != nil {
 		return nil, err
 	}
-	change, err := diffWorkloads(before, after, service)
-	return change, newFile.wrapError(err)
+	return diffWorkloads(before, after, service)
 }
 
-// listNamespaces returns the namespaces of the file's objects, by their IDs without one.
-func (f file) listNamespaces() map[objectID][]string {
-	namespaces := map[objectID][]string{}
-	for _, document := range f.documents {
-		for _, current := range listObjects(f.path, document) {
-			id := objectID{current.group, current.kind, WorkloadID{Name: current.Name}}
-			namespaces[id] = append(namespaces[id], current.Namespace)
+// fillOmittedNamespaces gives an object the namespace that only others states, if both versions have it once.
+func fillOmittedNamespaces(objects, others []object) {
+	indexByName := func(objects []object) map[objectID][]*object {
+		homonyms := map[objectID][]*object{}
+		for index, current := range objects {
+			current.Namespace = ""
+			homonyms[current.objectID] = append(homonyms[current.objectID], &objects[index])
+		}
+		return homonyms
+	}
+	stated := indexByName(others)
+	for id, own := range indexByName(objects) {
+		if len(own) == 1 && len(stated[id]) == 1 && own[0].Namespace == "" && stated[id][0].Namespace != "" {
+			own[0].Namespace, own[0].omitsNamespace = stated[id][0].Namespace, true
 		}
 	}
-	return namespaces
 }
 
-// findOmittedNamespaces returns the namespace in other of each object that both versions have once.
-func (f file) findOmittedNamespaces(other file) map[objectID]string {
-	namespaces, own := map[objectID]string{}, f.listNamespaces()
-	for id, stated := range other.listNamespaces() {
-		if len(stated) == 1 && len(own[id]) == 1 {
-			namespaces[id] = stated[0]
+// checkTypes refuses a document that is no Kubernetes object, because skipping it would hide its differences, or read its workload as removed.
+func checkTypes(objects []object) error {
+	positions := map[string]int{}
+	for _, current := range objects {
+		if positions[current.file]++; !current.hasType() {
+			return spec.Errorf(current.file, 0, "document %d lacks apiVersion or kind, but others are Kubernetes objects", positions[current.file])
 		}
 	}
-	return namespaces
-}
-
-// readManifestFile refuses a document that is no Kubernetes object, because skipping it would hide its differences,
-// or read its workload as removed.
-func readManifestFile(source file, mainNames map[WorkloadID]string) (Workloads, []object, error) {
-	var objects []object
-	for index, document := range source.documents {
-		for _, current := range listObjects(source.path, document) {
-			if !current.hasType() {
-				return nil, nil, spec.Errorf(source.path, 0, "document %d lacks apiVersion or kind, or one of its items does, but others are Kubernetes objects", index+1)
-			}
-			if namespace := source.namespaces[current.objectID]; namespace != "" {
-				current.Namespace, current.omitsNamespace = namespace, true
-			}
-			objects = append(objects, current)
-		}
-	}
-	return readWorkloads(objects, mainNames)
+	return nil
 }
 
 // selectMainContainers returns the common main container of each workload whose versions have different ones.
@@ -153,14 +160,24 @@ func listNamedWorkloads(before, after Workloads) []WorkloadID {
 	return slices.DeleteFunc(slices.Compact(ids), func(id WorkloadID) bool { return id == WorkloadID{} })
 }
 
-// assignObjects adds each object to the file's only workload, to those that use it in either version, or to the zero ID.
-func assignObjects(before, after Workloads, oldObjects, newObjects []object) (err error) {
+// assignObjects adds each object to the only workload, or to those that use it in either version. Any other goes to the
+// zero ID if hasService is set, and otherwise to the workloads of its namespace.
+func assignObjects(before, after Workloads, oldObjects, newObjects []object, hasService bool) (err error) {
 	ids, prefixes := listNamedWorkloads(before, after), nameObjects(slices.Concat(oldObjects, newObjects))
+	ownersByObject := map[objectID][]WorkloadID{}
+	for _, other := range slices.Concat(oldObjects, newObjects) {
+		for _, id := range ids {
+			if len(ids) == 1 || before.findOrAdd(id).usesObject(id, other) || after.findOrAdd(id).usesObject(id, other) {
+				ownersByObject[other.objectID] = append(ownersByObject[other.objectID], id)
+			}
+		}
+	}
 	assignVersion := func(workloads Workloads, objects []object) {
 		for _, other := range objects {
-			owners := slices.DeleteFunc(slices.Clone(ids), func(id WorkloadID) bool {
-				return len(ids) > 1 && !before.findOrAdd(id).usesObject(id, other.objectID) && !after.findOrAdd(id).usesObject(id, other.objectID)
-			})
+			owners := ownersByObject[other.objectID]
+			if len(owners) == 0 && !hasService {
+				owners = slices.DeleteFunc(slices.Clone(ids), func(id WorkloadID) bool { return !mayShareNamespace(id, other.WorkloadID) })
+			}
 			if len(owners) == 0 {
 				owners = []WorkloadID{{}}
 			}
@@ -176,16 +193,20 @@ func assignObjects(before, after Workloads, oldObjects, newObjects []object) (er
 
 func diffWorkloads(before, after Workloads, service string) (*spec.Change, error) {
 	ids := listNamedWorkloads(before, after)
-	serviceNames := NameServices(ids, false)
+	runningIDs := map[WorkloadID]WorkloadID{}
+	for _, id := range ids {
+		runningIDs[id] = before.findOrAdd(id).findRunningID(id)
+	}
+	serviceNames := NameServices(slices.Collect(maps.Values(runningIDs)), false)
 	serviceNames[WorkloadID{}] = service
-	if len(ids) == 1 && service != "" {
-		serviceNames[ids[0]] = service
+	if len(ids) == 1 && service != "" && service != ids[0].Name {
+		serviceNames[runningIDs[ids[0]]] = service
 	}
 	editsByService, previous := map[string]spec.Edit{}, map[string]spec.Settings{}
 	var changedWorkloads []string
 	for _, id := range append(ids, WorkloadID{}) {
 		found, err := diffWorkload(before.findOrAdd(id), after.findOrAdd(id))
-		target := serviceNames[id]
+		target := serviceNames[runningIDs[id]]
 		switch {
 		case err != nil && id.Name != "":
 			return nil, fmt.Errorf("workload %q: %w", id.Name, err)
@@ -208,14 +229,16 @@ func diffWorkloads(before, after Workloads, service string) (*spec.Change, error
 }
 
 // NameServices returns each workload's service: its name, or name.namespace if qualifiesAll is set or
-// several namespaces have that name. ids has no duplicates.
+// several namespaces have that name.
 func NameServices(ids []WorkloadID, qualifiesAll bool) map[WorkloadID]string {
 	counts, names := map[string]int{}, map[WorkloadID]string{}
 	for _, id := range ids {
-		counts[id.Name]++
-	}
-	for _, id := range ids {
+		if names[id] == "" {
+			counts[id.Name]++
+		}
 		names[id] = id.Name
+	}
+	for id := range names {
 		if qualifiesAll || counts[id.Name] > 1 {
 			names[id] += "." + cmp.Or(id.Namespace, "default")
 		}

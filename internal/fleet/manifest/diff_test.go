@@ -78,7 +78,7 @@ func removePreviousResources(t *testing.T, change *spec.Change) {
 }
 
 func TestDiffTranslatesEachDifference(t *testing.T) {
-	const both = testDeployment + testAutoscaler
+	both := strings.Replace(testDeployment, "replicas: 4", "paused: false", 1) + testAutoscaler
 	for _, test := range []struct{ text, from, to, expected string }{
 		{both, `"7"`, `"8"`, `null`},
 		{both, "cpu: 1500m, memory: 1Gi", "cpu: 1.5, memory: 1024Mi", `null`},
@@ -93,7 +93,7 @@ func TestDiffTranslatesEachDifference(t *testing.T) {
 		{both, "1Gi", "512Mi", `{"multiply":{"memory_limit":0.5}}`},
 		{both, "1500m", "500m", `{"multiply":{"autoscaler.target_cpu":3,"cpu_cost":3},"previous":{"cart":{"autoscaler.target_cpu":0.333333}}}`},
 		{both, "Utilization: 50", "Utilization: 70", `{"multiply":{"autoscaler.target_cpu":1.4},"previous":{"cart":{"autoscaler.target_cpu":0.333333}}}`},
-		{both, testAutoscaler, "", `{"set":{"autoscaler.enabled":false,"replicas":4},"previous":{"cart":{"autoscaler.enabled":true}}}`},
+		{testDeployment + testAutoscaler, testAutoscaler, "", `{"set":{"autoscaler.enabled":false,"replicas":4},"previous":{"cart":{"autoscaler.enabled":true}}}`},
 		{both + testConfigMap, "'off'", "'on'", `{"set":{"configmap.flags.search":"on"},"previous":{"cart":{"configmap.flags.search":"off"}}}`},
 		{testDeployment, "replicas: 4", "replicas: 0", `{"set":{"replicas":0},"previous":{"cart":{"replicas":4}}}`},
 		{testDeployment, "1500m", "500m", `{"multiply":{"autoscaler.target_cpu":3,"cpu_cost":3}}`},

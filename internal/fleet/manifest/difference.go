@@ -1,6 +1,8 @@
 package manifest
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -42,9 +44,46 @@ func diffWorkload(before, after *Workload) (*difference, error) {
 			return nil, err
 		}
 	}
-	d.addUnmodelledFields(before, after)
+	if d.IsEmpty() {
+		return d, nil
+	}
+	d.addApprovals(before, after)
 	d.addReadinessDelay(before, after)
+	d.abbreviateObjects(before, after)
 	return d, d.preserveCoveredFields(before, after)
+}
+
+// abbreviateObjects replaces the keys of an object with its digest if they may exceed the limits of a change, as those of a schema do.
+func (d *difference) abbreviateObjects(before, after *Workload) {
+	const maxKeyCount, maxKeyDepth, maxKeyBytes, maxValueBytes, maxValueDepth = 100, 16, 512, 32 << 10, 32
+	keysByObject, isTooLarge := map[objectID][]string{}, map[objectID]bool{}
+	for _, key := range d.ListKeys() {
+		if source, value := cmp.Or(after.sources[key], before.sources[key]), string(d.Set[key]); source.object != nil && source.prefix != "" {
+			id := source.objectID
+			keysByObject[id] = append(keysByObject[id], key)
+			isTooLarge[id] = isTooLarge[id] || len(keysByObject[id]) > maxKeyCount || strings.Count(key, ".") >= maxKeyDepth || len(key) > maxKeyBytes ||
+				len(value) > maxValueBytes || measureDepth(after.fields[key]) > maxValueDepth
+		}
+	}
+	for id, keys := range keysByObject {
+		if !isTooLarge[id] {
+			continue
+		}
+		for _, key := range keys {
+			delete(d.Set, key)
+			delete(d.previous, key)
+		}
+		d.Unset = slices.DeleteFunc(d.Unset, func(key string) bool { _, found := slices.BinarySearch(keys, key); return found })
+		prefix := cmp.Or(after.otherObjects[id].prefix, before.otherObjects[id].prefix)
+		d.Set[prefix+"sha256"] = spec.EncodeValue(fmt.Sprintf("%x", sha256.Sum256([]byte(spec.EncodeValue(after.otherObjects[id].tree)))))
+	}
+}
+
+func measureDepth(tree any) (depth int) {
+	for _, member := range slices.AppendSeq(slices.Clone(getMember[[]any](tree)), maps.Values(getMember[map[string]any](tree))) {
+		depth = max(depth, 1+measureDepth(member))
+	}
+	return depth
 }
 
 // preserveCoveredFields accounts for the unchanged fields whose names extend an edited key by a dot, as the label
@@ -81,11 +120,11 @@ func (d *difference) addSettings(before, after *Workload) {
 	if before.Settings[startupTimeoutKey] != "" && after.Settings[startupTimeoutKey] == "" {
 		d.Set[startupTimeoutKey] = "0s"
 	}
-	losesAutoscaler := before.hasAutoscaler && !after.hasAutoscaler && !addsScaledObject(before, after)
+	losesAutoscaler := before.Autoscaler != nil && after.Autoscaler == nil && !addsScaledObject(before, after)
 	if losesAutoscaler {
 		d.Set[autoscalerEnabledKey] = "false"
 	}
-	if (after.hasAutoscaler || addsScaledObject(before, after)) && !after.hasReplicas {
+	if (after.Autoscaler != nil || addsScaledObject(before, after)) && !after.hasReplicas {
 		delete(d.Set, "replicas")
 	}
 	for key := range d.Set {
@@ -145,8 +184,8 @@ func (d *difference) representsField(before, after *Workload, name string) bool 
 	if _, exists := after.fields[name]; !isTranslated && !exists {
 		translated, isTranslated = before.translations[name]
 	}
-	if path, isOfAutoscaler := strings.CutPrefix(name, autoscalerPrefix); isOfAutoscaler && before.hasAutoscaler != after.hasAutoscaler {
-		if path == "apiVersion" || spec.CoversKey("scaleTargetRef", path) || isTranslated && !after.hasAutoscaler {
+	if path, isOfAutoscaler := strings.CutPrefix(name, autoscalerPrefix); isOfAutoscaler && (before.Autoscaler == nil) != (after.Autoscaler == nil) {
+		if path == "apiVersion" || path == "kind" || spec.CoversKey("scaleTargetRef", path) || isTranslated && after.Autoscaler == nil {
 			return true
 		}
 	}

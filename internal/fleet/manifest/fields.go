@@ -5,10 +5,8 @@ package manifest
 import (
 	"cmp"
 	"fmt"
-	"math"
-	"strconv"
-	"strings"
-	"unicode"
+	"maps"
+	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
@@ -26,17 +24,22 @@ type translation struct {
 	keys []string
 }
 
+// fieldSource is the object and the path of a field.
+type fieldSource struct {
+	*object
+	path string
+}
+
 // fieldSet holds the leaves of a document by their dotted paths. It keeps the first error of its methods.
 type fieldSet struct {
-	values       map[string]any
-	translations map[string]translation
+	values map[string]any
 	// isKubernetes treats a list whose items have distinct names as a mapping with an order, and null as omitted.
 	isKubernetes bool
 	err          error
 }
 
 func newFieldSet(tree map[string]any, isKubernetes bool) *fieldSet {
-	fields := &fieldSet{values: map[string]any{}, translations: map[string]translation{}, isKubernetes: isKubernetes}
+	fields := &fieldSet{values: map[string]any{}, isKubernetes: isKubernetes}
 	for name, member := range tree {
 		fields.addTree(name, member)
 	}
@@ -84,8 +87,18 @@ func indexByName(items []any) map[string]any {
 	return members
 }
 
-// getText returns the scalar at path, or an empty string.
-func (f *fieldSet) getText(path string) string { return formatScalar(f.values[path]) }
+// addFields adds the fields of an object under the names that getName gives their paths.
+func (w *Workload) addFields(source object, getName func(path string) string) error {
+	fields := source.newFieldSet()
+	for _, path := range slices.Sorted(maps.Keys(fields.values)) {
+		name := getName(path)
+		if _, isDuplicate := w.fields[name]; isDuplicate || spec.IsBuiltInKey(name) {
+			return fmt.Errorf("%s would become the key %q, which has another meaning", path, name)
+		}
+		w.fields[name], w.sources[name] = fields.values[path], fieldSource{&source, path}
+	}
+	return fields.err
+}
 
 // hasTree reports whether path is a leaf of values or has members.
 func hasTree(values map[string]any, path string) bool {
@@ -95,39 +108,6 @@ func hasTree(values map[string]any, path string) bool {
 		}
 	}
 	return false
-}
-
-var quantityScales = map[string]float64{
-	"": 1, "n": 1e-9, "u": 1e-6, "m": 1e-3, "k": 1e3, "M": 1e6, "G": 1e9, "T": 1e12, "P": 1e15, "E": 1e18,
-	"Ki": 1 << 10, "Mi": 1 << 20, "Gi": 1 << 30, "Ti": 1 << 40, "Pi": 1 << 50, "Ei": 1 << 60,
-}
-
-// getQuantity returns the number at path, which may have a suffix as in 500m or 2Gi, or defaultValue.
-func (f *fieldSet) getQuantity(path string, defaultValue float64) float64 {
-	text := f.getText(path)
-	if f.values[path] == nil {
-		return defaultValue
-	}
-	quantity, isValid := parseQuantity(text)
-	if !isValid || hasUnportable(f.values[path]) {
-		f.err = cmp.Or(f.err, fmt.Errorf("%s is %.40q; expected a quantity such as 3, 500m or 2Gi", path, text))
-		return defaultValue
-	}
-	return quantity
-}
-
-func parseQuantity(text string) (quantity float64, isValid bool) {
-	digits := strings.TrimRightFunc(text, unicode.IsLetter)
-	number, err := strconv.ParseFloat(digits, 64)
-	scale := quantityScales[text[len(digits):]]
-	return number * scale, err == nil && scale > 0 && number >= 0 && !math.IsInf(number*scale, 0)
-}
-
-// translateQuantity is getQuantity for a field that is compared by its quantity, and that keys represent.
-func (f *fieldSet) translateQuantity(path string, defaultValue float64, keys ...string) float64 {
-	quantity := f.getQuantity(path, defaultValue)
-	f.translations[path] = translation{quantity, keys}
-	return quantity
 }
 
 // getMember returns the value below tree at the given names, or the zero value if there is none of type T.

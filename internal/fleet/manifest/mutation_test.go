@@ -154,7 +154,7 @@ func TestDiffGivesEachEditItsServiceAndMeaning(t *testing.T) {
 		{testDeployment, "replicas: 4", "replicas: 04", `spec.replicas is "04"`},
 		{testDeployment, "1500m", "750m", `"multiply":{"autoscaler.target_cpu":2,"cpu_cost":2}}`},
 		{testDeployment, "limits: {cpu: 500m", "limits: {cpu: 125m", `"multiply":{"autoscaler.target_cpu":2.5,"cpu_cost":4,"injected_cpu_request":1.6}`},
-		{testDeployment, "limits: {cpu: 500m", "limits: {cpu: 2", `"set":{"pod.containers.proxy.resources.limits.cpu":2},"multiply":{"autoscaler.target_cpu":2.5,"injected_cpu_request":0.4},"previous"`},
+		{testDeployment, "limits: {cpu: 500m", "limits: {cpu: 2", `"set":{"pod.containers.proxy.resources.limits.cpu":2,"pod.cpu_request":2.5},"multiply":{"autoscaler.target_cpu":2.5,"injected_cpu_request":0.4},"previous"`},
 		{testDeployment, "env: [", "env: [{name: FIRST, value: a}, ", `"set":{"env.FIRST":"a"}}`},
 		{strings.Replace(testDeployment, "- name: cart", "- name: app", 1), "Seconds: 30", "Seconds: 5", `"set":{"repair.startup_grace":"5s"}`},
 		{"concurrency: 200", "200", "10", `"previous":{"cart":{"concurrency":200}}`},

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,19 +23,35 @@ type object struct {
 	objectID
 	file string
 	tree map[string]any
+	// prefix starts the keys of an object that is no workload or autoscaler.
+	prefix string
 	// hasWorkloadName is true if an object of workloadKinds has the same namespace and name, as during a migration.
 	hasWorkloadName bool
 	// omitsNamespace is true if Namespace comes from the other version of the file.
 	omitsNamespace bool
+	// isChartValues is true for the input of a tool that renders objects. It has no other fields.
+	isChartValues bool
 }
 
 const omittedNamespacePath = "metadata.omits_namespace"
 
-// descriptiveAnnotationPattern matches the annotations without a prefix, which Kubernetes reserves for users, and those of status,
-// catalogs and deployment tools.
-var descriptiveAnnotationPattern = regexp.MustCompile(`^[^/]*$|^(checksum|(kubectl|deployment|app|config|pv)\.kubernetes\.io)/|` +
-	`(^|\.)(helm\.sh|argocd\.argoproj\.io|fluxcd\.io|kapp\.k14s\.io|backstage\.io|a8r\.io|config\.kubernetes\.io)/|` +
-	`/(change-cause|description|owner|team|conditions|current-metrics|neg-status)$`)
+// isWorkload also accepts an Argo Rollout that has a pod template of its own, whose fields are those of a Deployment.
+func (o object) isWorkload() bool {
+	return slices.Contains(workloadKinds, o.kind) ||
+		o.kind == "Rollout" && !o.hasWorkloadName && o.group == "argoproj.io" && getMember[any](o.getTemplate(), "spec", "containers") != nil
+}
+
+func (o object) getTemplate() any { return getMember[any](o.tree, "spec", "template") }
+
+// getTargetName returns the workload that a controller's object refers to, or "".
+func (o object) getTargetName() (name string) {
+	for _, field := range []string{"scaleTargetRef", "targetRef", "workloadRef"} {
+		name = cmp.Or(name, getMember[string](o.tree, "spec", field, "name"))
+	}
+	return name
+}
+
+func (o object) formatName() string { return strings.TrimSpace(o.kind + " " + o.Name) }
 
 func (o object) hasType() bool { return o.kind != "" && getMember[string](o.tree, "apiVersion") != "" }
 
@@ -47,23 +62,22 @@ func (o object) wrapError(err error) error {
 	return spec.Errorf(o.file, 0, "%s %q: %v", o.kind, o.Name, err)
 }
 
-// newFieldSet returns the object's fields, without its identity and status. Of its metadata, it has the annotations that a controller may act on.
+// newFieldSet returns the object's fields, without its name and status. Of its metadata, it has what a controller may act on.
 func (o object) newFieldSet() *fieldSet {
 	tree := map[string]any{}
 	for name, member := range o.tree {
-		if name != "kind" && name != "metadata" && name != "status" {
+		if name != "metadata" && name != "status" {
 			tree[name] = member
 		}
 	}
-	annotations := map[string]any{}
-	for name, value := range getMember[map[string]any](o.tree, "metadata", "annotations") {
-		if prefix, suffix, _ := strings.Cut(name, "/"); !descriptiveAnnotationPattern.MatchString(name) {
-			// With its dots, router.tls.options would be a member of router.tls. No annotation's name has a colon.
-			annotations[prefix+"/"+strings.ReplaceAll(suffix, ".", ":")] = value
+	for _, section := range []string{"labels", "annotations"} {
+		for name, value := range getMember[map[string]any](o.tree, "metadata", section) {
+			// Meshes and policies select a namespace by labels without a prefix too.
+			if prefix, suffix, hasPrefix := strings.Cut(name, "/"); !plainNamePattern.MatchString(name) || !hasPrefix && o.kind == "Namespace" && section == "labels" {
+				// With its dots, router.tls.options would be a member of router.tls. No such name has a colon.
+				tree["metadata."+section+"."+strings.TrimSuffix(prefix+"/"+strings.ReplaceAll(suffix, ".", ":"), "/")] = value
+			}
 		}
-	}
-	if len(annotations) > 0 && !o.isWorkload() {
-		tree["metadata.annotations"] = annotations
 	}
 	if o.omitsNamespace {
 		tree[omittedNamespacePath] = true
@@ -136,10 +150,10 @@ func hasReference(tree any, id objectID) bool {
 	return false
 }
 
-// usesObject reports whether the workload has the name of another object, or refers to it.
-func (w *Workload) usesObject(workloadID WorkloadID, id objectID) bool {
-	return mayShareNamespace(workloadID, id.WorkloadID) &&
-		(workloadID.Name == id.Name || (id.kind == "ConfigMap" || id.kind == "Secret") && hasReference(w.podTemplate, id))
+// usesObject reports whether the workload is the target of another object or else has its name, or refers to it.
+func (w *Workload) usesObject(workloadID WorkloadID, other object) bool {
+	return mayShareNamespace(workloadID, other.WorkloadID) &&
+		(workloadID.Name == cmp.Or(other.getTargetName(), other.Name) || (other.kind == "ConfigMap" || other.kind == "Secret") && hasReference(w.source.getTemplate(), other.objectID))
 }
 
 // nameObjects returns the prefix of each object's keys: its kind and name, with its group and namespace where
@@ -176,14 +190,14 @@ func (w *Workload) addOtherObject(other object, prefix string) error {
 		}
 		return other.wrapError(errDefinedTwice)
 	}
+	other.prefix = prefix
 	w.otherObjects[other.objectID] = other
-	fields := other.newFieldSet()
-	fields.values["kind"] = other.kind // The prefix lacks its letter case.
-	return other.wrapError(w.addFields(other, fields, func(path string) string {
-		if name := strings.TrimPrefix(path, "data."); fields.values[name] == nil {
-			return prefix + name
+	return other.wrapError(w.addFields(other, func(path string) string {
+		name := strings.TrimPrefix(path, "data.")
+		if section, _, _ := strings.Cut(name, "."); other.tree[section] != nil {
+			return prefix + path
 		}
-		return prefix + path
+		return prefix + name
 	}))
 }
 

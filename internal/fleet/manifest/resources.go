@@ -3,10 +3,11 @@ package manifest
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"strings"
+
+	corev1 "k8s.io/api/core/v1"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
@@ -17,32 +18,72 @@ const (
 	targetCPUKey   = "autoscaler.target_cpu"
 )
 
-// limits holds a container's limits in cores and bytes, or 0 for those that are not stated.
-type limits struct{ cpu, memory float64 }
+var measuredResources = []corev1.ResourceName{corev1.ResourceCPU, corev1.ResourceMemory}
 
-// container runs for a pod's whole life. Its path ends with a dot.
-type container struct{ name, path string }
+// getLimit returns cores or bytes, or 0 without a limit.
+func (c container) getLimit(name corev1.ResourceName) float64 {
+	return getQuantity(c.Resources.Limits, name)
+}
 
-func (w *Workload) readResources(fields *fieldSet, containers []container) {
-	isLimited := true
-	for _, source := range containers {
-		path := source.path + "resources."
-		current := limits{fields.getQuantity(path+"limits.cpu", 0), fields.getQuantity(path+"limits.memory", 0)}
-		w.containerLimits[source.name] = current
-		w.cpuLimit += current.cpu
-		w.cpuRequest += fields.getQuantity(path+"requests.cpu", current.cpu)
-		w.lacksCPURequest = w.lacksCPURequest || current.cpu == 0 && fields.values[path+"requests.cpu"] == nil
-		isLimited = isLimited && current.cpu > 0
-		for _, name := range []string{"limits.cpu", "limits.memory", "requests.cpu"} {
-			if fields.values[path+name] != nil {
-				fields.translateQuantity(path+name, 0)
+// getRequest returns cores or bytes. A request defaults to the limit.
+func (c container) getRequest(name corev1.ResourceName) float64 {
+	if _, isStated := c.Resources.Requests[name]; !isStated {
+		return c.getLimit(name)
+	}
+	return getQuantity(c.Resources.Requests, name)
+}
+
+func (w *Workload) translateResources() error {
+	for _, source := range w.containers {
+		for section, resources := range map[string]corev1.ResourceList{"limits": source.Resources.Limits, "requests": source.Resources.Requests} {
+			for name, quantity := range resources {
+				field := source.prefix + "resources." + section + "." + string(name)
+				if quantity.Sign() < 0 {
+					return fmt.Errorf("%s is negative", field)
+				}
+				w.translate(field, getQuantity(resources, name))
 			}
 		}
 	}
-	w.lacksCPURequest = w.lacksCPURequest || len(containers) > 0 && w.cpuRequest == 0
-	if !isLimited {
-		w.cpuLimit = 0
+	return nil
+}
+
+// sumRequests returns the request of the running containers, to which an autoscaler's target refers.
+func (w *Workload) sumRequests(name corev1.ResourceName) (sum float64) {
+	for _, source := range w.listRunningContainers() {
+		sum += source.getRequest(name)
 	}
+	return math.Round(sum*1000) / 1000
+}
+
+// computeScheduledRequest returns what a pod needs of a node. An init container runs beside the native sidecars before it.
+func (w *Workload) computeScheduledRequest(name corev1.ResourceName) float64 {
+	request, sidecarRequest := w.sumRequests(name), 0.0
+	for _, source := range w.containers[len(w.Pod.Containers):] {
+		if request = max(request, sidecarRequest+source.getRequest(name)); !source.isInit {
+			sidecarRequest += source.getRequest(name)
+		}
+	}
+	return request
+}
+
+// sumCPULimits returns 0 unless every running container has a limit.
+func (w *Workload) sumCPULimits() (sum float64) {
+	for _, source := range w.listRunningContainers() {
+		if source.getLimit(corev1.ResourceCPU) == 0 {
+			return 0
+		}
+		sum += source.getLimit(corev1.ResourceCPU)
+	}
+	return sum
+}
+
+// lacksCPURequest is true if a running container has neither a CPU request nor a limit, or if all requests are 0.
+func (w *Workload) lacksCPURequest() bool {
+	return slices.ContainsFunc(w.listRunningContainers(), func(c container) bool {
+		_, isStated := c.Resources.Requests[corev1.ResourceCPU]
+		return !isStated && c.getLimit(corev1.ResourceCPU) == 0 || w.sumRequests(corev1.ResourceCPU) == 0
+	})
 }
 
 // addFactor multiplies key, and reports whether the factor differs from 1.
@@ -59,19 +100,21 @@ func (d *difference) addFactor(key string, factor float64) bool {
 // to its own, so the deepest cut counts. Only a raise of the main container's limit is a gain, or of all if the
 // manifest does not say which is the main one.
 func (d *difference) addResources(before, after *Workload) (isRepresented map[string]bool) {
-	oldMain, newMain := before.containerLimits[before.mainName], after.containerLimits[after.mainName]
-	mainCostFactor, mainMemoryFactor := divideStated(oldMain.cpu, newMain.cpu), divideStated(newMain.memory, oldMain.memory)
-	costFactor, memoryFactor := max(mainCostFactor, min(divideStated(before.cpuLimit, after.cpuLimit), 1)), mainMemoryFactor
+	computeFactors := func(current container) (cost, memory float64) {
+		previous := before.findContainer(current.prefix)
+		return divideStated(previous.getLimit(corev1.ResourceCPU), current.getLimit(corev1.ResourceCPU)),
+			divideStated(current.getLimit(corev1.ResourceMemory), previous.getLimit(corev1.ResourceMemory))
+	}
+	mainCostFactor, mainMemoryFactor := computeFactors(after.findContainer(""))
+	costFactor, memoryFactor := max(mainCostFactor, min(divideStated(before.sumCPULimits(), after.sumCPULimits()), 1)), mainMemoryFactor
 	podCostFactor := costFactor
-	for name, current := range after.containerLimits {
-		if name == after.mainName {
-			continue
+	for _, current := range after.listRunningContainers() {
+		cost, memory := computeFactors(current)
+		if cost > 1 || !after.isMainStated {
+			costFactor = max(costFactor, cost)
 		}
-		if factor := divideStated(before.containerLimits[name].cpu, current.cpu); factor > 1 || !after.isMainStated {
-			costFactor = max(costFactor, factor)
-		}
-		if factor := divideStated(current.memory, before.containerLimits[name].memory); factor < 1 || !after.isMainStated {
-			memoryFactor = min(memoryFactor, factor)
+		if memory < 1 || !after.isMainStated {
+			memoryFactor = min(memoryFactor, memory)
 		}
 	}
 	hasCost, hasMemory := d.addFactor(cpuCostKey, costFactor), d.addFactor(memoryLimitKey, memoryFactor)
@@ -82,43 +125,7 @@ func (d *difference) addResources(before, after *Workload) (isRepresented map[st
 	if added := listAddedLimits(before, after); len(added) > 0 {
 		d.Set[spec.AddedLimitsKey] = spec.EncodeValue(strings.Join(added, ", "))
 	}
-	requestFactor := divideStated(after.cpuRequest, before.cpuRequest)
-	switch {
-	case after.kind == "DaemonSet" || before.hasAutoscaler && !after.hasAutoscaler:
-	case hasUnknownFirstTarget(before, after):
-	case after.targetUtilization > 0 && before.targetUtilization == 0:
-		// This is an estimate, so the target's own field stays opaque: the running pod may have injected containers.
-		capacity := cmp.Or(oldMain.cpu, before.cpuRequest)
-		d.Set[targetCPUKey], _ = FormatTargetCPU(after.targetUtilization * divideStated(after.cpuRequest, capacity) * costFactor)
-		if oldMain.cpu == 0 {
-			d.Set[spec.AssumedCoresKey] = formatCores(capacity) // An import may have assumed more than the request.
-		}
-	case after.hasAutoscaler && after.targetUtilization == 0 && after.targetContainer != "":
-		d.addFactor(targetCPUKey, costFactor)
-	case after.hasAutoscaler && after.targetUtilization == 0:
-		d.addFactor(targetCPUKey, max(costFactor, 1)) // An autoscaler of another metric adds no pods for a lower limit.
-	default:
-		// A target refers to the request, and the model's to the recorded capacity, so only a factor is right for every
-		// recording. The autoscaler may be in another file, whether or not the workload states its replicas.
-		isChanged := d.addFactor(targetCPUKey, divideStated(after.targetUtilization, before.targetUtilization)*requestFactor*costFactor)
-		// Only the fleet knows the requests of injected containers, with which it corrects even a factor of 1.
-		if d.addFactor(spec.InjectedRequestKey, 1/requestFactor) && !isChanged {
-			d.Multiply[targetCPUKey] = spec.One
-		}
-		if (oldMain.cpu == 0) != (newMain.cpu == 0) {
-			// Later imports have another capacity, so a target of an earlier push must be pushed again, with the limit.
-			d.Multiply[targetCPUKey], d.Set[spec.AssumedCoresKey] = cmp.Or(d.Multiply[targetCPUKey], spec.One), formatCores(oldMain.cpu+newMain.cpu)
-		} else if d.Multiply[targetCPUKey] != 0 && after.cpuLimit == 0 && !hasCost {
-			// Each import assumes another capacity for pods without a limit, so the push must save the current one.
-			d.Multiply[spec.AssumedCoresKey] = spec.One
-		}
-		if isChanged && before.targetUtilization > 0 && before.cpuLimit > 0 {
-			// With this estimate, a fleet that does not state the target refuses the change.
-			d.previous[targetCPUKey], _ = FormatTargetCPU(before.targetUtilization * divideStated(before.cpuRequest, oldMain.cpu))
-		}
-		isRepresented[autoscalerPrefix+targetPercentField] = isChanged
-		isRepresented["resources.requests.cpu"] = (after.hasAutoscaler || !after.hasReplicas) && (isChanged || hasCost) && requestFactor != 1
-	}
+	d.addCPUTarget(before, after, costFactor, isRepresented)
 	if len(d.Multiply) > 0 {
 		d.previous[spec.OldResourcesKey] = spec.EncodeValue(before.describeResources())
 	}
@@ -128,32 +135,70 @@ func (d *difference) addResources(before, after *Workload) (isRepresented map[st
 	return isRepresented
 }
 
+// addCPUTarget adds the keys of the autoscaler's CPU target, and marks the fields that they represent.
+func (d *difference) addCPUTarget(before, after *Workload, costFactor float64, isRepresented map[string]bool) {
+	oldRequest, newRequest := before.sumRequests(corev1.ResourceCPU), after.sumRequests(corev1.ResourceCPU)
+	oldLimit, newLimit := before.findContainer("").getLimit(corev1.ResourceCPU), after.findContainer("").getLimit(corev1.ResourceCPU)
+	requestFactor, hasCost := divideStated(newRequest, oldRequest), d.Multiply[cpuCostKey] != 0
+	switch {
+	case after.kind == "DaemonSet" || before.Autoscaler != nil && after.Autoscaler == nil:
+	case hasUnknownFirstTarget(before, after):
+	case after.targetUtilization > 0 && before.targetUtilization == 0:
+		// This is an estimate, so the target's own field stays opaque: the running pod may have injected containers.
+		capacity := cmp.Or(oldLimit, oldRequest)
+		d.Set[targetCPUKey], _ = FormatTargetCPU(after.targetUtilization * divideStated(newRequest, capacity) * costFactor)
+		if oldLimit == 0 {
+			d.Set[spec.AssumedCoresKey] = formatCores(capacity) // An import may have assumed more than the request.
+		}
+	case after.Autoscaler != nil && after.targetUtilization == 0 && after.targetContainer != "":
+		d.addFactor(targetCPUKey, costFactor)
+	case after.Autoscaler != nil && after.targetUtilization == 0:
+		d.addFactor(targetCPUKey, max(costFactor, 1)) // An autoscaler of another metric adds no pods for a lower limit.
+	default:
+		// A target refers to the request, and the model's to the recorded capacity, so only a factor is right for every
+		// recording. The autoscaler may be in another file, whether or not the workload states its replicas.
+		isChanged := d.addFactor(targetCPUKey, divideStated(after.targetUtilization, before.targetUtilization)*requestFactor*costFactor)
+		// Only the fleet knows the requests of injected containers, with which it corrects even a factor of 1.
+		if d.addFactor(spec.InjectedRequestKey, 1/requestFactor) && !isChanged {
+			d.Multiply[targetCPUKey] = spec.One
+		}
+		if (oldLimit == 0) != (newLimit == 0) {
+			// Later imports have another capacity, so a target of an earlier push must be pushed again, with the limit.
+			d.Multiply[targetCPUKey], d.Set[spec.AssumedCoresKey] = cmp.Or(d.Multiply[targetCPUKey], spec.One), formatCores(oldLimit+newLimit)
+		} else if d.Multiply[targetCPUKey] != 0 && after.sumCPULimits() == 0 && !hasCost {
+			// Each import assumes another capacity for pods without a limit, so the push must save the current one.
+			d.Multiply[spec.AssumedCoresKey] = spec.One
+		}
+		if isChanged && before.targetUtilization > 0 && before.sumCPULimits() > 0 {
+			// With this estimate, a fleet that does not state the target refuses the change.
+			d.previous[targetCPUKey], _ = FormatTargetCPU(before.targetUtilization * divideStated(oldRequest, oldLimit))
+		}
+		isRepresented[targetPercentField] = isChanged
+		isRepresented["resources.requests.cpu"] = (after.Autoscaler != nil || !after.hasReplicas) && (isChanged || hasCost) && requestFactor != 1
+	}
+}
+
 // hasUnknownFirstTarget reports whether a workload gets its first CPU target, which refers to requests that the file lacks.
 func hasUnknownFirstTarget(before, after *Workload) bool {
-	return after.targetUtilization > 0 && before.targetUtilization == 0 && after.cpuRequest == 0
+	return after.targetUtilization > 0 && before.targetUtilization == 0 && after.sumRequests(corev1.ResourceCPU) == 0
 }
 
 // describeResources returns the values to which the factors of addResources refer.
 func (w *Workload) describeResources() string {
-	description := fmt.Sprintf("CPU request %g, target %g", w.cpuRequest, w.targetUtilization)
-	for _, name := range slices.Sorted(maps.Keys(w.containerLimits)) {
-		description += fmt.Sprintf("; %s: CPU limit %g, memory limit %.0f", name, w.containerLimits[name].cpu, w.containerLimits[name].memory)
+	description := fmt.Sprintf("CPU request %g, target %g", w.sumRequests(corev1.ResourceCPU), w.targetUtilization)
+	for _, c := range slices.SortedFunc(slices.Values(w.listRunningContainers()), func(a, b container) int { return cmp.Compare(a.Name, b.Name) }) {
+		description += fmt.Sprintf("; %s: CPU limit %g, memory limit %.0f", c.Name, c.getLimit(corev1.ResourceCPU), c.getLimit(corev1.ResourceMemory))
 	}
 	return description
 }
 
 // listAddedLimits returns the limits that running containers get for the first time. No factor represents such a cut.
 func listAddedLimits(before, after *Workload) (added []string) {
-	for name, current := range after.containerLimits {
-		previous, existed := before.containerLimits[name]
-		if name == after.mainName {
-			previous, existed = before.containerLimits[before.mainName]
-		}
-		if existed && previous.cpu == 0 && current.cpu > 0 {
-			added = append(added, name+".cpu")
-		}
-		if existed && previous.memory == 0 && current.memory > 0 {
-			added = append(added, name+".memory")
+	for _, current := range after.listRunningContainers() {
+		for _, name := range measuredResources {
+			if previous := before.findContainer(current.prefix); previous.Name != "" && previous.getLimit(name) == 0 && current.getLimit(name) > 0 {
+				added = append(added, current.Name+"."+string(name))
+			}
 		}
 	}
 	slices.Sort(added)

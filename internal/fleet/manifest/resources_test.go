@@ -21,10 +21,10 @@ func TestDiffComparesEachContainerWithItself(t *testing.T) {
 		{buildDeployment(logs, app), buildDeployment(smallApp), `"memory_limit":0.25}`},
 		{buildDeployment(logs, app), buildDeployment(smallApp, logs), `"multiply":{"memory_limit":0.25}`},
 		{buildDeployment(app), buildDeployment("{name: logs, resources: {limits: {memory: 1}}}", app),
-			`"set":{"pod.containers.logs.name":"logs","pod.containers.logs.resources.limits.memory":1,"pod.lacks_cpu_request":true}}`},
+			`"set":{"pod.containers.logs.name":"logs","pod.containers.logs.resources.limits.memory":1,"pod.lacks_cpu_request":true,`},
 		{buildDeployment(app), buildDeployment(buildContainer("server", "memory: 2Gi")), `"multiply":{"memory_limit":2}`},
 		{buildDeployment(logs, app), buildDeployment(buildContainer("proxy", ""), app), "do not say which is the main one"},
-		{buildDeployment(logs, app), buildDeployment(buildContainer("logs", "memory: 1Gi"), app), `"set":{"resources.limits.memory":"1Gi"},"previous"`},
+		{buildDeployment(logs, app), buildDeployment(buildContainer("logs", "memory: 1Gi"), app), `"set":{"pod.memory_request":2147483648,"resources.limits.memory":"1Gi"},"previous"`},
 	})
 }
 

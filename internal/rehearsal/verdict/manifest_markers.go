@@ -10,7 +10,7 @@ import (
 // manifestMarkers are the opaque keys with which a manifest's diff reports an effect that no envelope bounds.
 var manifestMarkers = []struct{ key, reason string }{
 	{spec.AddedLimitsKey, "it gives a container its first CPU or memory limit, and the recording does not show whether its use is below that"},
-	{spec.UnmodelledFieldsKey, "these fields of the manifest determine the count, size or restarts of pods, in a way that twin cannot derive from the file"},
+	{spec.UnmodelledFieldsKey, "twin does not translate this part of the manifests, and no envelope covers it"},
 	{spec.MissingRequestKey, "a container has no CPU request, without which Kubernetes does not scale by CPU utilization"},
 }
 
@@ -37,11 +37,20 @@ func (e *Evaluation) listManifestMarkers() (unverified unverifiedList) {
 		}
 		for _, marker := range manifestMarkers {
 			if group.Edit.Set[marker.key] != "" && e.prepared.Snapshot.Config.IsOpaque(marker.key) && (marker.key != spec.MissingRequestKey || e.mayScaleByRequests(group)) {
-				unverified.addKeys(e.getServiceName(group.Service), []string{marker.key}, marker.reason)
+				unverified.addKeys(e.getServiceName(group.Service), []string{marker.key}, marker.reason+describeMarker(group.Edit.Set[marker.key]))
 			}
 		}
+		e.addClusterContext(&unverified, group)
 	}
 	return unverified
+}
+
+// describeMarker returns the names in a marker's value, after a colon.
+func describeMarker(value spec.Value) string {
+	if names, isText := value.Decode().(string); isText {
+		return ": " + names
+	}
+	return ""
 }
 
 // mayScaleByRequests is false without an autoscaler, or if the import found that it ignores requests and no push gives it a CPU target.

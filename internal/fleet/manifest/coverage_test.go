@@ -29,7 +29,7 @@ func TestDiffNamesTheCapacityFieldsThatItCannotTranslate(t *testing.T) {
 		formatObject("apps.kruise.io/v1alpha1", "CloneSet", template):                                                               "cloneset.cart.spec.template.spec.containers.proxy.resources.limits.cpu",
 		formatObject("apps.kruise.io/v1alpha1", "CloneSet", "template: {spec: {containers: [{name: app, image: 'app:60'}]}}"):       "",
 		formatObject("helm.toolkit.fluxcd.io/v2", "HelmRelease", "values: {replicaCount: 60}"):                                      "helmrelease.cart.spec.values.replicaCount",
-		formatObject("batch/v1", "Job", template):                                                                                   "",
+		formatObject("batch/v1", "Job", template):                                                                                   "job.cart.spec.template.spec.containers.proxy.resources.limits.cpu",
 		formatObject("apps/v1", "Deployment", template):                                                                             "resources of proxy, which may be a sidecar in a patch",
 		formatObject("apps/v1", "Deployment", selector+template):                                                                    "",
 		formatObject("apps/v1", "Deployment", "replicas: 60"):                                                                       "",
@@ -48,7 +48,7 @@ func TestDiffNamesTheWorkloadFieldsThatTheModelCannotRepresent(t *testing.T) {
 		"resources: {requests: {cpu: 1}}, livenessProbe: {failureThreshold: 30}, startupProbe: {failureThreshold: 20}}]}}")
 	for _, test := range []struct{ from, to, expected string }{
 		{"cpu: 4", "cpu: 50m", "pod.resources.limits.cpu"},
-		{"20", "4", "the deadline of startupProbe"},
+		{"20", "4", "startupProbe.failureThreshold"},
 		{"20", "25", ""},
 		{"30", "40", ""},
 	} {
@@ -77,64 +77,40 @@ func assertUnmodelledFields(t *testing.T, oldText, newText, expected string) {
 	}
 }
 
-func TestOtherObjectNeedsAnApprovalOnlyIfItMayCutRunningPods(t *testing.T) {
+func TestNewObjectNeedsAnApprovalUnlessItIsListed(t *testing.T) {
 	workload := buildDeployment(buildContainer("cart", "")) + "\n---\n"
 	for added, expected := range map[string]string{
-		formatObject("kafka.strimzi.io/v1beta2", "KafkaTopic", "replicas: 3"):                                          "",
-		formatObject("v1", "Pod", "containers: ["+buildContainer("test", "")+"]"):                                      "",
-		formatObject("argoproj.io/v1alpha1", "Rollout", "replicas: 0, template: {spec: {containers: [{name: cart}]}}"): "",
-		formatObject("autoscaling.k8s.io/v1", "VerticalPodAutoscaler", "updatePolicy: {updateMode: 'Off'}"):            "",
-		formatObject("autoscaling.k8s.io/v1", "VerticalPodAutoscaler", "updatePolicy: {updateMode: Auto}"):             "verticalpodautoscaler.cart.spec.updatePolicy.updateMode",
-		formatObject("v1", "ResourceQuota", "hard: {pods: 2}"):                                                         "resourcequota.cart.spec.hard.pods",
+		formatObject("kafka.strimzi.io/v1beta2", "KafkaTopic", "replicas: 3"):                               "the new KafkaTopic cart",
+		formatObject("networking.k8s.io/v1", "NetworkPolicy", "podSelector: {}"):                            "the new NetworkPolicy cart",
+		formatObject("autoscaling.k8s.io/v1", "VerticalPodAutoscaler", "updatePolicy: {updateMode: 'Off'}"): "",
+		formatObject("autoscaling.k8s.io/v1", "VerticalPodAutoscaler", "updatePolicy: {updateMode: Auto}"):  "the new VerticalPodAutoscaler cart",
+		formatObject("v1", "ResourceQuota", "hard: {pods: 2}"):                                              "the new ResourceQuota cart",
+		formatObject("example.com/v1", "Scaler", "scaleTargetRef: {name: cart}"):                            "the new Scaler cart",
+		formatObject("monitoring.coreos.com/v1", "ServiceMonitor", "sampleLimit: 1"):                        "",
+		formatObject("v1", "ServiceAccount", ""):                                                            "",
 	} {
 		assertUnmodelledFields(t, workload, workload+added, expected)
 	}
-	large, small := formatObject("example.com/v1", "Database", "voters: 12"), formatObject("example.com/v1", "Database", "voters: 1")
-	assertUnmodelledFields(t, large, small, "database.cart.spec.voters")
-	assertUnmodelledFields(t, small, large, "")
-	assertUnmodelledFields(t, formatObject("networking.istio.io/v1", "Gateway", "port: 443"), formatObject("networking.istio.io/v1", "Gateway", "port: 80"), "")
 }
 
-func TestCutOfACustomQuantityNeedsAnApproval(t *testing.T) {
-	text := formatObject("example.com/v1", "Database", "heap: 8Gi, interval: 10m")
-	assertUnmodelledFields(t, text, strings.Replace(text, "8Gi", "64Mi", 1), "database.cart.spec.heap")
-	assertUnmodelledFields(t, text, strings.Replace(text, "8Gi", "1Ti", 1), "")
-	assertUnmodelledFields(t, text, strings.Replace(text, "10m", "5m", 1), "")
-}
-
-func TestCutOfACustomCountBesideAWorkloadNeedsAnApproval(t *testing.T) {
-	for fields, expected := range map[string]string{
-		"voters: 12": "voters", "executor: {coreLimit: 1200m}": "executor.coreLimit", "cpu: '12'": "cpu", "heapMemory: 12g": "heapMemory",
-		"pools: [{zone: a, servers: 12}, {zone: b, servers: 3}]": "pools", "transport: 12": "transport", "grid: 12": "grid",
+func TestAnyEditOfAnotherObjectNeedsAnApproval(t *testing.T) {
+	for _, test := range []struct{ apiVersion, kind, fields, expected string }{
+		{"example.com/v1", "Database", "voters: 12", "voters"},
+		{"example.com/v1", "Database", "heap: 12Gi", "heap"},
+		{"example.com/v1", "Database", "instanceType: m12", "instanceType"},
+		{"example.com/v1", "Database", "pools: [{zone: a, servers: 12}, {zone: b, servers: 3}]", "pools"},
+		{"example.com/v1", "Machine", "image: node-12", "image"},
+		{"v1", "ResourceQuota", "hard: {pods: 12}", "hard.pods"},
+		{"v1", "Service", "ports: [{port: 80, targetPort: 12}]", "ports"},
+		{"networking.istio.io/v1", "VirtualService", "http: [{timeout: 12ms}]", "http"},
+		{"karpenter.sh/v1", "NodePool", "disruption: {budgets: [{nodes: 12%}]}", "disruption.budgets"},
+		{"helm.toolkit.fluxcd.io/v2", "HelmRelease", "chart: {spec: {version: v12}}", "chart.spec.version"},
 	} {
-		text := buildDeployment(buildContainer("cart", "")) + "\n---\n" + formatObject("example.com/v1", "Database", fields)
-		lowered := strings.Replace(text, fields, strings.Replace(fields, "12", "1", 1), 1)
-		assertUnmodelledFields(t, text, lowered, "database.cart.spec."+expected)
-		assertUnmodelledFields(t, lowered, text, "")
-	}
-	for versions, expected := range map[[2]string]string{
-		{"instanceType: large", "instanceType: small"}: "database.cart.spec.instanceType", {"memory: 2048m", "memory: 1g"}: "database.cart.spec.memory",
-		{"pools: [{count: 2}, {count: 5}]", "pools: [{count: 5}, {count: 1}, {count: 2}]"}: "", {"pools: [{count: 2}, {count: 5}]", "pools: [{count: 5}]"}: "database.cart.spec.pools",
-	} {
-		assertUnmodelledFields(t, formatObject("example.com/v1", "Database", versions[0]), formatObject("example.com/v1", "Database", versions[1]), expected)
-	}
-}
-
-func TestLowerNumberThatIsNoCapacityNeedsNoApproval(t *testing.T) {
-	objects := []string{
-		formatObject("monitoring.coreos.com/v1", "ServiceMonitor", "sampleLimit: 8443"),
-		formatObject("kafka.strimzi.io/v1beta2", "KafkaTopic", "config: {retention.bytes: 8443}"),
-		formatObject("cert-manager.io/v1", "Certificate", "privateKey: {size: 8443}"),
-	}
-	for _, fields := range []string{
-		"port: 8443", "http_port: 8443", "listeners: [{targetPort: 8443, threads: 2}]", "securityContext: {runAsUser: 8443}", "serverID: 8443",
-		"timeoutSeconds: 8443", "image: {tag: 8443}", "statusCodes: [8443]", "build: '8443'", "ports: {https: 8443}",
-	} {
-		objects = append(objects, formatObject("example.com/v1", "Database", fields))
-	}
-	for _, text := range objects {
 		for _, workload := range []string{"", buildDeployment(buildContainer("cart", "")) + "\n---\n"} {
-			assertUnmodelledFields(t, workload+text, workload+strings.Replace(text, "8443", "443", 1), "")
+			text := formatObject(test.apiVersion, test.kind, test.fields)
+			edited, expected := formatObject(test.apiVersion, test.kind, strings.Replace(test.fields, "12", "1", 1)), strings.ToLower(test.kind)+".cart.spec."+test.expected
+			assertUnmodelledFields(t, workload+text, workload+edited, expected)
+			assertUnmodelledFields(t, workload+edited, workload+text, expected)
 		}
 	}
 }
@@ -150,46 +126,33 @@ func TestShorterProbeOfASidecarNeedsAnApproval(t *testing.T) {
 		"startupProbe: {grpc: {port: 1}, failureThreshold: 60}":                   "",
 		"image: proxy": "",
 		"startupProbe: {grpc: {port: 1}, failureThreshold: 600, periodSeconds: 1}": "",
-		"livenessProbe: {grpc: {port: 1}}":                                         "pod.containers.proxy.startupProbe.failureThreshold",
+		"livenessProbe: {grpc: {port: 1}}": "pod.containers.proxy.livenessProbe.grpc.port, " +
+			"pod.containers.proxy.startupProbe.failureThreshold, pod.containers.proxy.startupProbe.grpc.port",
 	} {
 		assertUnmodelledFields(t, formatDeployment("startupProbe: {grpc: {port: 1}, failureThreshold: 30}"), formatDeployment(probe), expected)
 	}
 }
 
-func TestOnlyALowerQuotaNeedsAnApproval(t *testing.T) {
-	formatQuota := func(limits string) string {
-		return formatObject("v1", "ResourceQuota", "hard: {secrets: 9, "+limits+"}")
-	}
-	for limits, expected := range map[string]string{"pods: 100": "", "": "", "pods: '10'": "resourcequota.cart.spec.hard.pods"} {
-		assertUnmodelledFields(t, formatQuota("pods: 50"), formatQuota(limits), expected)
-	}
-}
-
-func TestAddedCustomAutoscalerNeedsAnApproval(t *testing.T) {
-	workload := buildDeployment(buildContainer("cart", "")) + "\n---\n"
-	added := formatObject("example.com/v1", "Scaler", "scaleTargetRef: {name: cart}, maxReplicas: 2")
-	assertUnmodelledFields(t, workload, workload+added, "scaler.cart.spec.maxReplicas")
-}
-
-func TestFirstProbeOfARunningSidecarNeedsAnApproval(t *testing.T) {
-	app := buildContainer("cart", "")
-	for probe, expected := range map[string]string{"livenessProbe": "pod.containers.proxy.livenessProbe", "startupProbe": "pod.containers.proxy.startupProbe", "readinessProbe": ""} {
-		probed := buildDeployment(app + ", {name: proxy, " + probe + ": {grpc: {port: 1}}}")
-		assertUnmodelledFields(t, buildDeployment(app+", {name: proxy}"), probed, expected)
-		assertUnmodelledFields(t, buildDeployment(app), probed, "")
-		assertUnmodelledFields(t, buildDeployment("{name: cart}"), buildDeployment("{name: cart, "+probe+": {grpc: {port: 1}}}"), "")
+func TestFirstProbeOfARunningContainerNeedsAnApproval(t *testing.T) {
+	for _, probe := range []string{"livenessProbe", "startupProbe", "readinessProbe"} {
+		const containers = "{name: cart}, {name: proxy}"
+		for name, prefix := range map[string]string{"cart": "", "proxy": "pod.containers.proxy."} {
+			probed := strings.Replace(containers, name, name+", "+probe+": {grpc: {port: 1}}", 1)
+			assertUnmodelledFields(t, buildDeployment(containers), buildDeployment(probed), prefix+probe+".grpc.port")
+		}
 	}
 }
 
 func TestRequestOfAnUntranslatedTargetNeedsAnApproval(t *testing.T) {
 	const target = ", target: {type: Utilization, averageUtilization: 80}}}"
+	const suffix = ", to which the autoscaler's target refers"
 	const cpu, memory = "{type: Resource, resource: {name: cpu" + target, "{type: Resource, resource: {name: memory" + target
 	for _, test := range []struct{ metrics, resources, expected string }{
-		{memory, "requests: {memory: 100Mi}", "resources.requests.memory"},
-		{memory, "limits: {memory: 100Mi}", "resources.requests.memory"},
+		{memory, "requests: {memory: 100Mi}", "resources.requests.memory" + suffix},
+		{memory, "limits: {memory: 100Mi}", "resources.requests.memory" + suffix},
 		{memory, "requests: {memory: 50Mi, cpu: 100m}, limits: {memory: 100Mi}", ""},
-		{cpu + ", " + memory, "requests: {memory: 100Mi, cpu: 100m}", ""},
-		{"{type: ContainerResource, containerResource: {name: cpu, container: cart" + target, "requests: {cpu: 100m}", "resources.requests.cpu"},
+		{cpu + ", " + memory, "requests: {memory: 100Mi, cpu: 100m}", "resources.requests.memory" + suffix},
+		{"{type: ContainerResource, containerResource: {name: cpu, container: cart" + target, "requests: {cpu: 100m}", "resources.requests.cpu" + suffix},
 		{"{type: External}", "requests: {memory: 100Mi, cpu: 100m}", ""},
 	} {
 		text := buildDeployment("{name: cart, resources: {"+test.resources+"}}") + "\n---\n" +
@@ -237,7 +200,7 @@ func TestMigrationToAScaledObjectKeepsTheAutoscaler(t *testing.T) {
 	scaledObject := "---\n" + formatObject("keda.sh/v1alpha1", "ScaledObject", "scaleTargetRef: {name: cart}")
 	set := testsupport.RequireValue(computeDiff(t, testDeployment+testAutoscaler, testDeployment+scaledObject, "")).GetEdit("cart", "").Set
 	testsupport.AssertEqual(t, "keys", [3]spec.Value{set[autoscalerEnabledKey], set["replicas"], set[spec.UnmodelledFieldsKey]},
-		[3]spec.Value{"", "", "scaledobject.cart.spec.scaleTargetRef.name"})
+		[3]spec.Value{"", "", "the new ScaledObject cart"})
 }
 
 func TestStatingANamespaceNeedsOnlyAnApproval(t *testing.T) {
@@ -267,9 +230,9 @@ func TestInitialReplicasDoNotDecideAnUpdateStrategy(t *testing.T) {
 	two, three := formatDeployment("rollingUpdate: {maxUnavailable: 2}"), formatDeployment("rollingUpdate: {maxUnavailable: 3}")
 	assertDiffsContain(t, []diffCase{
 		{two, formatDeployment("type: Recreate"), `"restart_overlaps":false,"restart_waits_for_ready":false`},
-		{formatDeployment("") + autoscaler, two + autoscaler, `"set":{"spec.strategy.rollingUpdate.maxUnavailable":2}`},
+		{formatDeployment("") + autoscaler, two + autoscaler, `"spec.strategy.rollingUpdate.maxUnavailable":2}`},
 	})
-	assertUnmodelledFields(t, two+autoscaler, three+autoscaler, "maxUnavailable, which covers minReplicas")
+	assertUnmodelledFields(t, two+autoscaler, three+autoscaler, strategyName)
 }
 
 func TestDiffReportsASlowerStartupProbe(t *testing.T) {
@@ -298,17 +261,17 @@ func TestDiffNamesEditsOfPlacementAndOfInjectedSidecars(t *testing.T) {
 		{"", zone, "pod.nodeSelector.topology.kubernetes.io/zone"},
 		{"", affinity, "pod.affinity.nodeAffinity.requiredDuringSchedulingIgnoredDuringExecution.nodeSelectorTerms"},
 		{spread, "", "pod.topologySpreadConstraints"},
-		{zone + affinity, "", ""},
+		{zone, "", "pod.nodeSelector.topology.kubernetes.io/zone"},
 		{"tolerations: [{key: a}, {key: b}], ", "tolerations: [{key: b}], ", "pod.tolerations"},
-		{"tolerations: [{key: a}], ", "tolerations: [{key: b}, {key: a}], ", ""},
+		{"tolerations: [{key: a}], ", "tolerations: [{key: b}, {key: a}], ", "pod.tolerations"},
 		{"nodeSelector: {kubernetes.io/os: linux}, ", "nodeSelector: {kubernetes.io/os: windows}, ", "pod.nodeSelector.kubernetes.io/os"},
-		{"topologySpreadConstraints: [], ", spread, ""},
-		{"", "nodeSelector: {kubernetes.io/os: linux}, tolerations: [{key: a}], ", ""},
+		{"topologySpreadConstraints: [], ", spread, "pod.topologySpreadConstraints"},
+		{"", "tolerations: [], securityContext: {}, ", ""},
 	} {
 		assertUnmodelledFields(t, formatDeployment("", test.from), formatDeployment("", test.to), test.expected)
 	}
 	const limit = "sidecar.istio.io/proxyCPULimit"
-	for annotation, expected := range map[string]string{limit + ": 10m": "pod.metadata.annotations." + limit, "a: b": "pod.metadata.annotations." + limit, limit + ": '2'": ""} {
+	for annotation, expected := range map[string]string{limit + ": 10m": "pod.metadata.annotations." + limit, "a: b": "pod.metadata.annotations." + limit, limit + ": '2'": "pod.metadata.annotations." + limit} {
 		assertUnmodelledFields(t, formatDeployment(limit+": '1'", ""), formatDeployment(annotation, ""), expected)
 	}
 }
@@ -320,7 +283,7 @@ func TestRemovalOfTheLastReadinessGateIsNamed(t *testing.T) {
 	}
 	assertUnmodelledFields(t, formatDeployment(readiness, ""), formatDeployment("", ""), "the missing readinessProbe")
 	assertUnmodelledFields(t, formatDeployment(readiness+startup, ""), formatDeployment(startup, ""), "")
-	assertUnmodelledFields(t, formatDeployment("", "{"+readiness+"name: proxy}"), formatDeployment("", ""), "")
+	assertUnmodelledFields(t, formatDeployment("", "{"+readiness+"name: proxy}"), formatDeployment("", "{name: proxy}"), "")
 }
 
 func TestDiffHasTheAnnotationsThatControllersActOn(t *testing.T) {
@@ -330,8 +293,9 @@ func TestDiffHasTheAnnotationsThatControllersActOn(t *testing.T) {
 	const paused = "autoscaling.keda.sh/paused-replicas"
 	scaler, ingress := formatObject("keda.sh/v1alpha1", "ScaledObject", "maxReplicaCount: 9"), formatObject("networking.k8s.io/v1", "Ingress", "")
 	assertUnmodelledFields(t, scaler, annotate(scaler, paused+": '0'"), "scaledobject.cart.metadata.annotations."+paused)
-	assertUnmodelledFields(t, ingress, annotate(ingress, "nginx.ingress.kubernetes.io/limit-rps: '1'"), "")
-	assertUnmodelledFields(t, ingress, annotate(ingress, "traefik.io/router.tls: 'true', traefik.io/router.tls.options: a"), "")
+	assertUnmodelledFields(t, ingress, annotate(ingress, "nginx.ingress.kubernetes.io/limit-rps: '1'"), "ingress.cart.metadata.annotations.nginx.ingress.kubernetes.io/limit-rps")
+	assertUnmodelledFields(t, ingress, annotate(ingress, "traefik.io/router.tls: 'true', traefik.io/router.tls.options: a"),
+		"ingress.cart.metadata.annotations.traefik.io/router:tls, ingress.cart.metadata.annotations.traefik.io/router:tls:options")
 	for _, text := range []string{ingress, formatObject("apps/v1", "Deployment", "")} {
 		change, err := computeDiff(t, text, annotate(text, "note: a, argocd.argoproj.io/sync-wave: '1', kubernetes.io/change-cause: b"), "cart")
 		if change != nil || err != nil {
@@ -343,9 +307,9 @@ func TestDiffHasTheAnnotationsThatControllersActOn(t *testing.T) {
 func TestRemovalOfAServiceIsNamed(t *testing.T) {
 	deployment := formatObject("apps/v1", "Deployment", "replicas: 2")
 	exposed := deployment + "\n---\n" + formatObject("v1", "Service", "type: ClusterIP")
-	assertUnmodelledFields(t, exposed, deployment, "service.cart.kind")
+	assertUnmodelledFields(t, exposed, deployment, "the removed Service cart")
 	assertUnmodelledFields(t, deployment, exposed, "")
-	assertUnmodelledFields(t, exposed, strings.Replace(exposed, "ClusterIP", "NodePort", 1), "")
+	assertUnmodelledFields(t, exposed, strings.Replace(exposed, "ClusterIP", "NodePort", 1), "service.cart.spec.type")
 }
 
 func TestDiffNamesWhatFitsFewerPodsOnANode(t *testing.T) {
@@ -354,11 +318,10 @@ func TestDiffNamesWhatFitsFewerPodsOnANode(t *testing.T) {
 	}
 	for _, test := range []struct{ kind, podFields, containerFields, expected string }{
 		{"Deployment", "", "ports: [{containerPort: 80, hostPort: 80}]", "ports"},
-		{"Deployment", "", "ports: [{name: http, containerPort: 80, hostPort: 80}]", "ports.http.hostPort"},
-		{"Deployment", "", "ports: [{containerPort: 80}]", ""},
+		{"Deployment", "", "ports: [{name: http, containerPort: 80, hostPort: 80}]", "ports.http.containerPort, ports.http.hostPort, ports.http.name"},
+		{"Deployment", "initContainers: [{name: init, ports: [{containerPort: 80, hostPort: 80}]}], ", "", "pod.initContainers.init.name, pod.initContainers.init.ports"},
 		{"Deployment", "hostNetwork: true, ", "", "pod.hostNetwork"},
-		{"Deployment", "hostNetwork: false, ", "", ""},
-		{"DaemonSet", "hostNetwork: true, ", "ports: [{containerPort: 80, hostPort: 80}]", ""},
+		{"DaemonSet", "hostNetwork: true, ", "ports: [{containerPort: 80, hostPort: 80}]", "pod.hostNetwork, ports"},
 		{"Deployment", "schedulingGates: [{name: a}], ", "", "pod.schedulingGates.a.name"},
 		{"Deployment", "", "resources: {limits: {nvidia.com/gpu: 1}}", "resources.limits.nvidia.com/gpu"},
 	} {

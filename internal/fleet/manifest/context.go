@@ -1,0 +1,156 @@
+package manifest
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/api/equality"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// listNeighbors returns the objects of a kind in the workload's namespace.
+func (w *Workload) listNeighbors(kind string) (objects []object) {
+	for _, other := range w.neighbors {
+		if other.kind == kind && mayShareNamespace(other.WorkloadID, w.source.WorkloadID) {
+			objects = append(objects, other)
+		}
+	}
+	return objects
+}
+
+// listControllers returns the objects of a kind that refer to the workload.
+func (w *Workload) listControllers(kind string) []object {
+	return slices.DeleteFunc(w.listNeighbors(kind), func(other object) bool { return other.getTargetName() != w.source.Name || other.isInert() })
+}
+
+// findRunningID returns the workload that runs the pod template of id: Flagger's copy, an Argo Rollout that refers to it, or itself.
+func (w *Workload) findRunningID(id WorkloadID) WorkloadID {
+	if len(w.listControllers("Canary")) > 0 {
+		id.Name += "-primary"
+	} else if rollouts := w.listControllers("Rollout"); len(rollouts) > 0 {
+		id.Name = rollouts[0].Name
+	}
+	return id
+}
+
+// addContextSettings adds what the verdict needs for a diff of a file that lacks the workload's other objects.
+func (w *Workload) addContextSettings() {
+	maps.Copy(w.Settings, w.context)
+	if len(w.listControllers("VerticalPodAutoscaler")) > 0 {
+		w.Settings[spec.ResizedKey] = "true"
+	}
+	if w.isCountReset() {
+		w.Settings[spec.ManifestReplicasKey] = formatNumber(w.replicas)
+	}
+}
+
+// isCountReset reports whether an apply overwrites the count of an autoscaler. A controller's copy keeps its count.
+func (w *Workload) isCountReset() bool {
+	return w.hasReplicas && (w.Autoscaler != nil || len(w.listControllers("ScaledObject")) > 0) &&
+		len(w.listControllers("Canary"))+len(w.listControllers("Rollout")) == 0
+}
+
+// stopsMoreThanAStage reports whether an update may stop more pods together than a default stage does, which is one pod or a quarter.
+func (w *Workload) stopsMoreThanAStage() bool {
+	counts := []int{unknownPodCount}
+	if w.Autoscaler != nil {
+		counts = []int{int(*w.Autoscaler.MinReplicas), int(w.Autoscaler.MaxReplicas)}
+	} else if w.hasReplicas {
+		counts = []int{int(w.replicas)}
+	}
+	return slices.ContainsFunc(counts, func(count int) bool { return w.countUnavailable(count) > max(count/4, 1) })
+}
+
+// listResizers returns what keeps the edited resources of a workload from being those that run.
+func listResizers(before, after *Workload) (names []string) {
+	var edited []container
+	for _, current := range after.containers {
+		if previous := before.findContainer(current.prefix); !equality.Semantic.DeepEqual(previous.Resources, current.Resources) {
+			edited = append(edited, previous, current)
+		}
+	}
+	var resizers []object
+	if len(edited) > 0 {
+		resizers = slices.Concat(after.listControllers("VerticalPodAutoscaler"), slices.DeleteFunc(after.listNeighbors("LimitRange"), func(source object) bool {
+			limitRange, err := decodeSpec[corev1.LimitRangeSpec](source)
+			return err == nil && !slices.ContainsFunc(edited, func(c container) bool { return c.isAffectedBy(limitRange) })
+		}))
+		if after.Pod.Resources != nil {
+			names = append(names, "resources beside the pod's own")
+		}
+	}
+	if len(edited) > 0 || after.getMaxCount() > before.getMaxCount() {
+		resizers = append(resizers, after.listNeighbors("ResourceQuota")...) // Its use by other workloads is unknown.
+	}
+	for _, resizer := range resizers {
+		names = append(names, "resources under "+resizer.formatName())
+	}
+	return names
+}
+
+func (w *Workload) getMaxCount() float64 {
+	if w.Autoscaler != nil {
+		return float64(w.Autoscaler.MaxReplicas)
+	}
+	return w.replicas
+}
+
+// isAffectedBy reports whether a LimitRange may give the container a default, or refuse it.
+func (c container) isAffectedBy(limitRange corev1.LimitRangeSpec) bool {
+	for _, item := range limitRange.Limits {
+		for _, name := range measuredResources {
+			limit, request := c.getLimit(name), c.getRequest(name)
+			maximum, maxRatio := getQuantity(item.Max, name), getQuantity(item.MaxLimitRequestRatio, name)
+			if item.Type == corev1.LimitTypePod || limit == 0 && cmp.Or(getQuantity(item.Default, name), maximum, maxRatio) > 0 ||
+				request == 0 && getQuantity(item.DefaultRequest, name) > 0 || request < getQuantity(item.Min, name) ||
+				maximum > 0 && limit > maximum || maxRatio > 0 && limit > maxRatio*request {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// addContext adds the context keys, and returns what makes the cluster do other than the keys of the difference say.
+func (d *difference) addContext(before, after *Workload) []string {
+	names := listResizers(before, after)
+	addName := func(applies bool, name string) {
+		if applies {
+			names = append(names, name)
+		}
+	}
+	for name, key := range map[corev1.ResourceName]string{corev1.ResourceCPU: spec.CPURequestKey, corev1.ResourceMemory: spec.MemoryRequestKey} {
+		if request := after.computeScheduledRequest(name); request > before.computeScheduledRequest(name) {
+			d.Set[key] = formatNumber(request)
+		}
+	}
+	if after.isCountReset() && d.Set["replicas"] == "" {
+		d.Set[spec.AppliedReplicasKey] = formatNumber(after.replicas)
+	}
+	for _, current := range after.containers {
+		previous := before.findContainer(current.prefix)
+		for _, name := range after.utilizedResources {
+			addName(!current.isInit && previous.getRequest(name) != current.getRequest(name), current.prefix+"resources.requests."+string(name)+", to which the autoscaler's target refers")
+		}
+		// An update then does not wait for the start.
+		addName(previous.gatesReadiness() && !current.gatesReadiness() && (current.prefix == "" || !after.isMainStated), "the missing "+current.prefix+"readinessProbe")
+	}
+	addName(after.stopsMoreThanAStage() && (before.isRecreated != after.isRecreated || !before.stopsMoreThanAStage() ||
+		!equality.Semantic.DeepEqual(before.update, after.update) || !equality.Semantic.DeepEqual(before.source.getTemplate(), after.source.getTemplate())),
+		"the update strategy, which stops more pods together than a stage")
+	isLowered := func(key string) bool { return d.Multiply[key] != 0 && d.Multiply[key] < spec.One }
+	hasGain := isLowered(cpuCostKey) || d.Multiply[memoryLimitKey] > spec.One || d.Multiply[spec.InjectedRequestKey] > spec.One
+	addName(hasGain && after.isHeld, "resources of a paused, partitioned or manual update")
+	// Kubernetes requires a selector, so an object without one is a patch, which can omit the main container.
+	addName(hasGain && !after.hasSelector && !after.isMainNamed, "resources of "+after.mainName+", which may be a sidecar in a patch")
+	addName(hasUnknownFirstTarget(before, after), "the first CPU target, because the file lacks the pods' requests")
+	// The autoscaler may be in another file, and a LimitRange may supply the request.
+	mayUseRequests := after.targetUtilization > 0 || after.Autoscaler == nil && before.Autoscaler == nil && after.kind != "DaemonSet"
+	if after.lacksCPURequest() && mayUseRequests && (!before.lacksCPURequest() || before.targetUtilization == 0 && after.targetUtilization > 0) {
+		d.Set[spec.MissingRequestKey] = "true"
+	}
+	return names
+}

@@ -1,0 +1,173 @@
+package manifest
+
+import (
+	"cmp"
+	"fmt"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+
+	corev1 "k8s.io/api/core/v1"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// This file is the list of the fields that an envelope covers. An edit of any other needs an approval, unless it is translated.
+
+const softwareFields = `image|imagePullPolicy|command|args|workingDir|env|envFrom`
+
+var (
+	// softwarePathPattern matches the images, arguments, environment and config data of a pod template, in an object of any kind.
+	softwarePathPattern = regexp.MustCompile(`^spec\.(.*\.)?((containers|initContainers)\.[^.]+\.(` + softwareFields + `)|imagePullSecrets|` +
+		`volumes(_order$|\.[^.]+\.(name|configMap|secret|projected|downwardAPI)))(_order$|\.|$)`)
+	// chartValuePattern matches those under their usual names in a chart's values or a kustomization.
+	chartValuePattern = regexp.MustCompile(`(^|\.)(image(\.(registry|repository|name|tag|digest|pullPolicy))?|imageTag|images|imagePullPolicy|imagePullSecrets|` +
+		`appVersion|command|args|extraArgs|configMapGenerator|secretGenerator|(env|envFrom|envVars|extraEnv\w*)(_order|\.[A-Z][^.]*(\.(name|value|valueFrom\..*))?)?)$`)
+	chartConfigPattern = regexp.MustCompile(`(^|\.)(config|configMap|configmap)\.`)
+	chartPathPattern   = regexp.MustCompile(`^spec\.(values|source\.helm\.valuesObject)\.`) // of Flux and Argo CD
+	// podMetadataPattern's group is the name of a pod's label or annotation.
+	podMetadataPattern = regexp.MustCompile(`(?:(?:^|\.)(?:podLabels|podAnnotations)|\.template\.metadata\.(?:labels|annotations))\.(.*)`)
+	// plainNamePattern matches the labels and annotations without a prefix, which Kubernetes reserves for users, and those of status,
+	// catalogs, monitoring and deployment tools.
+	plainNamePattern = regexp.MustCompile(`^[^/]*$|^(checksum|prometheus\.io|(kubectl|deployment|app|config|pv)\.kubernetes\.io|meta\.helm\.sh|` +
+		`(.*\.)?(fluxcd\.io|backstage\.io|a8r\.io|datadoghq\.com|opencontainers\.org))/|^(helm\.sh/chart|argocd\.argoproj\.io/(sync-wave|tracking-id|instance))$|` +
+		`[/-](name|change-cause|description|owner|team|contact|version|revision|commit|sha|hash|checksum|build|build-id|timestamp|conditions|current-metrics|neg-status)$`)
+	// bookkeepingPattern matches the fields of a workload or an autoscaler that do not affect its pods, or that addContext and addResources judge.
+	bookkeepingPattern = regexp.MustCompile(`^(spec\.(revisionHistoryLimit|progressDeadlineSeconds|strategy\.type|\w+trategy\.rollingUpdate\.max\w+)|` +
+		`hpa\.(scaleTargetRef\.apiVersion|targetCPUUtilizationPercentage))$`)
+	// containerFieldPattern's groups are the prefix of a container, its field, and the rest.
+	containerFieldPattern = regexp.MustCompile(`^(pod\.(?:containers|initContainers)\.[^.]+\.|)(resources|volumeMounts|\w+Probe)(?:_order$|\.|$)(.*)`)
+	probeTimePattern      = regexp.MustCompile(`^((initialDelay|period|timeout)Seconds|(failure|success)Threshold)$`)
+
+	// additiveKinds are those of which a new object takes nothing from running pods.
+	additiveKinds = []string{"Service", "ServiceAccount", "Role", "RoleBinding", "ClusterRole", "ClusterRoleBinding", "PersistentVolumeClaim", "CustomResourceDefinition"}
+)
+
+// isInert reports whether an object only observes pods.
+func (o object) isInert() bool {
+	return slices.Contains([]string{"ServiceMonitor", "PodMonitor", "PrometheusRule"}, o.kind) ||
+		o.kind == "VerticalPodAutoscaler" && formatScalar(getMember[any](o.tree, "spec", "updatePolicy", "updateMode")) == "Off"
+}
+
+// addApprovals names what the envelope does not cover of a difference.
+func (d *difference) addApprovals(before, after *Workload) {
+	var names []string
+	for _, key := range d.ListKeys() {
+		if name := describeUncovered(before, after, key); name != "" && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	const maxNameCount = 50
+	if names = append(d.addContext(before, after), names...); len(names) > maxNameCount {
+		names = append(names[:maxNameCount], fmt.Sprintf("and %d more", len(names)-maxNameCount))
+	}
+	if len(names) > 0 {
+		d.Set[spec.UnmodelledFieldsKey] = spec.EncodeValue(strings.Join(names, ", "))
+	}
+}
+
+// describeUncovered returns the name under which the edit of a key needs an approval, or "" if it needs none.
+func describeUncovered(before, after *Workload, key string) string {
+	source := cmp.Or(after.sources[key], before.sources[key])
+	if source.object == nil || spec.IsBuiltInKey(key) {
+		return ""
+	}
+	oldObject, existed := before.otherObjects[source.objectID]
+	newObject, exists := after.otherObjects[source.objectID]
+	isConfig := source.group == "" && (source.kind == "ConfigMap" || source.kind == "Secret")
+	switch {
+	case (!existed || oldObject.isInert()) && (!exists || newObject.isInert()) && source.isInert():
+	case exists && !existed && !isConfig && !slices.Contains(additiveKinds, source.kind):
+		return "the new " + source.formatName()
+	case existed && !exists && (!isConfig || hasReference(after.source.getTemplate(), source.objectID)):
+		return "the removed " + source.formatName()
+	case existed != exists:
+	case !isCovered(before, after, key, source) && (!isConfig || strings.HasPrefix(source.path, "metadata.")):
+		return key
+	}
+	return ""
+}
+
+// isCovered judges a field of a chart's values, of a workload or its autoscaler, or of another object that is in both versions.
+func isCovered(before, after *Workload, key string, source fieldSource) bool {
+	oldValue, newValue := before.fields[key], after.fields[key]
+	if match := podMetadataPattern.FindStringSubmatch(source.path); match != nil {
+		return plainNamePattern.MatchString(match[1]) && !slices.ContainsFunc(slices.Concat(before.neighbors, after.neighbors), func(other object) bool {
+			return strings.Contains(source.path, ".labels.") && selectsLabel(other.tree["spec"], "", match[1], []any{oldValue, newValue})
+		})
+	}
+	switch {
+	case source.isChartValues || chartPathPattern.MatchString(source.path):
+		_, isList := cmp.Or(newValue, oldValue).([]any)
+		namesEnvironment := strings.HasSuffix("."+source.path, ".env") && !isList && (!isEmpty(oldValue) || !isEmpty(newValue)) // as in env: staging
+		return !chartMarkPattern.MatchString(source.path) && (chartConfigPattern.MatchString(source.path) || chartValuePattern.MatchString(source.path) && !namesEnvironment)
+	case source.path == "apiVersion" || softwarePathPattern.MatchString(source.path):
+		return true
+	case strings.HasPrefix(key, autoscalerPrefix):
+		return after.Autoscaler == nil || bookkeepingPattern.MatchString(key)
+	case !source.isWorkload():
+		return false
+	case key == "spec.replicas": // An apply resets a removed count to 1.
+		return before.replicas <= 1 && before.Autoscaler == nil && after.Autoscaler != nil
+	case key == "spec.updateStrategy.type":
+		return before.isHeld == after.isHeld
+	case strings.HasSuffix(key, ".emptyDir"): // It has no size limit.
+		return true
+	}
+	if match := containerFieldPattern.FindStringSubmatch(key); match != nil {
+		return isContainerFieldCovered(before, after, match[1], match[2], match[3])
+	}
+	return bookkeepingPattern.MatchString(key) || isEmpty(oldValue) && isEmpty(newValue)
+}
+
+func isContainerFieldCovered(before, after *Workload, prefix, field, member string) bool {
+	previous, current := before.findContainer(prefix), after.findContainer(prefix)
+	switch section, name, _ := strings.Cut(member, "."); field {
+	case "resources": // addResources translates those of running containers.
+		resource := corev1.ResourceName(name)
+		return name == "" && section != "claims" || slices.Contains(measuredResources, resource) &&
+			(!current.isInit || section == "requests" || keepsLimit(previous.getLimit(resource), current.getLimit(resource)))
+	case "volumeMounts":
+		return reflect.DeepEqual(before.listStorageMounts(previous), after.listStorageMounts(current))
+	default:
+		isRemoved := !map[string]probe{"livenessProbe": current.liveness, "startupProbe": current.startup, "readinessProbe": current.readiness}[field].exists
+		return (isRemoved || probeTimePattern.MatchString(member)) && !tightensProbes(previous, current)
+	}
+}
+
+// listStorageMounts returns a container's mounts of other than config data and scratch space.
+func (w *Workload) listStorageMounts(source container) (mounts []corev1.VolumeMount) {
+	for _, mount := range source.VolumeMounts {
+		if !slices.ContainsFunc(w.Pod.Volumes, func(v corev1.Volume) bool {
+			return v.Name == mount.Name && (v.ConfigMap != nil || v.Secret != nil || v.Projected != nil || v.DownwardAPI != nil || v.EmptyDir != nil)
+		}) {
+			mounts = append(mounts, mount)
+		}
+	}
+	return mounts
+}
+
+// selectsLabel reports whether a selector in tree, which is the member field of its parent, has the label name with any of values.
+func selectsLabel(tree any, field, name string, values []any) bool {
+	if items, isList := tree.([]any); isList {
+		return slices.ContainsFunc(items, func(item any) bool { return selectsLabel(item, field, name, values) })
+	}
+	members := getMember[map[string]any](tree)
+	value, isText := members[name].(string)
+	if isText && slices.Contains([]string{"selector", "matchLabels", "labels"}, field) && slices.Contains(values, any(value)) ||
+		field == "matchExpressions" && members["key"] == any(name) {
+		return true
+	}
+	for memberField, member := range members {
+		if memberField != "metadata" && selectsLabel(member, memberField, name, values) {
+			return true
+		}
+	}
+	return false
+}
+
+// isEmpty is true for a missing value, and for an empty list or mapping.
+func isEmpty(value any) bool {
+	return value == nil || reflect.DeepEqual(value, []any{}) || reflect.DeepEqual(value, map[string]any{})
+}

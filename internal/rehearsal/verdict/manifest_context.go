@@ -1,0 +1,73 @@
+package verdict
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+)
+
+// requestLimits pairs each raised request of a diff with the fleet's limit. Without one, it must fit the smallest common node.
+var requestLimits = []struct {
+	key, limitKey, unit string
+	defaultLimit        spec.Value
+}{{spec.CPURequestKey, spec.MaxCPURequestKey, "cores", "2"}, {spec.MemoryRequestKey, spec.MaxMemoryRequestKey, "bytes", "4294967296"}}
+
+// parseNumber returns 0 unless value is a number.
+func parseNumber(value spec.Value) float64 {
+	number, _ := strconv.ParseFloat(string(value), 64)
+	return number
+}
+
+// addClusterContext adds the keys of a manifest's diff with which the cluster, as the fleet states it, does other than the rehearsal.
+func (e *Evaluation) addClusterContext(unverified *unverifiedList, group *scenario.Effect) {
+	config, name, before, after := &e.prepared.Snapshot.Config, e.getServiceName(group.Service), group.Before, group.After
+	getStated := func(key string) spec.Value {
+		return cmp.Or(config.Services[name][key], config.Imported[name][key], config.Defaults[key])
+	}
+	for _, request := range requestLimits {
+		stated := getStated(request.limitKey)
+		limit := parseNumber(cmp.Or(stated, request.defaultLimit))
+		if oldCount, newCount := int64(before.Replicas), int64(max(after.Replicas, after.Autoscaler.MinHosts)); stated != "" && newCount > oldCount {
+			limit = limit * float64(oldCount) / float64(newCount)
+		}
+		if value := group.Edit.Set[request.key]; parseNumber(value) > limit {
+			unverified.addKeys(name, []string{request.key}, fmt.Sprintf("each pod requests %s %s, and the nodes are known to hold all pods only up to %s (%s)",
+				value, request.unit, strconv.FormatFloat(limit, 'f', -1, 64), request.limitKey))
+		}
+	}
+	keys := e.listEffectiveKeys(group)
+	if primary := getStated(spec.PrimaryServiceKey); primary != "" {
+		unverified.addKeys(name, keys, fmt.Sprintf("a controller copies its pods to %s, which is the service to rehearse", primary))
+	}
+	editsResources := hasResourceEdit(group.Edit)
+	if editsResources && getStated(spec.ResizedKey) == "true" {
+		unverified.addKeys(name, keys, "its pods do not run with the resources of the manifest, as under a VerticalPodAutoscaler or a LimitRange")
+	}
+	// A memory request defaults to the limit.
+	editsMemory := before.MemoryLimit != after.MemoryLimit || before.MemoryCost != after.MemoryCost ||
+		slices.ContainsFunc(keys, func(key string) bool { return strings.HasSuffix(key, "resources.requests.memory") })
+	if editsMemory && getStated(spec.MemoryTargetKey) == "true" {
+		unverified.addKeys(name, keys, "the service's autoscaler has a target for memory, which the rehearsal does not simulate")
+	}
+	applied := group.Edit.Set[spec.AppliedReplicasKey]
+	if applied == "" && after.Autoscaler.Enabled && (editsResources || slices.ContainsFunc(keys, config.IsOpaque)) {
+		applied = getStated(spec.ManifestReplicasKey)
+	}
+	if applied != "" && parseNumber(applied) < float64(before.Replicas) {
+		unverified.addKeys(name, []string{spec.AppliedReplicasKey},
+			fmt.Sprintf("the manifest states replicas beside an autoscaler, so an apply cuts %d pods to %s", before.Replicas, applied))
+	}
+}
+
+// hasResourceEdit reports whether edit has the keys to which a diff translates a container's resources.
+func hasResourceEdit(edit spec.Edit) bool {
+	return edit.Multiply["memory_limit"] != 0 || edit.Multiply[spec.InjectedRequestKey] != 0 || edit.Multiply["cpu_cost"] != 0 && edit.Multiply["autoscaler.target_cpu"] != 0 ||
+		slices.ContainsFunc(edit.ListKeys(), func(key string) bool {
+			return strings.Contains(key, "resources.requests.") || strings.Contains(key, "resources.limits.")
+		})
+}

@@ -1,0 +1,34 @@
+package verdict_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestEditIsJudgedInTheContextOfItsCluster(t *testing.T) {
+	const fixed, autoscaled = "autoscaler.enabled: false, ", "autoscaler.enabled: true, "
+	for _, test := range []struct{ imported, set, reason string }{
+		{fixed + "pod.max_cpu_request: 4", "pod.cpu_request: 4", ""},
+		{fixed + "pod.max_cpu_request: 4", "pod.cpu_request: 5", "only up to 4"},
+		{fixed + "pod.max_cpu_request: 4", "pod.cpu_request: 3, replicas: 24", "only up to 2"},
+		{fixed + "pod.max_memory_request: 1000", "pod.memory_request: 1001", "1001 bytes"},
+		{fixed, "pod.cpu_request: 1", ""},
+		{fixed, "pod.cpu_request: 400", "400 cores"},
+		{fixed + "pod.primary_service: db-primary", "image: next", "db-primary"},
+		{fixed + "pod.resized: true", "image: next", ""},
+		{fixed + "pod.resized: true", "resources.requests.cpu: 1", "VerticalPodAutoscaler"},
+		{autoscaled + "hpa.memory_target: true", "image: next", ""},
+		{autoscaled + "hpa.memory_target: true", "resources.requests.memory: 512Mi", "target for memory"},
+		{autoscaled, "image: next, pod.applied_replicas: 12", ""},
+		{autoscaled, "image: next, pod.applied_replicas: 2", "cuts 12 pods to 2"},
+		{autoscaled + "pod.manifest_replicas: 2", "image: next", "cuts 12 pods to 2"},
+		{fixed, "pod.unmodelled_fields: pod.hostNetwork", "covers it: pod.hostNetwork"},
+	} {
+		fleet := newShop(t, 12, 0.2, "imported: {db: {"+test.imported+"}}")
+		result := rehearseChange(t, fleet, parseChange(fleet, "services: [db], set: {"+test.set+"}"), "no-fault")
+		if (len(result.Unverified) > 0) != (test.reason != "") || !strings.Contains(fmt.Sprint(result.Unverified), test.reason) {
+			t.Errorf("%+v: unverified is %+v", test, result.Unverified)
+		}
+	}
+}
