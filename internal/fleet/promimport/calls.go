@@ -3,7 +3,6 @@ package promimport
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -95,12 +94,8 @@ func (r *recording) addCalls(ctx context.Context) error {
 func (r *recording) fetchCallsOfOtherSystems(ctx context.Context) (calls []measuredCall, err error) {
 	for _, metrics := range append([]requestMetrics{istioTCPMetrics}, knownRequestMetrics...) {
 		if metrics.requests != r.presetCalls.requests {
-			found, err := fetchCallsWithLabels(ctx, r.server, r.fleet, r.server.registerCallsQuery(metrics, windowRange), nil, metrics.callerLabel, metrics.calleeLabel)
-			if errors.Is(err, errQueryTooLarge) { // The query for a system without series cannot be divided.
-				if callees, listErr := r.server.fetchLabelValues(ctx, r.server.options.Selector, metrics.calleeLabel); len(callees) == 0 {
-					err = listErr
-				}
-			}
+			query := r.server.registerCallsQuery(metrics, windowRange)
+			found, err := fetchCallsWithLabels(ctx, r.server, r.fleet, query, nil, metrics.callerLabel, metrics.calleeLabel)
 			if err != nil {
 				return nil, err
 			}

@@ -55,7 +55,7 @@ func newHostTable(server *server) *hostTable {
 
 func fetchHosts(ctx context.Context, server *server) (*hostTable, error) {
 	options := server.options
-	labelValues, err := server.fetchLabelValues(ctx, options.Selector, options.HostLabel)
+	labelValues, err := server.fetchLabelValues(ctx, options.Selector, options.HostLabel, options.CPUQuery, options.UpQuery)
 	if err != nil {
 		return nil, err
 	}

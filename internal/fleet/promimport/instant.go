@@ -29,13 +29,16 @@ func (s *server) fetchInstant(ctx context.Context, query instantQuery, labelValu
 	expression := replaceSelector(query.expression, appendMatcher(query.selector, query.splitLabel, labelValues))
 	var value model.Value
 	err := s.sendRequest(ctx, query.flag, len(labelValues) > 1, func(ctx context.Context) (warnings promv1.Warnings, err error) {
-		value, warnings, _, err = s.api.Query(ctx, expression, s.window.EndTime(), promv1.WithTimeout(s.options.QueryTimeout))
+		value, warnings, _, err = s.api.Query(ctx, expression, s.window.EndTime(), newTimeoutOption(s.options.QueryTimeout))
 		return warnings, err
 	})
 	if errors.Is(err, errQueryTooLarge) && query.splitLabel != "" && labelValues == nil {
 		var listErr error
-		if labelValues, listErr = s.fetchLabelValues(ctx, query.selector, query.splitLabel); listErr != nil {
+		if labelValues, listErr = s.fetchLabelValues(ctx, query.selector, query.splitLabel, query.expression); listErr != nil || len(labelValues) == 0 {
 			return nil, listErr
+		}
+		if len(labelValues) == 1 {
+			return s.fetchInstant(ctx, query, labelValues)
 		}
 	}
 	if middle := len(labelValues) / 2; errors.Is(err, errQueryTooLarge) && middle > 0 {

@@ -128,7 +128,7 @@ func (s *callSplitter) fetchReportedRates(ctx context.Context, calls model.Vecto
 	if len(names) == 0 || !isIstioLabel {
 		return nil
 	}
-	expression := fmt.Sprintf("sum by (pod, pod_name, %s) (%s (rate(istio_requests_total{reporter=%q,$selector}[6h]))) > 0", istioCallLabels, mergeReplicas, reporter)
+	expression := sumSeries("pod, pod_name, "+istioCallLabels, fmt.Sprintf("rate(istio_requests_total{reporter=%q,$selector}[6h])", reporter)) + " > 0"
 	vector, err := s.server.fetchInstant(ctx, instantQuery{"--preset", expression, s.server.options.Selector, label}, slices.Compact(slices.Sorted(slices.Values(names))))
 	sort.Sort(vector) // Floating-point sums depend on the order.
 	for _, sample := range vector {

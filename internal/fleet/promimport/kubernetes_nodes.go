@@ -10,37 +10,19 @@ import (
 	"github.com/prometheus/common/model"
 )
 
-// matcherPattern matches one label matcher of PromQL, and captures its label.
-var matcherPattern = regexp.MustCompile(`(\w+|"[^"]*")\s*(?:=~|!~|!=|=)\s*(?:"(?:[^"\\]|\\.)*"|'(?:[^'\\]|\\.)*'|` + "`[^`]*`)")
-
-// removePodMatchers returns the matchers of selector that also apply to the series of objects other than pods.
-func removePodMatchers(selector string) string {
-	var matchers []string
-	for _, match := range matcherPattern.FindAllStringSubmatch(selector, -1) {
-		if !slices.Contains([]string{"pod", "container", "uid", "node"}, strings.Trim(match[1], `"`)) {
-			matchers = append(matchers, match[0])
-		}
-	}
-	return strings.Join(matchers, ",")
-}
-
 // fetchNodeSelector returns the matchers of the selector that select a cluster. A node holds the pods of all
 // namespaces, so the matchers that select pods do not apply, nor do those that no node satisfies.
 func (s *server) fetchNodeSelector(ctx context.Context, offset scrapeOffset) (string, error) {
-	var matchers []string
-	for _, match := range matcherPattern.FindAllStringSubmatch(removePodMatchers(s.options.Selector), -1) {
-		if strings.Trim(match[1], `"`) == "namespace" {
-			continue
+	var err error
+	selector := removeMatchers(removePodMatchers(s.options.Selector), func(m matcher) bool {
+		if m.label == "namespace" || err != nil {
+			return true
 		}
-		nodes, err := s.fetchVector(ctx, "--selector", "count(kube_node_status_allocatable{"+match[0]+"}"+string(offset)+")")
-		if err != nil {
-			return "", err
-		}
-		if len(nodes) > 0 {
-			matchers = append(matchers, match[0])
-		}
-	}
-	return strings.Join(matchers, ","), nil
+		var nodes model.Vector
+		nodes, err = s.fetchVector(ctx, "--selector", "count(kube_node_status_allocatable{"+m.text+"}"+string(offset)+")")
+		return len(nodes) == 0
+	})
+	return selector, err
 }
 
 func (c *cluster) listNodeQueries(selector string, offset scrapeOffset) []inventoryQuery {

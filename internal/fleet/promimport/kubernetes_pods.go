@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -19,7 +20,6 @@ import (
 
 const (
 	containerMatchers = `{container!="",container!="POD",$selector}`
-	podCPUQuery       = `max by (namespace, pod, container, id) (irate(container_cpu_usage_seconds_total` + containerMatchers + `[5m]))`
 	// A terminating pod is not ready, but has not failed. The object of a completed or evicted one remains for long.
 	podReadyQuery = `max by (namespace, pod, uid) (kube_pod_status_ready{condition="true",$selector})` +
 		` unless on (namespace, pod, uid) (kube_pod_deletion_timestamp{$selector} or ` + podEndedQuery + `)`
@@ -35,6 +35,12 @@ const (
 	// maxCPUDelay is how long an ended container has CPU values: five minutes by a range function, and up to two by cAdvisor.
 	maxCPUDelay = 7 * time.Minute
 )
+
+// buildCPUQuery returns a query for the cores that each selected cgroup uses. cAdvisor reports a total, or else each CPU.
+func buildCPUQuery(matchers string) string {
+	const labels, format = "namespace, pod, container, id", `irate(container_cpu_usage_seconds_total{%s,cpu%s"total|",$selector}[5m])`
+	return fmt.Sprintf("max by (%s) (%s) or sum by (%[1]s) (max by (%[1]s, cpu) (%[3]s))", labels, fmt.Sprintf(format, matchers, "=~"), fmt.Sprintf(format, matchers, "!~"))
+}
 
 func (c *cluster) listPodNames() (names model.LabelValues) {
 	for id := range c.pods {
@@ -85,7 +91,7 @@ func (c *cluster) fetchReadiness(ctx context.Context) error {
 func (c *cluster) fetchSamples(ctx context.Context) error {
 	names := c.listPodNames()
 	for _, query := range []*rangeQuery{
-		{flag: "container_cpu_usage_seconds_total", expression: podCPUQuery, prepareSeries: truncatePredecessors, addSeries: c.addOrDeferCPU},
+		{flag: "container_cpu_usage_seconds_total", expression: buildCPUQuery(`container!="",container!="POD"`), prepareSeries: truncatePredecessors, addSeries: c.addOrDeferCPU},
 		c.newPodQuery("container_memory_working_set_bytes", podMemoryQuery, func(p *pod, sample int, value float64) {
 			if !c.server.window.SampleTime(sample).Before(time.Unix(int64(p.createdAt), 0)) { // An earlier value is a predecessor's.
 				p.peakMemory = max(p.peakMemory, value)

@@ -18,8 +18,17 @@ const (
 	PresetKubernetes   = "kubernetes"
 )
 
-// mergeReplicas aggregates the series that differ only in a label with which replicas of Prometheus usually mark theirs.
-const mergeReplicas = "max without (prometheus_replica, replica, __replica__, receive_replica)"
+// mergeReplicas aggregates the series that differ only in a label with which replicas of Prometheus usually mark theirs,
+// or in the port or container through which one target was discovered.
+const mergeReplicas = "max without (prometheus_replica, replica, __replica__, receive_replica, container, endpoint)"
+
+// sumSeries returns a query for the sum of expression by the labels group. It counts a target once if several replicas
+// of Prometheus or several jobs scrape it. Those jobs may use different ports.
+func sumSeries(group, expression string) string {
+	byTarget := fmt.Sprintf("sum by (job, instance, %s, %s) (%s (%s))", clusterLabels, group, mergeReplicas, expression)
+	byJob := fmt.Sprintf(`sum by (job, address, %s, %s) (label_replace(%s, "address", "$1", "instance", "(.*?)(:[0-9]+)?"))`, clusterLabels, group, byTarget)
+	return fmt.Sprintf("sum by (%s) (max without (job) (%s))", group, byJob)
+}
 
 // applyPreset sets the options that the preset implies.
 func (o *Options) applyPreset() error {
@@ -53,34 +62,49 @@ type requestMetrics struct {
 	callerLabel, calleeLabel string
 	// callGroup and serviceGroup list the labels that identify a call and its callee.
 	callGroup, serviceGroup string
-	requests, durations     string
+	requests                string
 	// otherRequests report the calls for which requests has no series, in the order of preference.
-	otherRequests  []string
-	failures       []string
+	otherRequests []string
+	// calleeReports holds the series of the reporters that see all requests of a call, in the order of preference.
+	calleeReports  []calleeReport
 	secondsPerUnit float64
 	// callsFormat converts the rates of calls to a query for Options.CallsQuery.
 	callsFormat string
+}
+
+// calleeReport holds the series of one reporter. A request counts as failed if any of failures has it.
+type calleeReport struct {
+	requests, durations string
+	failures            []string
+}
+
+func newIstioReport(reporter string) calleeReport {
+	matcher := fmt.Sprintf("{reporter=%q,", reporter)
+	requests := "istio_requests_total" + matcher
+	// The gRPC codes are those that map to HTTP 5xx.
+	failures := []string{requests + `response_code=~"0|5..",`, requests + `grpc_response_status=~"2|4|12|13|14|15",`}
+	return calleeReport{requests, "istio_request_duration_milliseconds_bucket" + matcher, failures}
+}
+
+// newServiceGraphReport takes the unit that an exporter may be configured to add to the histogram's name.
+func newServiceGraphReport(unit string) calleeReport {
+	const prefix = "traces_service_graph_request_"
+	return calleeReport{prefix + "total{", prefix + "server" + unit + "_bucket{", []string{prefix + "failed_total{"}}
 }
 
 var knownRequestMetrics = []requestMetrics{
 	{ // Istio
 		callerLabel: "source_workload", calleeLabel: "destination_workload",
 		callGroup: "source_workload, source_workload_namespace", serviceGroup: "destination_workload, destination_workload_namespace",
-		requests: `istio_requests_total{reporter="destination",`, durations: `istio_request_duration_milliseconds_bucket{reporter="destination",`,
-		otherRequests: []string{`istio_requests_total{reporter="waypoint",`, `istio_requests_total{reporter="source",`},
-		failures: []string{
-			`istio_requests_total{reporter="destination",response_code=~"0|5..",`,
-			// The gRPC codes that map to HTTP 5xx.
-			`istio_requests_total{reporter="destination",grpc_response_status=~"2|4|12|13|14|15",`,
-		},
+		requests:       `istio_requests_total{reporter="destination",`,
+		otherRequests:  []string{`istio_requests_total{reporter="waypoint",`, `istio_requests_total{reporter="source",`},
+		calleeReports:  []calleeReport{newIstioReport("destination"), newIstioReport("waypoint")},
 		secondsPerUnit: 0.001, callsFormat: "%s",
 	},
 	{ // OpenTelemetry's service graph connector, and Tempo
 		callerLabel: "client", calleeLabel: "server", callGroup: "client, connection_type", serviceGroup: "server",
-		requests: "traces_service_graph_request_total{",
-		// An exporter adds the unit to this name only if it is configured to.
-		durations:      `{__name__=~"traces_service_graph_request_server(_seconds)?_bucket",`,
-		failures:       []string{"traces_service_graph_request_failed_total{"},
+		requests:       "traces_service_graph_request_total{",
+		calleeReports:  []calleeReport{newServiceGraphReport("_seconds"), newServiceGraphReport("")},
 		secondsPerUnit: 1, callsFormat: `label_replace(%s, "kind", "async", "connection_type", "messaging_system")`,
 	},
 }
@@ -138,7 +162,7 @@ func (r *recording) detectRequestMetrics(ctx context.Context) error {
 // registerCallsQuery returns a preset's query for the mean rates of calls in timeRange, a range of PromQL with any offset.
 func (s *server) registerCallsQuery(metrics requestMetrics, timeRange string) string {
 	group := metrics.callGroup + ", " + metrics.serviceGroup
-	query := fmt.Sprintf(metrics.callsFormat, metrics.joinReporters(group, "sum by (reporter, "+group+") ("+mergeReplicas+" (rate(%s$selector}"+timeRange+")))"))
+	query := fmt.Sprintf(metrics.callsFormat, metrics.joinReporters(group, sumSeries("reporter, "+group, "rate(%s$selector}"+timeRange+")")))
 	s.splitLabels[query] = metrics.calleeLabel
 	return query
 }
@@ -161,14 +185,23 @@ func (m *requestMetrics) joinReporters(group, format string) string {
 }
 
 func (m *requestMetrics) buildServiceQueries() ServiceQueries {
-	sumRates := func(group string, series ...string) string {
-		return fmt.Sprintf("sum by (%s) (%s (rate(%s$selector}[5m])))", group, mergeReplicas, strings.Join(series, "$selector}[5m]) or rate("))
+	callGroup := m.callGroup + ", " + m.serviceGroup
+	// sumRates takes each call from the first reporter that has it. bucketLabels ends with a comma.
+	sumRates := func(bucketLabels string, getSeries func(calleeReport) []string) string {
+		var expressions []string
+		for _, report := range m.calleeReports {
+			rates := "rate(" + strings.Join(getSeries(report), "$selector}[5m]) or rate(") + "$selector}[5m])"
+			expressions = append(expressions, sumSeries(bucketLabels+callGroup, rates))
+		}
+		return fmt.Sprintf("sum by (%s%s) (%s)", bucketLabels, m.serviceGroup, strings.Join(slices.Compact(expressions), " or on ("+callGroup+") "))
 	}
+	// VictoriaMetrics has its own label for a bucket.
+	buckets := sumRates("le, vmrange, ", func(r calleeReport) []string { return []string{r.durations} })
 	buildQuantile := func(quantile float64) string {
-		return fmt.Sprintf("%v * histogram_quantile(%v, %s)", m.secondsPerUnit, quantile, sumRates("le, "+m.serviceGroup, m.durations))
+		return fmt.Sprintf("%v * histogram_quantile(%v, %s)", m.secondsPerUnit, quantile, buckets)
 	}
-	rate := sumRates(m.serviceGroup, m.requests)
+	rate := sumRates("", func(r calleeReport) []string { return []string{r.requests} })
 	// A counter of failures may be new, and rate then extrapolates it further than that of all requests.
-	errorRate := "clamp_max(" + sumRates(m.serviceGroup, m.failures...) + " / " + rate + ", 1)"
+	errorRate := "clamp_max(" + sumRates("", func(r calleeReport) []string { return r.failures }) + " / " + rate + ", 1)"
 	return ServiceQueries{rate, buildQuantile(0.5), buildQuantile(0.99), errorRate}
 }

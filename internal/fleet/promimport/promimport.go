@@ -17,6 +17,14 @@ import (
 // selectorPlaceholder in a query stands for Options.Selector and the matcher of one batch of hosts.
 const selectorPlaceholder = "$selector"
 
+// nodeCPUQuery returns the part of a machine's time in which its processes run. Guest time is part of user time.
+//   - rate() would divide by the whole range, and so report a host that just started as busy.
+//   - The kernel's iowait counter can decrease, which irate() takes for a reset and turns into a huge rate.
+//   - The last part drops the rate across a reboot, in which the downtime would count as busy.
+const nodeCPUQuery = `1 - avg without (cpu) (sum without (mode) (irate(node_cpu_seconds_total{mode="idle",$selector}[5m])` +
+	` or irate(node_cpu_seconds_total{mode=~"iowait|steal",$selector}[5m]) < 2))` +
+	` unless ignoring (cpu, mode) idelta(node_cpu_seconds_total{mode="idle",cpu="0",$selector}[5m]) < 0`
+
 // Options configures one import. Start from NewDefaultOptions.
 type Options struct {
 	// Preset is empty, PresetNodeExporter or PresetKubernetes.
@@ -69,11 +77,7 @@ type Options struct {
 func NewDefaultOptions() Options {
 	return Options{
 		QueryTimeout: 2 * time.Minute, Concurrency: 4, HostsPerQuery: 500,
-		// rate() would divide by the whole range, and so report a host that just started as busy.
-		// The second part drops the rate across a reboot, in which the downtime would count as busy.
-		CPUQuery: `1 - avg without (cpu, mode) (irate(node_cpu_seconds_total{mode="idle",$selector}[5m]))` +
-			` unless ignoring (cpu, mode) idelta(node_cpu_seconds_total{mode="idle",cpu="0",$selector}[5m]) < 0`,
-		UpQuery:   `up{$selector}`,
+		CPUQuery: nodeCPUQuery, UpQuery: `up{$selector}`,
 		HostLabel: "instance", ServiceLabels: []string{"service", "app", "job"},
 		ZoneLabels: []string{"zone", "availability_zone", "datacenter"}, RackLabels: []string{"rack"}, RegionLabels: []string{"region"},
 		CallerLabel: "caller", CalleeLabel: "callee", KindLabel: "kind",
@@ -150,7 +154,11 @@ func (o *Options) validate() (snapshot.Window, error) {
 	if o.RequestsQuery != "" && o.CallsQuery == "" {
 		return snapshot.Window{}, spec.Errorf("", 0, "--requests-query requires --calls-query")
 	}
-	o.Selector = strings.Trim(o.Selector, "{}, ")
+	o.Selector = strings.Trim(o.Selector, "{}, \t\r\n")
+	if _, err := parseMatchers(o.Selector); err != nil {
+		return snapshot.Window{}, spec.Errorf("", 0, `--selector %q: %v; expected label matchers such as env="prod"`, o.Selector, err)
+	}
+	o.Selector = removeMatchers(o.Selector, func(matcher) bool { return false })
 	if o.Selector != "" && !strings.Contains(o.CPUQuery, selectorPlaceholder) {
 		return snapshot.Window{}, spec.Errorf("", 0, "--selector has no effect, because --cpu-query does not contain %s", selectorPlaceholder)
 	}

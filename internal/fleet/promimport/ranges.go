@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -54,11 +52,16 @@ func (p queryPart) splitInHalf() []queryPart {
 	return nil
 }
 
-// fetchLabelValues reads the index for every value of a label in the window.
-func (s *server) fetchLabelValues(ctx context.Context, selector, label string) (values model.LabelValues, err error) {
+// fetchLabelValues reads the index for every value of a label in the window, among the metrics of expressions. Some
+// stores answer only if each selector has a metric's exact name.
+func (s *server) fetchLabelValues(ctx context.Context, selector, label string, expressions ...string) (values model.LabelValues, err error) {
 	var matches []string
-	if selector != "" {
-		matches = []string{fmt.Sprintf(`{%s,%s!=""}`, selector, formatLabelName(label))}
+	matchers := strings.TrimPrefix(selector+","+formatLabelName(label)+`!=""`, ",")
+	for _, name := range listMetricNames(expressions...) {
+		matches = append(matches, fmt.Sprintf("{__name__=%q,%s}", name, matchers))
+	}
+	if matches == nil && selector != "" {
+		matches = []string{"{" + matchers + "}"}
 	}
 	err = s.sendRequest(ctx, "listing the values of label "+label, false, func(ctx context.Context) (warnings promv1.Warnings, err error) {
 		values, warnings, _, err = s.api.LabelValues(ctx, label, matches, s.window.SampleTime(0), s.window.EndTime())
@@ -101,7 +104,7 @@ func (s *server) fetchPart(ctx context.Context, query *rangeQuery, part queryPar
 	var value model.Value
 	halves := part.splitInHalf()
 	err := s.sendRequest(ctx, query.flag, halves != nil, func(ctx context.Context) (warnings promv1.Warnings, err error) {
-		value, warnings, _, err = s.api.QueryRange(ctx, expression, times, promv1.WithTimeout(s.options.QueryTimeout))
+		value, warnings, _, err = s.api.QueryRange(ctx, expression, times, newTimeoutOption(s.options.QueryTimeout))
 		return warnings, err
 	})
 	if errors.Is(err, errQueryTooLarge) && halves != nil {
@@ -130,41 +133,4 @@ func (s *server) fetchPart(ctx context.Context, query *rangeQuery, part queryPar
 		}
 	}
 	return nil
-}
-
-// emptySelectorPattern matches the placeholder with the comma after it, which PromQL does not allow alone.
-var emptySelectorPattern = regexp.MustCompile(regexp.QuoteMeta(selectorPlaceholder) + `\s*,?`)
-
-// expandSelector replaces the selector placeholder of expression for a batch of hosts, or for all if hosts is nil.
-func (s *server) expandSelector(expression string, hosts model.LabelValues) string {
-	return replaceSelector(expression, appendMatcher(s.options.Selector, s.options.HostLabel, hosts))
-}
-
-func replaceSelector(expression, selector string) string {
-	if selector != "" {
-		return strings.ReplaceAll(expression, selectorPlaceholder, selector)
-	}
-	return emptySelectorPattern.ReplaceAllString(expression, "")
-}
-
-// formatLabelName quotes a name such as host.name, which needs Prometheus 3.
-func formatLabelName(name string) string {
-	if model.LegacyValidation.IsValidLabelName(name) {
-		return name
-	}
-	return strconv.Quote(name)
-}
-
-// appendMatcher limits a selector to some values of a label, unless there are none.
-// Prometheus looks up an alternation of literals in its index instead of scanning label values.
-func appendMatcher(selector, label string, values model.LabelValues) string {
-	if len(values) == 0 {
-		return selector
-	}
-	alternatives := make([]string, len(values))
-	for i, value := range values {
-		alternatives[i] = regexp.QuoteMeta(string(value))
-	}
-	matcher := fmt.Sprintf("%s=~%q", formatLabelName(label), strings.Join(alternatives, "|"))
-	return strings.TrimPrefix(selector+","+matcher, ",")
 }

@@ -17,6 +17,8 @@ type recording struct {
 	fleet    *snapshot.Fleet
 	settings settingsByService
 	defaults spec.Settings
+	// unmodelled holds the services of which each fact is true.
+	unmodelled map[unmodelledFact][]string
 	// hasPresetServiceQueries is set if a preset, not the user, gave Options.ServiceQueries.
 	hasPresetServiceQueries bool
 	// presetCalls is the source of Options.CallsQuery, or nil unless a preset gave it.
@@ -25,12 +27,13 @@ type recording struct {
 
 func fetchRecording(ctx context.Context, server *server) (r *recording, err error) {
 	options := server.options
-	r = &recording{server: server, settings: settingsByService{}}
+	r = &recording{server: server, settings: settingsByService{}, unmodelled: map[unmodelledFact][]string{}}
 	if options.Preset == PresetKubernetes {
 		err = r.fetchKubernetes(ctx)
 	} else {
 		err = r.fetchMachines(ctx)
 	}
+	r.reportUnmodelled()
 	if err == nil && options.Preset != "" {
 		err = r.detectRequestMetrics(ctx)
 	}
@@ -50,6 +53,9 @@ func (r *recording) fetchMachines(ctx context.Context) (err error) {
 	r.hosts, err = fetchHosts(ctx, r.server)
 	if err == nil {
 		r.fleet, err = r.hosts.resolveTopology()
+	}
+	if err == nil && r.server.options.CPUQuery == nodeCPUQuery {
+		err = r.findStolenCPU(ctx)
 	}
 	return err
 }

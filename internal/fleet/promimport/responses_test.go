@@ -82,7 +82,7 @@ func TestStalenessReplicasAndNonFiniteValues(t *testing.T) {
 func TestTransientFailuresAreRetried(t *testing.T) {
 	result, _, err := importFromStub(t, &stubServer{failureCodes: []int{http.StatusServiceUnavailable, http.StatusTooManyRequests}}, false)
 	testsupport.RequireNoError(t, err)
-	testsupport.AssertEqual(t, "query count", result.QueryCount, 6)
+	testsupport.AssertEqual(t, "query count", result.QueryCount, 7)
 }
 
 func TestPartialResultsNeedAllowPartial(t *testing.T) {

@@ -43,6 +43,9 @@ var errPartialResult = errors.New("the result may be partial")
 // limitMessagePattern matches the ways in which Prometheus and compatible servers word a limit.
 var limitMessagePattern = regexp.MustCompile(`(?i)too many|exceed|limit|timed out|timeout`)
 
+// syntaxMessagePattern matches the ways in which they word a request that they cannot parse.
+var syntaxMessagePattern = regexp.MustCompile(`parse error|cannot parse|unparsed data`)
+
 // quotedSeriesPattern matches the labels of the series that a message quotes, also escaped or truncated ones.
 var quotedSeriesPattern = regexp.MustCompile(`\{\w+=[^}]*`)
 
@@ -192,7 +195,7 @@ func classifyError(subject string, err error) (isTransient bool, classified erro
 	case hasStatus(http.StatusNotFound) || response.Type == promv1.ErrBadResponse:
 		return false, spec.Errorf("", 0, "%s: the reply is not from a Prometheus API (%s); the URL must end before /api/v1", subject, message)
 	case hasStatus(http.StatusRequestEntityTooLarge) || hasStatus(http.StatusRequestURITooLong) || hasStatus(http.StatusGatewayTimeout) ||
-		limitMessagePattern.MatchString(quotedSeriesPattern.ReplaceAllString(message, "")) && !strings.Contains(message, "parse error"):
+		limitMessagePattern.MatchString(quotedSeriesPattern.ReplaceAllString(message, "")) && !syntaxMessagePattern.MatchString(message):
 		return hasStatus(http.StatusGatewayTimeout) || response.Type == promv1.ErrServer, fmt.Errorf("%s: %w: %s", subject, errQueryTooLarge, message)
 	case response.Type == promv1.ErrServer:
 		return true, fmt.Errorf("%s: %s", subject, message)
