@@ -117,7 +117,7 @@ func (h *host) takePresence(now time.Duration) (presence *twinv1.HostPresence, i
 	h.presenceVersion++
 	h.confirmedHalts, h.sentCondition, h.hasNewReport = h.machine.ListHalts(), condition, false
 	presence = &twinv1.HostPresence{
-		Host: h.Name, Service: h.Service, Instance: h.agent.instance, Version: h.presenceVersion,
+		Host: h.Name, Service: h.Service, Instance: h.agent.instance, DiskId: h.agent.store.diskID, Version: h.presenceVersion,
 		Controller: h.agent.config.IsController, Unchecked: !h.target.hasHealthCheck(),
 		Duplicate: condition.isDuplicate, Unavailable: condition.isUnavailable, Error: condition.configError, Stopping: condition.isStopping,
 	}

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ const (
 	formatVersion  = "1"
 	versionKey     = "version"
 	commitCountKey = "commit_count"
+	diskIDKey      = "disk_id"
 	hostKeyPrefix  = "host/"
 	minFreeBytes   = 256 << 10
 )
@@ -29,6 +31,8 @@ const (
 // store holds the hosts' states. Pebble checksums them and locks the directory.
 type store struct {
 	db *pebble.DB
+	// diskID is random for each data directory.
+	diskID string
 	// mutex orders the commits.
 	mutex       sync.Mutex
 	commitCount uint64
@@ -81,10 +85,23 @@ func openStore(dataDirectory string) (*store, error) {
 	} else if err == nil && string(version) != formatVersion {
 		err = fmt.Errorf("the state in %s has format version %q; this release reads version %s", directory, version, formatVersion)
 	}
+	if err == nil {
+		err = s.loadDiskID()
+	}
 	if err != nil {
 		return nil, errors.Join(err, s.close())
 	}
 	return s, nil
+}
+
+// loadDiskID stores a new ID if the data directory has none.
+func (s *store) loadDiskID() error {
+	stored, err := s.getValue(diskIDKey)
+	if s.diskID = string(stored); err != nil || stored != nil {
+		return err
+	}
+	s.diskID = rand.Text()
+	return s.putValue(diskIDKey, []byte(s.diskID))
 }
 
 // loadCommitCount fails if the database lacks commits that were acknowledged.

@@ -70,6 +70,7 @@ func (j *judge) checkService(index int, service *Evidence) {
 func (j *judge) checkEarlierLosses(index int, service *Evidence) {
 	earlier, losses := &service.Cohorts[CohortEarlier], service.EarlierLosses
 	group := comparison{service: index, limits: &service.Limits, family: j.changed, control: service.Cohorts[CohortOther]}
+	group.control.LostCount += losses.ControlReimagedCount
 	staged := service.Cohorts[CohortStage]
 	if group.control.HostCount > 0 {
 		// The value can hit the stage's hosts during a pause. Only as the sole comparison group do their losses show a scale-down.
@@ -79,7 +80,18 @@ func (j *judge) checkEarlierLosses(index int, service *Evidence) {
 	group.updated = Totals{HostCount: earlier.HostCount - earlier.LostCount + losses.Count, LostCount: losses.Count}
 	group.family.hostCount += group.updated.HostCount - earlier.HostCount
 	// The comparison group lacks its losses before the current stage, so its rate can be too low.
-	j.checkLosses(&group, group.isSignificant(losses.Count, max(minLossRate, group.getLossRate())) || group.isSignificant(losses.AbruptCount, minLossRate))
+	j.checkLosses(&group, group.isControlStable(0) && group.isSignificant(losses.Count, max(minLossRate, group.getLossRate())))
+	// Shutdowns in the comparison group explain no host that vanished without a notice.
+	control := &group.control
+	control.HostCount, control.LostCount = control.HostCount-losses.ControlStoppedCount, control.LostCount-losses.ControlStoppedCount
+	group.updated.LostCount = losses.AbruptCount
+	abruptRate := max(minLossRate, control.LostCount*one/max(1, control.HostCount))
+	var allowedControlCount int64
+	if 2*losses.ReimagedCount > losses.AbruptCount {
+		// No scale-down explains reimages, so one failure in a small comparison group is no sign of a common cause.
+		allowedControlCount = 1
+	}
+	j.checkLosses(&group, group.isControlStable(allowedControlCount) && group.isSignificant(losses.AbruptCount, abruptRate))
 }
 
 func (j *judge) checkHosts(group *comparison) {
@@ -94,14 +106,20 @@ func (j *judge) checkHosts(group *comparison) {
 		failed.Decision = DecisionPause
 	}
 	j.recordMeasurement(CheckFailedHosts, failed)
-	j.checkLosses(group, group.isSignificant(updated.LostCount, group.getLossRate()))
+	j.checkLosses(group, group.isControlStable(0) && group.isSignificant(updated.LostCount, group.getLossRate()))
 }
 
-// checkLosses objects only to the loss of most updated hosts, and only if few others left: a scale-down may prefer some hosts.
+// isControlStable reports whether the comparison group has lost at most 5% of its hosts, or minAllowedCount. If it
+// has lost more, no loss of updated hosts is significant, because a scale-down may prefer some hosts.
+func (c *comparison) isControlStable(minAllowedCount int64) bool {
+	return c.control.LostCount <= max(minAllowedCount, c.control.HostCount/20)
+}
+
+// checkLosses objects only to the loss of most updated hosts.
 func (j *judge) checkLosses(group *comparison, isSignificant bool) {
 	lost := group.measureShare(group.updated.LostCount, group.control.LostCount)
 	lost.Allowed = spec.One / 2
-	if lost.Measured > lost.Allowed && 20*group.control.LostCount <= group.control.HostCount && isSignificant {
+	if lost.Measured > lost.Allowed && isSignificant {
 		lost.Decision = j.decideExcess()
 	}
 	j.recordMeasurement(CheckLostHosts, lost)

@@ -97,8 +97,19 @@ type Evidence struct {
 // Losses counts the lost hosts of CohortEarlier, also those lost before the current stage, which Totals lacks.
 type Losses struct {
 	Count int64
-	// AbruptCount counts those among them whose agents did not shut down.
-	AbruptCount int64
+	// AbruptCount counts those among them whose agents did not shut down, and ReimagedCount those that have returned without the value.
+	AbruptCount, ReimagedCount int64
+	// ControlStoppedCount counts the lost hosts of CohortOther whose agents shut down, and ControlReimagedCount
+	// those of its other hosts that were reimaged during the stage.
+	ControlStoppedCount, ControlReimagedCount int64
+}
+
+func (l *Losses) addLosses(other *Losses) {
+	l.Count += other.Count
+	l.AbruptCount += other.AbruptCount
+	l.ReimagedCount += other.ReimagedCount
+	l.ControlStoppedCount += other.ControlStoppedCount
+	l.ControlReimagedCount += other.ControlReimagedCount
 }
 
 // maxConfirmationDelay is how long a host must fail before its failure counts as confirmed.

@@ -147,8 +147,7 @@ func newJudge(stage Stage, services []Evidence) judge {
 		for cohort := range service.Cohorts {
 			j.all.Cohorts[cohort].addTotals(&service.Cohorts[cohort])
 		}
-		j.all.EarlierLosses.Count += service.EarlierLosses.Count
-		j.all.EarlierLosses.AbruptCount += service.EarlierLosses.AbruptCount
+		j.all.EarlierLosses.addLosses(&service.EarlierLosses)
 		limits := &j.all.Limits
 		limits.MaxErrorRate = max(limits.MaxErrorRate, service.Limits.MaxErrorRate)
 		limits.Envelope.CPUCost = max(limits.Envelope.CPUCost, service.Limits.Envelope.CPUCost)

@@ -42,8 +42,8 @@ type assessment struct {
 	isProven bool
 	// knownHosts holds, by name, the hosts of a catch-up stage that are known to be healthy, failing or down.
 	knownHosts map[string]health.Host
-	// excessLosses is Absences.Excess of the next stage, and abruptExcessLosses is Absences.NextExcess.
-	excessLosses, abruptExcessLosses map[string]spec.Ratio
+	// excessLosses is Absences.Excess of the next stage.
+	excessLosses map[string]spec.Ratio
 }
 
 // evidenceBuilder converts the reports of hosts to the input of health.JudgeStage.
@@ -55,8 +55,11 @@ type evidenceBuilder struct {
 	stageAge controller.Millis
 	// A report of a survey before answeredAt is out of date.
 	answeredAt controller.Millis
-	// entries is a buffer of addService.
-	entries []health.Host
+	// lifecycleClock is that of the checkpoint.
+	lifecycleClock int64
+	// entries and turnover describe the hosts of the service in addService, in their order.
+	entries  []health.Host
+	turnover health.Turnover
 	// scaledDownCount counts the hosts of the current stage that a scale-down has removed.
 	scaledDownCount int64
 	// latestTested is the last stage that updated a host that was not already down.
@@ -64,8 +67,8 @@ type evidenceBuilder struct {
 	// latestRemaining is the same without the hosts that have shut down and left the recording.
 	latestRemaining stageEvidence
 	// These become those of the assessment.
-	knownHosts                       map[string]health.Host
-	excessLosses, abruptExcessLosses map[string]spec.Ratio
+	knownHosts   map[string]health.Host
+	excessLosses map[string]spec.Ratio
 }
 
 // stageEvidence counts the updated hosts of the stage with the given index.
@@ -120,7 +123,7 @@ func (c *hostInventory) findOldestAnswer(watched []*serviceInventory) controller
 // assessStage needs the largest number of hosts that have confirmed the stage.
 func (b *evidenceBuilder) assessStage(watched []*serviceInventory, confirmedCount int) assessment {
 	evidence := make([]health.Evidence, len(watched))
-	b.knownHosts, b.excessLosses, b.abruptExcessLosses = map[string]health.Host{}, map[string]spec.Ratio{}, map[string]spec.Ratio{}
+	b.knownHosts, b.excessLosses = map[string]health.Host{}, map[string]spec.Ratio{}
 	var stagedCount, updatedCount, healthyCount, stagedUpCount, stagedHealthyCount int64
 	for index, service := range watched {
 		b.addService(&evidence[index], service)
@@ -139,7 +142,7 @@ func (b *evidenceBuilder) assessStage(watched []*serviceInventory, confirmedCoun
 		evidence[first].AddHost(health.Host{Cohort: health.CohortStage, State: health.StateLost}, b.stage.Bake)
 	}
 	result := assessment{Judgment: health.JudgeStage(b.stage, evidence), stage: b.stage, knownHosts: b.knownHosts, watched: watched, evidence: evidence}
-	result.suspects, result.excessLosses, result.abruptExcessLosses = encodeSuspects(result.Suspects, watched), b.excessLosses, b.abruptExcessLosses
+	result.suspects, result.excessLosses = encodeSuspects(result.Suspects, watched), b.excessLosses
 	if b.stage.IsRepeat && b.hasUnresolvedDoubt() {
 		b.scaledDownCount = 0
 	}
@@ -195,23 +198,17 @@ func (b *evidenceBuilder) addService(evidence *health.Evidence, service *service
 	}
 	b.deferSharedRestarts(service)
 	b.dropDisturbedControls(service)
-	scaledDown := b.findScaledDownHosts(service)
-	if service.hasListedHost && !b.Rollout.HasEnded() {
-		unknownCount := b.countUnknownControls(service)
-		for range unknownCount {
-			evidence.AddHost(health.Host{Cohort: health.CohortOther, State: health.StateLost}, b.stage.Bake)
-		}
-		evidence.EarlierLosses = b.countEarlierLosses(service, scaledDown, unknownCount)
-	}
+	scaledDown := b.assessTurnover(evidence, service)
 	for index, entry := range b.entries {
-		host := &service.hosts[index]
+		host, member := &service.hosts[index], &b.turnover.Members[index]
+		_, isScaledDown := slices.BinarySearch(scaledDown, index)
 		// A new host is compared with the past of the others. A scale-up would otherwise hide the CPU that caused it.
 		if entry.Cohort == health.CohortOther && !entry.CPU.IsKnown && entry.CPU.After > 0 && pastCPUCount > 0 {
 			entry.CPU.IsKnown, entry.CPU.Before = true, pastCPUSum/pastCPUCount
 		}
 		if entry.State != health.StateDown && (host.record.Status == HostConfirmed || host.record.HasLostValue) {
 			b.latestTested.addHost(host.record.Stage, entry.State)
-			if !b.isDecommissioned(host) {
+			if !isScaledDown && !b.turnover.IsDecommissioned(member) {
 				b.latestRemaining.addHost(host.record.Stage, entry.State)
 			}
 		}
@@ -226,8 +223,7 @@ func (b *evidenceBuilder) addService(evidence *health.Evidence, service *service
 			b.knownHosts[host.record.Name] = entry
 		}
 		// The cohorts hold the losses of one stage.
-		isRecentLoss := entry.Cohort == health.CohortStage || host.agent == nil && host.stageCount == b.Rollout.CountStages()
-		_, isScaledDown := slices.BinarySearch(scaledDown, index)
+		isRecentLoss := entry.Cohort == health.CohortStage || member.HasLeftSince(b.lifecycleClock)
 		if isScaledDown && entry.Cohort == health.CohortStage {
 			b.scaledDownCount++
 		}
@@ -236,6 +232,42 @@ func (b *evidenceBuilder) addService(evidence *health.Evidence, service *service
 			evidence.AddHost(entry, b.stage.Bake)
 		}
 	}
+}
+
+// assessTurnover sets turnover, the service's excessLosses and evidence.EarlierLosses. It returns the sorted indexes of the scaled-down hosts.
+func (b *evidenceBuilder) assessTurnover(evidence *health.Evidence, service *serviceInventory) (scaledDown []int) {
+	b.turnover = health.Turnover{Members: b.turnover.Members[:0], StageStartedAt: b.lifecycleClock, RecordingID: b.Recording.ID}
+	if b.Signals != nil {
+		b.turnover.Desired = b.Signals.DesiredSizes[service.name]
+	}
+	lifecycles := b.Lifecycles.ByService[service.name]
+	for index, entry := range b.entries {
+		host := &service.hosts[index]
+		b.turnover.Members = append(b.turnover.Members, health.Member{
+			Lifecycle: lifecycles[host.record.Name], Cohort: entry.Cohort, State: entry.State,
+			IsOriginal: host.isOriginal, IsRecorded: b.Recording.HasMember(host.record.Name),
+		})
+	}
+	scaledDown = b.turnover.FindScaledDownHosts()
+	if !service.hasListedHost || b.Rollout.HasEnded() {
+		return scaledDown
+	}
+	var excess spec.Ratio
+	if absences := b.Rollout.Checkpoint.Absences; absences != nil {
+		excess = absences.Excess[service.name]
+	}
+	if evidence.EarlierLosses, excess = b.turnover.CountEarlierLosses(scaledDown, excess); excess != 0 {
+		b.excessLosses[service.name] = excess
+	}
+	return scaledDown
+}
+
+// hasUnresolvedDoubt reports whether a repeated stage has another cause than a scale-down.
+func (b *evidenceBuilder) hasUnresolvedDoubt() bool {
+	getSurprise := func(check health.Check) int64 {
+		return b.stage.Suspects[health.Suspect{Service: health.AllServices, Check: check}]
+	}
+	return !b.latestRemaining.isSufficient() || getSurprise(health.CheckCPU)+getSurprise(health.CheckStartupTime) > 0
 }
 
 // dropDisturbedControls removes the CPU readings of the control hosts that another rollout has changed, unless they

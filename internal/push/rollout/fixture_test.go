@@ -59,7 +59,7 @@ func newTestFleet(t *testing.T, budgets ...int) *testFleet {
 
 func (f *testFleet) connectHost(service string, index int) {
 	name := fmt.Sprint(service, index)
-	f.agents[name] = &twinv1.HostPresence{Host: name, Service: service, Instance: "i"}
+	f.agents[name] = &twinv1.HostPresence{Host: name, Service: service, Instance: "i", DiskId: "first"}
 }
 
 // failHost makes a host unhealthy. wasHealthy is its health before its stage.
@@ -80,6 +80,9 @@ func (f *testFleet) runFor(seconds int) string {
 		for _, agent := range f.agents {
 			f.Agents.AddAgent(agent)
 		}
+		f.Lifecycles, _ = f.Lifecycles.ObserveAgents(f.Agents, f.Recording.ID, 0)
+		// Every second has a new recording.
+		f.Recording.ID = fmt.Sprint(f.seconds)
 		if line := f.commitProposal(f.planner.PlanStep(1000, &f.Observation)); line != "" {
 			lines = append(lines, fmt.Sprintf("%ds %s", f.seconds, line))
 		}

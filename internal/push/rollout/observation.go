@@ -14,6 +14,7 @@ const (
 	// MaxHealthReportCount bounds the reports in a presence, and so the rollouts that watch one host.
 	MaxHealthReportCount = 128
 	maxPresenceBytes     = 64 << 10
+	maxDiskIDBytes       = 64
 )
 
 // Observation is the input of one planning step. The planner does not modify it, and takes
@@ -41,6 +42,8 @@ type Observation struct {
 	// Recording may be empty: a revert needs none.
 	Recording *Recording
 	Agents    *Agents
+	// Lifecycles includes Agents.
+	Lifecycles Lifecycles
 	// Limits is nil until it is loaded, and LimitsError then says why. Only forward stages need it.
 	Limits      *Limits
 	LimitsError error
@@ -62,7 +65,7 @@ type CPUCorrection struct {
 type Agents struct {
 	ByName    map[string]*twinv1.HostPresence
 	ByService map[string][]*twinv1.HostPresence
-	// IsStopped holds the disconnected hosts that were healthy when their agents shut down in an orderly way.
+	// IsStopped holds the disconnected hosts from which this server has had a shutdown notice while they were healthy.
 	IsStopped map[string]bool
 }
 
@@ -101,6 +104,8 @@ type Signals struct {
 	// ErrorRates has an entry for each host with a series, before the rollout or now. A host that
 	// serves no request has one that is not known.
 	ErrorRates map[string]health.Reading
+	// DesiredSizes is keyed by service.
+	DesiredSizes map[string]health.DesiredSize
 	// Err is set if the queries have no result.
 	Err error
 }
@@ -109,6 +114,9 @@ type Signals struct {
 func ValidatePresence(presence *twinv1.HostPresence) error {
 	if size := proto.Size(presence); size > maxPresenceBytes {
 		return fmt.Errorf("the presence has %d bytes; the limit is %d", size, maxPresenceBytes)
+	}
+	if size := len(presence.GetDiskId()); size > maxDiskIDBytes {
+		return fmt.Errorf("disk_id has %d bytes; the limit is %d", size, maxDiskIDBytes)
 	}
 	return ValidateMember(Member{Name: presence.GetHost(), Service: presence.GetService()})
 }

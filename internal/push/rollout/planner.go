@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -45,8 +46,6 @@ type Planner struct {
 	hasFailedHost bool
 	// decided is the pusher's last decision until the ledger accepts it, or nil.
 	decided *pusherDecision
-	// inherited is the previous leader's last Absences of the current stage, or nil.
-	inherited *Absences
 }
 
 // NewPlanner returns a planner that continues from r's checkpoint. The decisions of pusher
@@ -54,7 +53,6 @@ type Planner struct {
 func NewPlanner(pusher controller.Pusher, r *Rollout) *Planner {
 	return &Planner{
 		pusher: pusher, checkpoint: r.Checkpoint, wasReversing: r.IsReversing, wasEnded: r.HasEnded(), permittedAt: r.Checkpoint.Now,
-		inherited: r.Checkpoint.Absences,
 	}
 }
 
@@ -103,16 +101,14 @@ func (p *Planner) PlanStep(elapsed controller.Millis, observation *Observation) 
 	}
 	if proposal.Action == ActionStage || proposal.Action == ActionFinish {
 		proposal.Checkpoint.IsStageOpen = proposal.Action == ActionStage
-		proposal.Checkpoint.Absences = nil
+		proposal.Checkpoint.Absences, proposal.Checkpoint.LifecycleClock = nil, hosts.Lifecycles.Clock
 		if !r.HasEnded() {
 			proposal.Checkpoint.CPUCosts = hosts.addCPUCosts(result.watched, result.evidence)
 			proposal.Checkpoint.StartupTimes = hosts.addStartupTimes(result.watched, result.evidence)
 		}
 	}
 	if proposal.Action == ActionStage && !r.IsReversing {
-		proposal.Checkpoint.Absences = p.tracker.countAbsences(r)
-		proposal.Checkpoint.Absences.Excess = result.excessLosses
-		proposal.Checkpoint.Absences.ControlSizes = hosts.countControls(proposal.Hosts)
+		proposal.Checkpoint.Absences = &Absences{Excess: result.excessLosses}
 	}
 	return proposal
 }
@@ -138,7 +134,7 @@ func (p *Planner) observeHosts(elapsed controller.Millis, observation *Observati
 		p.checkpoint = r.Checkpoint
 		p.checkpoint.StageCount, p.checkpoint.ConfirmedCount = r.CountStages(), 0
 		p.checkpoint.StageStartedAt, p.checkpoint.AppliedAt = now, now
-		p.surveys, p.decided, p.inherited, p.permittedAt = surveyor{lastSentAt: now}, nil, nil, now
+		p.surveys, p.decided, p.permittedAt = surveyor{lastSentAt: now}, nil, now
 	}
 	if p.wasEnded != r.HasEnded() {
 		p.permittedAt = now
@@ -146,6 +142,7 @@ func (p *Planner) observeHosts(elapsed controller.Millis, observation *Observati
 	checkpoint := &p.checkpoint
 	checkpoint.Now, checkpoint.IsStageOpen, checkpoint.CPUCosts = now, r.Checkpoint.IsStageOpen, r.Checkpoint.CPUCosts
 	checkpoint.StartupTimes = r.Checkpoint.StartupTimes
+	checkpoint.LifecycleClock = cmp.Or(checkpoint.LifecycleClock, observation.Lifecycles.Clock)
 	if !checkpoint.IsStageOpen {
 		checkpoint.Failure = CatchUpFailure{}
 	}

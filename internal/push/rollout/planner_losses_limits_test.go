@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -9,7 +10,6 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 // requireLossReversal reports whether lost hosts reversed the rollout. Any other result than that or a completion fails the test.
@@ -60,7 +60,7 @@ func TestNewLeaderKnowsThatComparisonHostsWereReplaced(t *testing.T) {
 	if runRollout(false, true) || runRollout(true, false) {
 		t.Fatal("the rollout reversed with only one of hasReplacements and hasNewLeader")
 	}
-	knownbug.Expect(t, "joined-hosts-hide-comparison-losses", runRollout(true, true), "the replacement of hosts in both groups reversed the rollout")
+	testsupport.AssertEqual(t, "IsReversing with replacements and a new leader", runRollout(true, true), false)
 }
 
 func TestNewLeaderCarriesAbruptLossesAfterTheLastCheckpoint(t *testing.T) {
@@ -85,11 +85,11 @@ func TestNewLeaderCarriesAbruptLossesAfterTheLastCheckpoint(t *testing.T) {
 	if !runRollout(true, true) || !runRollout(false, false) {
 		t.Fatal("the rollout completed although isCheckpointStored was true or isControlMissing was false")
 	}
-	knownbug.Expect(t, "losses-before-leader-change-pass-as-shutdowns", !runRollout(false, true), "the rollout completed after all 6 hosts of its first stage vanished")
+	testsupport.AssertEqual(t, "IsReversing without the checkpoint and with a missing comparison host", runRollout(false, true), true)
 }
 
 func TestRebootOfOneComparisonHostDoesNotHideReimagedHosts(t *testing.T) {
-	runRollout := func(isControlRebooted bool) bool {
+	runRollout := func(isControlRebooted bool, diskID string) bool {
 		f := newTestFleet(t, 3)
 		f.Rollout.Services, f.Policy.MaxServicePercent = []string{"api"}, 100*spec.One
 		f.runFor(122)
@@ -107,6 +107,7 @@ func TestRebootOfOneComparisonHostDoesNotHideReimagedHosts(t *testing.T) {
 			for name, record := range f.Records {
 				if isHung(name) {
 					f.Records[name], _ = ApplyReport(f.Rollout, record, Report{})
+					f.agents[name].DiskId = diskID
 				}
 			}
 			f.runFor(62)
@@ -114,8 +115,42 @@ func TestRebootOfOneComparisonHostDoesNotHideReimagedHosts(t *testing.T) {
 		f.runFor(2000)
 		return f.requireLossReversal()
 	}
-	if !runRollout(false) {
-		t.Fatal("the rollout completed although isControlRebooted was false")
+	for _, diskID := range []string{"second", "first", ""} {
+		for _, isControlRebooted := range []bool{false, true} {
+			description := fmt.Sprintf("IsReversing with disk ID %q and isControlRebooted %t", diskID, isControlRebooted)
+			testsupport.AssertEqual(t, description, runRollout(isControlRebooted, diskID), true)
+		}
 	}
-	knownbug.Expect(t, "comparison-reboot-hides-reimaged-hosts", !runRollout(true), "the rollout completed after all 6 hosts of its first two stages hung and were reimaged")
+}
+
+func TestOnlyNewDisksOfComparisonHostsExplainReimages(t *testing.T) {
+	for _, areControlsReimaged := range []bool{false, true} {
+		f := newTestFleet(t, 6)
+		f.runFor(150)
+		connected := maps.Clone(f.agents)
+		// A host without a record has stage 0 too.
+		maps.DeleteFunc(f.agents, func(name string, _ *twinv1.HostPresence) bool { return f.Records[name].Stage == 0 })
+		f.runFor(30)
+		for name, agent := range connected {
+			if f.agents[name] == nil && (areControlsReimaged || f.Records[name].IsUpdated) {
+				agent.DiskId = "second"
+			}
+		}
+		f.agents, f.planner = connected, nil
+		f.reimageFirstStage()
+		f.runFor(1000)
+		testsupport.AssertEqual(t, "IsReversing", f.requireLossReversal(), !areControlsReimaged)
+	}
+}
+
+func TestShutdownsOfComparisonHostsDoNotHideHungHosts(t *testing.T) {
+	f := newTestFleet(t, 3)
+	f.runWithLateLosses(1, func(name string) {
+		delete(f.agents, name)
+		if control := f.findLastControl(); len(f.isStopped) < 3 {
+			delete(f.agents, control)
+			f.isStopped[control] = true
+		}
+	})
+	testsupport.AssertEqual(t, "IsReversing and ForwardStageCount", []any{f.Rollout.IsReversing, f.Rollout.ForwardStageCount}, []any{true, 2})
 }

@@ -38,7 +38,7 @@ func TestNewLeaderKnowsInWhichStageHostsWereLost(t *testing.T) {
 		f.disconnectStages(3)
 		f.runFor(5)
 		if isLostEarlier {
-			f.Rollout.Checkpoint.Absences = f.planner.tracker.countAbsences(f.Rollout)
+			f.Rollout.Checkpoint.LifecycleClock = f.Lifecycles.Clock
 		}
 		f.planner = nil
 		f.runFor(300)

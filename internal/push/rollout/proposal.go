@@ -23,6 +23,8 @@ type Checkpoint struct {
 	IsStageOpen bool `json:"stage_open,omitempty"`
 	// Suspects holds the excesses of earlier stages that the current one may confirm.
 	Suspects []Suspect `json:"suspects,omitempty"`
+	// LifecycleClock is Lifecycles.Clock at the start of the current stage. It is 0 before ledger version 4.
+	LifecycleClock int64 `json:"lifecycle_clock,omitempty"`
 	// Absences is nil unless a forward stage has started under ledger version 3.
 	Absences *Absences `json:"absences,omitempty"`
 	// Failure is zero unless a stage of the current catch-up has failed under ledger version 3.
@@ -35,18 +37,15 @@ type Checkpoint struct {
 	StartupTimes map[string]StartupTime `json:"startup_times,omitempty"`
 }
 
-// Absences counts, by service, the hosts that were disconnected when the current stage started. A new leader takes
-// any further disconnected hosts as lost in that stage.
+// Absences holds the losses of hosts before the current stage.
 type Absences struct {
-	// Listed counts the hosts of earlier stages, and Other the remaining members of the recording.
+	// Listed, Other, NextExcess and ControlSizes are unused. They keep the encoding of the checkpoints that ledger version 3 stored.
 	Listed map[string]int `json:"listed,omitempty"`
 	Other  map[string]int `json:"other,omitempty"`
-	// Excess is the number of listed hosts that were lost beyond the rates of the comparison group. It can be fractional or negative.
-	Excess map[string]spec.Ratio `json:"excess,omitempty"`
-	// NextExcess is the Excess of the next stage, as of this checkpoint and without shutdowns, which may yet prove to be a scale-down.
-	NextExcess map[string]spec.Ratio `json:"next_excess,omitempty"`
-	// ControlSizes counts the connected hosts that no stage had listed, in the order of Rollout.Services.
-	ControlSizes []int `json:"control_sizes,omitempty"`
+	// Excess holds the argument of health.Turnover.CountEarlierLosses, by service.
+	Excess       map[string]spec.Ratio `json:"excess,omitempty"`
+	NextExcess   map[string]spec.Ratio `json:"next_excess,omitempty"`
+	ControlSizes []int                 `json:"control_sizes,omitempty"`
 }
 
 // Action is what a Proposal asks of the ledger.

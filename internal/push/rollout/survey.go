@@ -46,7 +46,7 @@ func (p *Planner) assessStage(hosts *hostInventory) assessment {
 	bake := hosts.Rollout.GetCurrentBake(hosts.Policy)
 	p.surveys.collectAnswers(checkpoint.Now, hosts.findOldestAnswer(watched))
 	p.scheduleSurvey(hosts.Rollout, watched, int64(bake))
-	builder := evidenceBuilder{hostInventory: hosts, now: checkpoint.Now, answeredAt: p.surveys.answeredAt}
+	builder := evidenceBuilder{hostInventory: hosts, now: checkpoint.Now, answeredAt: p.surveys.answeredAt, lifecycleClock: checkpoint.LifecycleClock}
 	builder.stageAge = checkpoint.Now - checkpoint.StageStartedAt
 	builder.stage = health.Stage{
 		Elapsed: spec.Duration(p.surveys.answeredAt - checkpoint.AppliedAt), Bake: max(bake, spec.Millisecond),
@@ -54,7 +54,6 @@ func (p *Planner) assessStage(hosts *hostInventory) assessment {
 	}
 	result := builder.assessStage(watched, checkpoint.ConfirmedCount)
 	checkpoint.Measurements = result.measurements
-	p.recordExcessLosses(&result)
 	return result
 }
 

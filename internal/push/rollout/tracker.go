@@ -15,12 +15,6 @@ type observedHost struct {
 	// agent is nil if the host is disconnected, and report if it has not answered about the current stage.
 	agent  *twinv1.HostPresence
 	report *twinv1.HealthReport
-	// stageCount is the number of stages that had started when the host was last connected.
-	stageCount int
-	// abruptLossStageCount is that number when this planner last saw the host disconnect, or 0 if that was a shutdown.
-	abruptLossStageCount int
-	// joinStageCount is that number when this planner first saw its agent.
-	joinStageCount int
 	// writeFailureStageCount is that number at the host's last failure to write a stage, or 0.
 	writeFailureStageCount int
 	// writeError is the cause of that failure.
@@ -28,17 +22,8 @@ type observedHost struct {
 	// isOriginal is true if the host belonged to the fleet when the planner started, and isRecordedUp
 	// if the latest recording has it as a member that is not down.
 	isOriginal, isRecordedUp bool
-	// hasLeftRecording is true if a recording since the host disconnected lacks it.
-	hasLeftRecording bool
-	// wasConnected is true once this planner has seen the host's agent.
-	wasConnected bool
 	// isCounted is true if the host is part of its service's size.
 	isCounted bool
-}
-
-// isControl reports whether the host belongs to the comparison group.
-func (h *observedHost) isControl() bool {
-	return h.record.Status == "" || h.record.Status == HostBehind
 }
 
 // hostTracker joins the agents, the ledger's records and the recording by host. A new leader starts
@@ -53,19 +38,17 @@ type hostTracker struct {
 	agents           *Agents
 	revision         uint64
 	hasRecordedHosts bool
-	// firstStageCount is the number of stages that had started at the first observation.
-	firstStageCount int
 }
 
 func (t *hostTracker) updateHosts(observation *Observation) {
 	r, isFirst := observation.Rollout, t.services == nil
 	if isFirst {
-		t.services, t.firstStageCount = map[string]*serviceInventory{}, r.CountStages()
-		t.addServices(r.Services)
+		t.services = map[string]*serviceInventory{}
+		t.addServices(r.Services, observation)
 	}
 	if t.limits != observation.Limits && observation.Limits != nil {
 		t.limits, t.agents = observation.Limits, nil
-		t.addServices(slices.Sorted(maps.Keys(t.limits.Services)))
+		t.addServices(slices.Sorted(maps.Keys(t.limits.Services)), observation)
 	}
 	if t.agents != observation.Agents {
 		t.agents = observation.Agents
@@ -86,67 +69,22 @@ func (t *hostTracker) updateHosts(observation *Observation) {
 				host.report = report
 			}
 		}
-		if !host.wasConnected {
-			host.joinStageCount = r.CountStages()
-		}
-		if host.agent != nil {
-			host.stageCount, host.wasConnected, host.hasLeftRecording = r.CountStages(), true, false
-		}
 	})
-	if t.firstStageCount == r.CountStages() && r.Checkpoint.Absences != nil {
-		t.restoreLosses(r)
-	}
 }
 
-// selectCounts returns the counts that include host while it is disconnected, or nil.
-func (a *Absences) selectCounts(host *observedHost) map[string]int {
-	switch {
-	case !host.isControl():
-		return a.Listed
-	case host.isRecordedUp:
-		return a.Other
-	}
-	return nil
-}
-
-func (t *hostTracker) countAbsences(r *Rollout) *Absences {
-	absences := &Absences{Listed: map[string]int{}, Other: map[string]int{}}
-	for _, service := range t.sorted[:len(r.Services)] {
-		for index := range service.hosts {
-			if counts := absences.selectCounts(&service.hosts[index]); counts != nil && service.hosts[index].agent == nil {
-				counts[service.name]++
-			}
-		}
-	}
-	return absences
-}
-
-// restoreLosses attributes to the current stage those of the hosts that this planner has never seen that exceed its Absences.
-func (t *hostTracker) restoreLosses(r *Rollout) {
-	remaining := Absences{Listed: map[string]int{}, Other: map[string]int{}}
-	maps.Copy(remaining.Listed, r.Checkpoint.Absences.Listed)
-	maps.Copy(remaining.Other, r.Checkpoint.Absences.Other)
-	for _, service := range t.sorted[:len(r.Services)] {
-		for index := range service.hosts {
-			host := &service.hosts[index]
-			if host.wasConnected || host.record.Status != "" && host.record.Stage == r.CountStages()-1 {
-				continue
-			}
-			host.stageCount = -1
-			if counts := remaining.selectCounts(host); counts[service.name] > 0 {
-				counts[service.name]--
-			} else if counts != nil {
-				host.stageCount = r.CountStages()
-			}
-		}
-	}
-}
-
-func (t *hostTracker) addServices(names []string) {
+// addServices adds each new service with the hosts that it has lost during the current stage, which no other input may name.
+func (t *hostTracker) addServices(names []string, observation *Observation) {
+	stageStartedAt := observation.Rollout.Checkpoint.LifecycleClock
 	for _, name := range names {
-		if t.services[name] == nil {
-			t.services[name] = &serviceInventory{name: name, indexes: map[string]int{}}
-			t.sorted = append(t.sorted, t.services[name])
+		if t.services[name] != nil {
+			continue
+		}
+		t.services[name] = &serviceInventory{name: name, indexes: map[string]int{}}
+		t.sorted = append(t.sorted, t.services[name])
+		for host, lifecycle := range observation.Lifecycles.ByService[name] {
+			if stageStartedAt > 0 && lifecycle.HasLeftSince(stageStartedAt) {
+				t.services[name].findOrAddHost(host)
+			}
 		}
 	}
 }
@@ -165,20 +103,13 @@ func (s *serviceInventory) findOrAddHost(name string) *observedHost {
 	if !found {
 		index = len(s.hosts)
 		s.indexes[name] = index
-		s.hosts = append(s.hosts, observedHost{service: s, record: HostRecord{Member: Member{Name: name, Service: s.name}}, stageCount: -1})
+		s.hosts = append(s.hosts, observedHost{service: s, record: HostRecord{Member: Member{Name: name, Service: s.name}}})
 	}
 	return &s.hosts[index]
 }
 
 func (t *hostTracker) updateAgents(areOriginal bool) {
-	t.visitHosts(func(host *observedHost) {
-		if t.agents.IsStopped[host.record.Name] {
-			host.abruptLossStageCount = 0
-		} else if host.agent != nil && t.agents.ByName[host.record.Name] == nil {
-			host.abruptLossStageCount = host.stageCount
-		}
-		host.agent = nil
-	})
+	t.visitHosts(func(host *observedHost) { host.agent = nil })
 	for _, service := range t.sorted {
 		for _, agent := range t.agents.ByService[service.name] {
 			host := service.findOrAddHost(agent.GetHost())
@@ -198,9 +129,7 @@ func (t *hostTracker) updateRecords(records map[string]HostRecord) {
 
 // updateMembers takes the members of the first recording as original hosts.
 func (t *hostTracker) updateMembers(services []string) {
-	t.visitHosts(func(host *observedHost) {
-		host.isRecordedUp, host.hasLeftRecording = false, !t.recording.HasMember(host.record.Name)
-	})
+	t.visitHosts(func(host *observedHost) { host.isRecordedUp = false })
 	for _, name := range services {
 		for _, member := range t.recording.ListMembers(name) {
 			host := t.services[name].findOrAddHost(member.Name)

@@ -47,8 +47,9 @@ type Supervisor struct {
 	// to choose the hosts of forward stages. Its Decide may block for a few seconds, and may fail.
 	OpenPusher func(ctx context.Context, r *rollout.Rollout) controller.Pusher
 
-	drivers map[string]runningDriver
-	running sync.WaitGroup
+	drivers    map[string]runningDriver
+	running    sync.WaitGroup
+	lifecycles lifecycleRecorder
 	// observationRequests holds a value while a driver has input that no observation has followed.
 	observationRequests chan struct{}
 }
@@ -65,6 +66,7 @@ func (s *Supervisor) Run(ctx context.Context) {
 	defer unsubscribe()
 	s.drivers, s.observationRequests = map[string]runningDriver{}, make(chan struct{}, 1)
 	s.running.Go(func() { s.Hub.remindHosts(ctx) })
+	s.running.Go(func() { s.lifecycles.commitChanges(ctx, s.Hub) })
 	warnings := rate.Sometimes{Interval: warningInterval}
 	for ctx.Err() == nil {
 		start := time.Now()
@@ -128,10 +130,8 @@ func (s *Supervisor) readObservations(view *ledger.View) ([]*rollout.Observation
 	open := view.ListOpenRollouts()
 	observations := make([]*rollout.Observation, len(open))
 	blocked, stranded := view.FindBlockedHosts(open)
-	var agents *rollout.Agents
-	if len(open) > 0 {
-		agents = s.Hub.Presence.Agents()
-	}
+	agents := s.Hub.Presence.Agents()
+	lifecycles := s.lifecycles.observeAgents(view, agents, s.Hub.GetRecording().ID)
 	for index := range open {
 		r := &open[index]
 		current := &rollout.Observation{Rollout: r, Open: open, Policy: policy, IsHalted: len(view.ListStoppingHalts(r)) > 0}
@@ -144,7 +144,7 @@ func (s *Supervisor) readObservations(view *ledger.View) ([]*rollout.Observation
 			merged, _ := view.GetRollout(id)
 			current.MergedKeys = append(current.MergedKeys, merged.Keys...)
 		}
-		current.Recording, current.Agents = s.Hub.GetRecording(), agents
+		current.Recording, current.Agents, current.Lifecycles = s.Hub.GetRecording(), agents, lifecycles
 		current.IsExcluded = current.FindExcludedHosts(view)
 		current.IsOverwritten, current.UninvolvedRollouts = current.FindOverwrittenHosts(view), current.ListUninvolvedRollouts(view)
 		observations[index], current.IsBlocked, current.IsStranded = current, blocked[index], stranded[index]

@@ -31,6 +31,9 @@ func (l *Ledger) AdvanceRollout(ctx context.Context, proposal rollout.Proposal, 
 		input.BuiltIn = builtIn
 	}
 	err := l.ReadLocal(func(view *View) error {
+		if !view.HasVersion4() {
+			input.Proposal.Checkpoint.LifecycleClock = 0
+		}
 		if !view.HasVersion3() {
 			input.Proposal.OtherZoneSizes = nil
 			input.Proposal.Checkpoint.Absences, input.Proposal.Checkpoint.Failure = nil, rollout.CatchUpFailure{}
