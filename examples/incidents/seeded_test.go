@@ -24,9 +24,7 @@ func (i *incident) drawRecording(t *testing.T, seed uint64) *rehearsal.Fleet {
 		service, factor := &recording.Services[index], 0.97+0.06*random.Float64()
 		service.CPU = slices.Clone(service.CPU)
 		for sample, cpu := range service.CPU {
-			if cpu <= snapshot.CPUScale { // A higher value marks a missing sample.
-				service.CPU[sample] = uint16(min(float64(cpu)*factor*(0.95+0.1*random.Float64()), snapshot.CPUScale))
-			}
+			service.CPU[sample] = uint16(min(float64(cpu)*factor*(0.95+0.1*random.Float64()), snapshot.CPUScale))
 		}
 	}
 	built, err := snapshot.New(recording, nil)

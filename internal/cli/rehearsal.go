@@ -22,12 +22,17 @@ import (
 const admissionTimeout = 10 * time.Second
 
 // reportFiles holds the paths of the optional reports of one rehearsal.
-type reportFiles struct{ junitPath, markdownPath string }
+type reportFiles struct {
+	junitPath, markdownPath string
+	// listsEstimates adds every verdict's estimate to the text report.
+	listsEstimates bool
+}
 
 func (r *reportFiles) addFlags(command *cobra.Command) {
 	command.PreRunE = r.clearReports
 	command.Flags().StringVar(&r.junitPath, "junit", "", "also write a JUnit XML report to this `file`")
 	command.Flags().StringVar(&r.markdownPath, "markdown", "", "also write a Markdown report to this `file`")
+	command.Flags().BoolVar(&r.listsEstimates, "estimates", false, "also list the worst check of every scenario, with its mean and interval")
 }
 
 // printRehearsal writes the reports and the result, and returns the exit code of its status.
@@ -38,6 +43,9 @@ func (r *reportFiles) printRehearsal(command *cobra.Command, cluster *client.Cli
 	}
 	writeText := func(output io.Writer) {
 		writeRehearsal(output, completeEdits(command.Context(), cluster, result))
+		if r.listsEstimates {
+			fmt.Fprintf(output, "%s", report.RenderEstimates(result))
+		}
 		writeNextStep(command.Context(), output, cluster, result)
 	}
 	if err := printResult(command, result, writeText); err != nil {

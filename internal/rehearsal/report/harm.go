@@ -28,6 +28,7 @@ var harmPhrases = []harmPhrase{
 	{verdict.CheckChurn, "repair restarts or reimages its hosts %s times, instead of %s"},
 	{verdict.CheckOscillation, "the autoscaler changes direction %s times, instead of %s"},
 	{verdict.CheckCost, "it uses %s, instead of %s"},
+	{verdict.CheckUnlistedHosts, "its largest size exceeds max_backends by %s hosts, instead of %s"},
 	{verdict.CheckCrashContainment, "a value that crashes would reach %[1]s hosts"},
 	{verdict.CheckRollout, "the staged push is %[1]s"},
 	{verdict.CheckEventBudget, "the event budget is %[1]s"},

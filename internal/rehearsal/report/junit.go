@@ -43,6 +43,8 @@ func RenderJUnit(rehearsal api.Rehearsal) []byte {
 			firstLine, _, _ := strings.Cut(details, "\n")
 			testCase.Failure = &junitProblem{firstLine, details}
 			suite.FailureCount++
+		} else if judged.Estimate != nil {
+			testCase.Output = FormatEstimate(*judged.Estimate) + "\n"
 		}
 		for _, note := range judged.Notes {
 			testCase.Output += note.Message + "\n"

@@ -38,6 +38,10 @@ func FormatViolation(v verdict.Violation) string {
 		return fmt.Sprintf("%s: %s: a value that crashes would reach %s hosts; the first stage must cover only some hosts, and stop it",
 			cmp.Or(v.Service, "fleet"), v.Check, v.Candidate)
 	}
+	if v.Check == verdict.CheckUnlistedHosts {
+		return fmt.Sprintf("%s: %s: its largest size exceeds max_backends by %s (limit %s), so its callers' host lists can go stale",
+			v.Service, v.Check, v.Candidate, v.Limit)
+	}
 	reference := "control " + FormatMeasure(v.Check, v.Control)
 	if v.Check != verdict.CheckRollout && v.Check != verdict.CheckEventBudget { // Their values are boolean.
 		reference += ", limit " + FormatMeasure(v.Check, v.Limit)
@@ -109,13 +113,16 @@ func formatTally(rehearsal api.Rehearsal) string {
 	return fmt.Sprintf("%s (%.1f s, %.1f core-seconds)", tally, rehearsal.ElapsedSeconds, rehearsal.CPUSeconds)
 }
 
-// listFindings returns at most limit violations and limit interactions of a verdict.
+// listFindings returns at most limit violations and limit interactions of a verdict, and its estimate.
 func listFindings(judged api.Verdict, limit int) (lines []string) {
 	for _, violation := range judged.Violations[:min(limit, len(judged.Violations))] {
 		lines = append(lines, FormatViolation(violation))
 	}
 	if omittedCount := judged.ViolationCount - len(lines); omittedCount > 0 {
 		lines = append(lines, fmt.Sprintf("further violations: %d", omittedCount))
+	}
+	if judged.Estimate != nil {
+		lines = append(lines, "on average, "+FormatEstimate(*judged.Estimate))
 	}
 	for _, interaction := range judged.Interactions[:min(limit, len(judged.Interactions))] {
 		lines = append(lines, FormatInteraction(interaction))

@@ -51,6 +51,7 @@ func listSections(rehearsal api.Rehearsal, failures []api.Verdict) []api.Summary
 	addSection(api.SectionFailure, "Also failed", formatNames(otherFailures))
 	sections = append(sections, listRemedies(rehearsal)...)
 	addSection(api.SectionEvidence, "Evidence: "+string(rehearsal.Evidence), DescribeEvidence(rehearsal.Assessment)...)
+	addSection(api.SectionEvidence, "The passed scenarios that are closest to a margin", listClosestPasses(rehearsal)...)
 	for _, judged := range rehearsal.Verdicts {
 		if len(fidelity) > 0 {
 			break
