@@ -29,9 +29,11 @@ func listClosestPasses(rehearsal api.Rehearsal) (lines []string) {
 func RenderEstimates(rehearsal api.Rehearsal) []byte {
 	output := []byte("\nThe worst check of each scenario\n")
 	for _, judged := range rehearsal.Verdicts {
-		description := "no estimate"
+		description := "no check differs"
 		if judged.Estimate != nil {
 			description = FormatEstimate(*judged.Estimate)
+		} else if judged.Result != verdict.Pass || judged.ModelVersion < verdict.FirstIntervalVersion {
+			description = "no estimate"
 		}
 		output = fmt.Appendf(output, "  %s %s: %s\n", judged.Result, judged.Scenario, description)
 	}

@@ -13,8 +13,8 @@ import (
 const (
 	// maxFixedCount keeps a verdict small. A change that fixes more services counts as a fix of all its services.
 	maxFixedCount = 100
-	// firstVersionWithFixes is the first model version whose verdicts have AssessmentPart.FixedServices.
-	firstVersionWithFixes = 7
+	// FirstIntervalVersion is the first model version whose verdicts have an Estimate and AssessmentPart.FixedServices.
+	FirstIntervalVersion = 7
 )
 
 // listFixedServices returns the changed services with a check, of their own or of a callee, that a deployed scenario improves
@@ -67,7 +67,7 @@ func (s *FixedSet) Add(encoded []byte) {
 	}
 	_ = json.Unmarshal(encoded, &decoded) // An unreadable verdict has model version 0.
 	part := &decoded.Assessment
-	s.isAll = s.isAll || decoded.ModelVersion < firstVersionWithFixes || part.FixedCount > len(part.FixedServices)
+	s.isAll = s.isAll || decoded.ModelVersion < FirstIntervalVersion || part.FixedCount > len(part.FixedServices)
 	s.names = slices.Compact(slices.Sorted(slices.Values(append(s.names, part.FixedServices...))))
 }
 
