@@ -1,9 +1,15 @@
-# catch-up-removes-quotes-of-placeholder (partly fixed, open)
+# catch-up-removes-quotes-of-placeholder
 
 - Found by an independent tester (a model).
 - Symptom: A reimaged host got a quoted placeholder without quotes. It was a regression of the fix of pushed-placeholder-is-quoted.
 - Cause: A template took the quotes of any that it replaced, and that host had skipped the version between them.
 - Fix: Only the same variable, the same ERB text or a symbol passes its quotes on.
-- Open: A key that loses an unquoted variable and later regains it in quotes can still differ on a host that skips both pushes, because a value carries no quotes.
-  Always quoting, as before, gives every host the wrong type for each unquoted variable in an edited list, which is worse.
-- Test: `TestTemplateKeepsItsQuotesOrIsRefused`, and the expected failure `TestHostThatSkipsAVersionGetsTheQuotesOfTheLastOne`.
+- Remainder: A key that lost an unquoted variable and later regained it in quotes still differed on a host that skipped both pushes, because a value carries no quotes.
+- Fix: An agent refuses a forward stage that would return a template in other quotes than its stored spellings have. The rollout reverses with that cause.
+- Rejected:
+  - Always quoting gives every host the wrong type for each unquoted variable in an edited list.
+  - Quotes in the permit do not reach that host: it already has the equal value, and gets no permit.
+  - The leader knows the hosts' earlier values but not their quotes, so it would also refuse every undo in a JSON file or of a quoted variable.
+- Limit: The refusal needs a staged host whose agent replaced the unquoted spelling. If all of those have since been reimaged without it, none remembers it.
+- Test: `TestTemplateKeepsItsQuotesOrIsRefused`, `TestTemplateCannotReturnInOtherQuotes`, and `TestHostThatSkipsTheRemovalOfAPlaceholderKeepsTheQuotesOfTheOthers` in `test/gate`,
+  which replaces the expected failure.

@@ -10,7 +10,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -144,6 +146,9 @@ func (t *fileTarget) prepareWrite(permit *twinv1.Permit) error {
 			}
 		}
 	}
+	if err := t.checkTemplateQuotes(permit); err != nil {
+		return err
+	}
 	encoded, err := proto.Marshal(&twinv1.Permit{Stages: permit.GetStages()})
 	if err != nil {
 		return err
@@ -151,19 +156,46 @@ func (t *fileTarget) prepareWrite(permit *twinv1.Permit) error {
 	return t.store.bufferValue(activationKey, encoded)
 }
 
-// saveOriginal adds the current spelling of key to the stored ones, and returns them all.
-func (t *fileTarget) saveOriginal(document *configfile.Document, key string) (originals []configfile.Original, err error) {
+// checkTemplateQuotes applies only to a forward stage, which the refusal reverses. Any other permit has values that hosts already hold.
+func (t *fileTarget) checkTemplateQuotes(permit *twinv1.Permit) error {
+	if !slices.ContainsFunc(permit.GetStages(), func(stage *twinv1.PermitStage) bool { return !stage.GetReverse() && !stage.GetCatchUp() }) {
+		return nil
+	}
+	for key, value := range permit.GetValues() {
+		var originals []configfile.Original
+		for end := len(key); end > 0; end = strings.LastIndexByte(key[:end], '.') {
+			stored, err := t.loadOriginals(key[:end])
+			if err != nil {
+				return err
+			}
+			originals = append(stored, originals...)
+		}
+		if err := t.document.CheckTemplateQuotes(key, value, originals); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *fileTarget) loadOriginals(key string) (originals []configfile.Original, err error) {
 	encoded, err := t.store.getValue(spellingKeyPrefix + key)
 	if encoded != nil {
 		err = json.Unmarshal(encoded, &originals)
 	}
+	return originals, err
+}
+
+// saveOriginal adds the current spelling of key to the stored ones, and returns them all.
+func (t *fileTarget) saveOriginal(document *configfile.Document, key string) ([]configfile.Original, error) {
+	originals, err := t.loadOriginals(key)
 	if err != nil {
 		return nil, err
 	}
 	if originals, err = document.AddOriginal(originals, key, t.service); err != nil {
 		return nil, err
 	}
-	if encoded, err = json.Marshal(originals); err != nil {
+	encoded, err := json.Marshal(originals)
+	if err != nil {
 		return nil, err
 	}
 	return originals, t.store.bufferValue(spellingKeyPrefix+key, encoded)

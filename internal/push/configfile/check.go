@@ -1,13 +1,13 @@
 package configfile
 
 import (
-	"encoding/json"
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
@@ -55,7 +55,7 @@ func CheckEdit(oldContent, newContent []byte, values map[string]string) error {
 }
 
 func guessFileName(content []byte) string {
-	if json.Valid(content) {
+	if _, err := parseJSONWithComments(bytes.TrimPrefix(content, []byte(byteOrderMark))); err == nil {
 		return "file.json"
 	}
 	return "file.yaml"
@@ -101,7 +101,7 @@ func formatTypedValue(node *yaml.Node) string {
 		}
 		return fmt.Sprint(parts)
 	}
-	if node.Style == 0 && node.ShortTag() == floatTag && ambiguousNumberPattern.MatchString(node.Value) {
+	if node.Style == 0 && ambiguousNumberPattern.MatchString(node.Value) && resolveTag(node) == floatTag {
 		return "number or string " + node.Value
 	}
 	if isRawTemplate(node) {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func TestCheckEditRefusesATemplateThatQuotingWouldChange(t *testing.T) {
@@ -52,12 +51,26 @@ func TestTemplateKeepsItsQuotesOrIsRefused(t *testing.T) {
 	testsupport.AssertEqual(t, "content", string(document.content), "a:\n  - ${A}\n  - \"b\"\n")
 }
 
-func TestHostThatSkipsAVersionGetsTheQuotesOfTheLastOne(t *testing.T) {
-	const first, second, third = "code: ${A}\n", "code: 1\n", "code: \"${A}\"\n"
-	values := map[string]string{"code": `"${A}"`}
-	testsupport.RequireNoError(t, CheckEdit([]byte(first), []byte(second), map[string]string{"code": "1"}))
-	testsupport.RequireNoError(t, CheckEdit([]byte(second), []byte(third), values))
-	document := testsupport.RequireValue(Read(createFile(t, "a.yaml", first)))
-	testsupport.RequireNoError(t, document.WriteValues(values))
-	knownbug.Expect(t, "catch-up-removes-quotes-of-placeholder", string(document.content) == first, "the variable has no quotes")
+func TestTemplateCannotReturnInOtherQuotes(t *testing.T) {
+	for _, test := range []struct {
+		first, replacedKey, current, value string
+		expectsRefusal                     bool
+	}{
+		{"a: {code: '${A}'}", "a.code", "a: {code: 1}", `"${A}"`, false},
+		{"a:\n  code: ${A}", "a.code", "a: {code: 1}", `"${A}"`, true},
+		{"a:\n  code: ${A}", "a.code", "a: {code: 1}", `"${A:-1}"`, true},
+		{"a:\n  code: ${A}", "a.code", "a: {code: 1}", `"${B}"`, false},
+		{"a:\n  code: ${A}", "a.code", "a:\n  code: ${A:-1}", `"${A}"`, false},
+		{"a:\n  code: ${A}", "a.code", `a: {code: "${A:-1}"}`, `"${A}"`, false},
+		{"a:\n  code: ${A}", "a", "b: 1", `"${A}"`, true},
+		{"a:\n  other: ${A}", "a", "b: 1", `"${A}"`, false},
+		{"a:\n  code:\n    - ${A}", "a.code", "a: {code: [x]}", `["x","${A}"]`, true},
+		{"a:\n  code: <%= 2 %>", "a.code", "a: {code: 1}", `"\u003c%= 2 %\u003e"`, true},
+	} {
+		originals := testsupport.RequireValue(testsupport.RequireValue(parseContent("a.yaml", []byte(test.first))).AddOriginal(nil, test.replacedKey, "api"))
+		err := testsupport.RequireValue(parseContent("a.yaml", []byte(test.current))).CheckTemplateQuotes("a.code", test.value, originals)
+		if (err != nil) != test.expectsRefusal {
+			t.Errorf("the error for %+v is %v", test, err)
+		}
+	}
 }

@@ -3,7 +3,7 @@ package configfile
 import (
 	"slices"
 
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 )
 
 // addItemComments returns the list value with the comments of the items that it keeps from previous. It returns value

@@ -1,5 +1,5 @@
 // Package configfile reads and edits keys in a service's JSON or YAML config file. Values are JSON
-// text, and the empty string is an absent key. Other keys, their order and YAML comments are kept.
+// text, and the empty string is an absent key. Other keys, their order and comments are kept.
 package configfile
 
 import (
@@ -17,7 +17,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 )
 
 // Document is the parsed content of a config file.
@@ -37,6 +37,10 @@ type Document struct {
 const byteOrderMark = "\ufeff"
 
 var versionHeaderPattern = regexp.MustCompile(`^\x{feff}?(?:[ \t]*(?:#.*)?\r?\n)*%YAML 1\.\d.*\n`)
+
+// leadingSpacePattern captures the comments among the blank lines and the start marker that begin a YAML file.
+// After either of those, the parser would move a comment behind the first entry.
+var leadingSpacePattern = regexp.MustCompile(`^\x{feff}?(?:[ \t]*\n)*(?:((?:[ \t]*(?:#.*)?\n)*)---(?:[ \t]+(#.*\n)|[ \t]*\n)(?:[ \t]*\n)*)?`)
 
 // Read parses the file at path: as YAML if its name ends in .yaml or .yml, and otherwise as JSON.
 // A missing or empty file has no keys.
@@ -64,11 +68,14 @@ func parseContent(path string, data []byte) (d *Document, err error) {
 		}
 		d.header = string(versionHeaderPattern.Find(data))
 		data = data[len(d.header):]
-		if err = parseYAML(data, d.root); err == nil {
-			recoverFlowComments(d.root, d.root, strings.SplitAfter(strings.TrimPrefix(string(data), byteOrderMark), "\n"))
+		body := leadingSpacePattern.ReplaceAll(data, []byte("$1$2"))
+		if err = parseYAML(body, d.root); err == nil {
+			recoverFlowComments(d.root, d.root, strings.SplitAfter(string(body), "\n"))
+		} else {
+			err = cmp.Or(parseYAML(data, newDocumentNode()), err) // It has the file's line numbers.
 		}
 	} else if len(bytes.TrimSpace(data)) > 0 {
-		d.root.Content[0], err = parseJSON(data)
+		d.root, err = parseJSONWithComments(data)
 	}
 	if err == nil && d.root.Content[0].Kind != yaml.MappingNode {
 		err = errors.New("expected a mapping of keys to values at the top level")
@@ -235,6 +242,6 @@ func (d *Document) encodeContent() ([]byte, error) {
 		}
 		return data, err
 	}
-	data, err := formatJSON(d.root.Content[0])
+	data, err := formatJSON(d.root)
 	return append([]byte(d.header), data...), err
 }

@@ -63,7 +63,7 @@ func TestWriteValuesChangesOnlyItsKey(t *testing.T) {
 
 func TestWriteValuesKeepsFileThatItCannotEdit(t *testing.T) {
 	for _, test := range []struct{ name, content, value, expected string }{
-		{"a.json", "{broken", "1", "invalid character"},
+		{"a.json", "{broken", "1", "invalid literal"},
 		{"a.json", "[]", "1", "expected a mapping"},
 		{"a.json", `{"b":5}`, "1", `"b" is not a mapping`},
 		{"a.json", `{"a":1,"a":2}`, "1", "occurs twice"},

@@ -2,17 +2,24 @@ package configfile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
-	"go.yaml.in/yaml/v3"
+	"github.com/tailscale/hujson"
+	"go.yaml.in/yaml/v4"
 )
 
-const floatTag = "!!float"
+const (
+	floatTag = "!!float"
+	// maxJSONDepth is the limit of encoding/json, with which servers read values.
+	maxJSONDepth = 10_000
+)
 
 // ambiguousNumberPattern matches the JSON numbers that are strings in YAML 1.1: those with an exponent that lacks a sign or follows no point.
 var ambiguousNumberPattern = regexp.MustCompile(`^[^.]*[eE]|[eE]\d`)
@@ -25,72 +32,105 @@ func mayBeCommitID(number string) bool {
 
 // parseJSON converts JSON text to a YAML tree, which keeps the order of keys and the digits of numbers.
 func parseJSON(data []byte) (*yaml.Node, error) {
+	root, err := parseJSONWithComments(data)
+	if err != nil {
+		return nil, err
+	}
+	return root.Content[0], nil
+}
+
+// parseJSONWithComments returns a document node. data may have comments and trailing commas.
+func parseJSONWithComments(data []byte) (*yaml.Node, error) {
 	if !utf8.Valid(data) {
 		return nil, errors.New("the text is not valid UTF-8")
 	}
-	if err := json.Unmarshal(data, new(json.RawMessage)); err != nil {
+	value, err := hujson.Parse(append(slices.Clip(data), '\n')) // A line comment needs its line break.
+	if err != nil {
 		return nil, redactError(err)
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.UseNumber()
-	return decodeNode(decoder)
+	node, err := convertJSON(value.Value, 0)
+	root := &yaml.Node{Kind: yaml.DocumentNode, Content: []*yaml.Node{node}}
+	root.HeadComment, root.FootComment = encodeComments(listComments(value.BeforeExtra)...), encodeComments(listComments(value.AfterExtra)...)
+	return root, err
 }
 
-func decodeNode(decoder *json.Decoder) (*yaml.Node, error) {
-	token, err := decoder.Token()
-	if err != nil {
-		return nil, err
+func convertJSON(value hujson.ValueTrimmed, depth int) (*yaml.Node, error) {
+	if depth > maxJSONDepth {
+		return nil, fmt.Errorf("the nesting exceeds %d levels", maxJSONDepth)
 	}
-	switch token := token.(type) {
-	case json.Delim:
-		return decodeCollection(decoder, token == '{')
-	case string:
-		// Quotes keep a YAML 1.1 parser from reading "no" or "1:30" as another type.
-		return &yaml.Node{Kind: yaml.ScalarNode, Tag: stringTag, Style: yaml.DoubleQuotedStyle, Value: token}, nil
-	case nil:
-		return &yaml.Node{Kind: yaml.ScalarNode, Value: "null"}, nil
-	case json.Number:
-		node := &yaml.Node{Kind: yaml.ScalarNode, Value: token.String()}
-		if ambiguousNumberPattern.MatchString(node.Value) && !mayBeCommitID(node.Value) {
-			node.Tag, node.Style = floatTag, yaml.TaggedStyle
+	switch value := value.(type) {
+	case *hujson.Object:
+		children, hasName := make([]hujson.Value, 0, 2*len(value.Members)), map[string]bool{}
+		for _, entry := range value.Members {
+			name := entry.Name.Value.(hujson.Literal).String()
+			if hasName[name] {
+				return nil, fmt.Errorf("key %q occurs twice in one object", name)
+			}
+			children, hasName[name] = append(children, entry.Name, entry.Value), true
 		}
-		return node, nil
-	default:
-		return &yaml.Node{Kind: yaml.ScalarNode, Value: fmt.Sprint(token)}, nil
+		return convertCollection(newMapping(), children, value.AfterExtra, depth)
+	case *hujson.Array:
+		return convertCollection(&yaml.Node{Kind: yaml.SequenceNode}, value.Elements, value.AfterExtra, depth)
 	}
+	node := &yaml.Node{Kind: yaml.ScalarNode, Value: value.(hujson.Literal).String()}
+	switch {
+	case value.Kind() == '"':
+		// Quotes keep a YAML 1.1 parser from reading "no" or "1:30" as another type.
+		node.Tag, node.Style = stringTag, yaml.DoubleQuotedStyle
+	case value.Kind() == '0' && ambiguousNumberPattern.MatchString(node.Value) && !mayBeCommitID(node.Value):
+		node.Tag, node.Style = floatTag, yaml.TaggedStyle
+	}
+	return node, nil
 }
 
-func decodeCollection(decoder *json.Decoder, isMapping bool) (*yaml.Node, error) {
-	node := &yaml.Node{Kind: yaml.SequenceNode}
-	if isMapping {
-		node = newMapping()
-	}
-	hasName := map[string]bool{}
-	for decoder.More() {
-		child, err := decodeNode(decoder)
+// convertCollection fills node. end precedes its closing bracket.
+func convertCollection(node *yaml.Node, children []hujson.Value, end hujson.Extra, depth int) (*yaml.Node, error) {
+	for _, child := range children {
+		converted, err := convertJSON(child.Value, depth+1)
 		if err != nil {
 			return nil, err
 		}
-		if isMapping && len(node.Content)%2 == 0 {
-			if hasName[child.Value] {
-				return nil, fmt.Errorf("key %q occurs twice in one object", child.Value)
-			}
-			hasName[child.Value] = true
-		}
-		node.Content = append(node.Content, child)
+		node.Content = append(node.Content, converted)
 	}
-	_, err := decoder.Token()
-	return node, err
+	attachComments(node, children, end)
+	return node, nil
 }
 
-func formatJSON(node *yaml.Node) ([]byte, error) {
-	compact, err := appendJSON(nil, node)
-	if err != nil {
-		return nil, err
+// formatJSON encodes a document with its comments, one entry on each line.
+func formatJSON(root *yaml.Node) ([]byte, error) {
+	output, err := appendIndented(appendCommentLines(nil, "", root.HeadComment), root.Content[0], "")
+	return appendCommentLines(append(output, '\n'), "", root.FootComment), err
+}
+
+func appendIndented(output []byte, node *yaml.Node, indent string) (_ []byte, err error) {
+	if node = resolveAlias(node); len(node.Content) == 0 && (node.Kind == yaml.ScalarNode || node.FootComment == "") {
+		return appendJSON(output, node)
 	}
-	var output bytes.Buffer
-	err = json.Indent(&output, compact, "", "  ")
-	return append(output.Bytes(), '\n'), err
+	brackets, entryLength, innerIndent := "[]", 1, indent+"  "
+	if node.Kind == yaml.MappingNode {
+		brackets, entryLength = "{}", 2
+	}
+	output = append(output, brackets[0], '\n')
+	for index := 0; index < len(node.Content); index += entryLength {
+		first, value := node.Content[index], node.Content[index+entryLength-1]
+		output = append(appendCommentLines(output, innerIndent, first.HeadComment), innerIndent...)
+		if node.Kind == yaml.MappingNode {
+			output = append(appendString(output, first.Value), ": "...)
+		}
+		if output, err = appendIndented(output, value, innerIndent); err != nil {
+			return nil, err
+		}
+		if index+entryLength < len(node.Content) {
+			output = append(output, ',')
+		}
+		for _, comment := range decodeComments(cmp.Or(value.LineComment, first.LineComment)) {
+			output = append(append(output, ' '), comment...)
+		}
+		if output = append(output, '\n'); first.Kind == yaml.ScalarNode {
+			output = appendCommentLines(output, innerIndent, first.FootComment)
+		}
+	}
+	return append(append(appendCommentLines(output, innerIndent, node.FootComment), indent...), brackets[1]), nil
 }
 
 func appendJSON(output []byte, node *yaml.Node) ([]byte, error) {

@@ -7,14 +7,14 @@ import (
 	"slices"
 	"strings"
 
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 )
 
 // maxOriginalCount bounds the originals of one key.
 const maxOriginalCount = 16
 
 // Original is how a file spelled the value of a key, which its JSON text does not say: dotted names, the
-// positions of entries, and YAML's tags, quotes and comments.
+// positions of entries, comments, and YAML's tags and quotes.
 type Original struct {
 	Key     string          `json:"key"`
 	Value   string          `json:"value"`
@@ -30,8 +30,9 @@ type originalEntry struct {
 	Successors [][]string `json:"successors"`
 	// MergedDepth is the length of the shortest prefix of Path that came from a merge key, or 0.
 	MergedDepth int `json:"merged_depth,omitempty"`
-	// Text is a YAML document with only this entry.
-	Text string `json:"text"`
+	// Text is a document with only this entry. It is YAML unless IsJSON is true.
+	Text   string `json:"text"`
+	IsJSON bool   `json:"json,omitempty"`
 }
 
 // AddOriginal adds the current spelling of key to originals, which all belong to that key. Beyond
@@ -71,9 +72,21 @@ func (d *Document) describeEntry(path []string) (originalEntry, error) {
 		}
 		node = findMember(node, name)
 	}
-	text, err := formatYAML(newDocumentNode(key, copyNode(node)))
+	formatDocument := formatYAML
+	if entry.IsJSON = !d.isYAML(); entry.IsJSON {
+		formatDocument = formatJSON
+	}
+	text, err := formatDocument(newDocumentNode(key, copyNode(node)))
 	entry.Text = string(text)
 	return entry, err
+}
+
+func (e *originalEntry) parseText() (*yaml.Node, error) {
+	if e.IsJSON {
+		return parseJSONWithComments([]byte(e.Text))
+	}
+	root := newDocumentNode()
+	return root, parseYAML([]byte(e.Text), root)
 }
 
 // findOriginal returns the index of the original of key that has a value, or -1.
@@ -165,8 +178,8 @@ func (d *Document) restoreOriginal(original Original) error {
 }
 
 func (d *Document) restoreEntry(entry originalEntry) error {
-	parsed := newDocumentNode()
-	if err := parseYAML([]byte(entry.Text), parsed); err != nil {
+	parsed, err := entry.parseText()
+	if err != nil {
 		return err
 	}
 	key, value := parsed.Content[0].Content[0], parsed.Content[0].Content[1]
@@ -203,7 +216,7 @@ func moveLastEntry(mapping *yaml.Node, successors []string) {
 		index += 2
 	}
 	key := mapping.Content[lastIndex]
-	if comment := joinComments(key.HeadComment, key.FootComment); comment != "" && index < lastIndex {
+	if comment := joinComments(key.HeadComment, mapping.Content[lastIndex+1].FootComment, key.FootComment); comment != "" && index < lastIndex {
 		next := mapping.Content[index]
 		next.HeadComment = strings.TrimSuffix(strings.TrimPrefix(next.HeadComment+"\n", comment+"\n"), "\n")
 	} else if comment != "" && index > 0 {

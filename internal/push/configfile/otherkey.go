@@ -3,7 +3,7 @@ package configfile
 import (
 	"slices"
 
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 )
 
 // HasOtherKey reports whether the document has a value that is neither that of one of the dotted keys, nor a member of one.

@@ -2,12 +2,15 @@ package configfile
 
 import (
 	"errors"
+	"fmt"
 	"regexp"
 	"strings"
+
+	"go.yaml.in/yaml/v4"
 )
 
 // parserErrorPattern matches the start of a YAML or JSON library's message, up to the first character that can begin a quotation.
-var parserErrorPattern = regexp.MustCompile(`^(?:yaml: |json: |unmarshal errors:\s+)*(?:line \d+: )?[A-Za-z0-9 -]*`)
+var parserErrorPattern = regexp.MustCompile(`^(?:hujson: )?(?:line \d+(?:, column \d+)?: )?(?:parsing [a-z ]+: )?[A-Za-z0-9 -]*`)
 
 // parserErrorEndPattern matches the fixed texts that follow a quotation.
 var parserErrorEndPattern = regexp.MustCompile(` (?:value contains itself|already defined at line \d+)$`)
@@ -18,9 +21,15 @@ func redactError(err error) error {
 	if err == nil {
 		return nil
 	}
-	message := parserErrorPattern.FindString(err.Error())
-	if message != err.Error() {
-		message = strings.TrimSpace(message) + " (content omitted)" + parserErrorEndPattern.FindString(err.Error())
+	text := err.Error()
+	if cause, isLoadError := errors.AsType[*yaml.LoadError](err); isLoadError {
+		if text = cause.Message; cause.Mark.Line > 0 {
+			text = fmt.Sprintf("line %d: %s", cause.Mark.Line, text)
+		}
 	}
-	return errors.New(message)
+	message := parserErrorPattern.FindString(text)
+	if message != text {
+		message = strings.TrimSpace(message) + " (content omitted)" + parserErrorEndPattern.FindString(text)
+	}
+	return errors.New(strings.TrimPrefix(message, "hujson: "))
 }

@@ -1,10 +1,11 @@
 package configfile
 
 import (
+	"fmt"
 	"regexp"
 	"strings"
 
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 )
 
 // templatePattern matches the texts whose quotes can decide what the application reads.
@@ -54,4 +55,35 @@ func copyTemplateStyles(value, previous *yaml.Node) {
 			node.Style = style
 		}
 	})
+}
+
+// CheckTemplateQuotes returns an error if a write of value gives a template other quotes than it last had in originals, which belong to
+// key or its parents. A value carries no quotes, so a host that has missed the template's removal would keep the earlier ones.
+func (d *Document) CheckTemplateQuotes(key, value string, originals []Original) error {
+	if value == "" || !d.isYAML() {
+		return nil
+	}
+	written, err := parseJSON([]byte(value))
+	if err != nil {
+		return err
+	}
+	kept := copyNode(written)
+	for _, original := range originals {
+		earlier := &Document{root: newDocumentNode()}
+		if err := earlier.restoreOriginal(original); err != nil {
+			return err
+		}
+		if node := earlier.findNode(earlier.resolvePath(key)); node != nil {
+			copyTemplateStyles(kept, node)
+		}
+	}
+	if current := d.findNode(d.resolvePath(key)); current != nil {
+		copyTemplateStyles(kept, current)
+		copyTemplateStyles(written, current)
+	}
+	if formatTypedValue(kept) != formatTypedValue(written) {
+		return fmt.Errorf("key %q would get a placeholder, symbol or ERB template in double quotes that it had without them, and a host that has missed "+
+			"its removal would keep that spelling; revert the removal, use another variable, or edit the files and adopt the value", key)
+	}
+	return nil
 }

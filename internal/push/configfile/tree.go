@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
@@ -34,15 +34,25 @@ func newName(name string) *yaml.Node {
 // newSiblingName is newName, but returns an integer or a boolean if name spells one and all names of mapping are such.
 func newSiblingName(mapping *yaml.Node, name string) *yaml.Node {
 	plain := &yaml.Node{Kind: yaml.ScalarNode, Value: name}
-	tag := plain.ShortTag()
+	tag := resolveTag(plain)
 	hasEqualTags := len(mapping.Content) > 0 && (tag == "!!int" || tag == "!!bool")
 	for index := 0; hasEqualTags && index < len(mapping.Content); index += 2 {
-		hasEqualTags = mapping.Content[index].ShortTag() == tag
+		hasEqualTags = resolveTag(mapping.Content[index]) == tag
 	}
 	if hasEqualTags {
 		return plain
 	}
 	return newName(name)
+}
+
+// resolveTag is Node.ShortTag, but also resolves a plain scalar that no YAML parser has produced.
+func resolveTag(node *yaml.Node) string {
+	var parsed yaml.Node
+	isUnresolved := node.Kind == yaml.ScalarNode && node.Tag == "" && node.Style == 0
+	if isUnresolved && yaml.Unmarshal([]byte(node.Value), &parsed) == nil && len(parsed.Content) == 1 && parsed.Content[0].Value == node.Value {
+		return parsed.Content[0].ShortTag()
+	}
+	return node.ShortTag()
 }
 
 func resolveAlias(node *yaml.Node) *yaml.Node {
@@ -170,7 +180,7 @@ func (d *Document) setMember(mapping *yaml.Node, path []string, value *yaml.Node
 	merged := findMergedMember(mapping, name)
 	if len(path) > 1 {
 		child := newMapping()
-		if current := findMember(mapping, name); current != nil && current.ShortTag() != nullTag {
+		if current := findMember(mapping, name); current != nil && resolveTag(current) != nullTag {
 			child = d.detachNode(mapping, current)
 		}
 		if child.Kind != yaml.MappingNode {

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 )
 
 const blockStyles = yaml.LiteralStyle | yaml.FoldedStyle
@@ -36,9 +36,12 @@ func quoteTrailingBlankLines(node *yaml.Node) {
 
 func encodeVerified(root *yaml.Node) ([]byte, error) {
 	var output bytes.Buffer
-	encoder := yaml.NewEncoder(&output)
-	encoder.SetIndent(2)
-	if err := errors.Join(encoder.Encode(root), encoder.Close()); err != nil {
+	// A folded line could split a template.
+	dumper, err := yaml.NewDumper(&output, yaml.WithV3Defaults(), yaml.WithIndent(2), yaml.WithLineWidth(-1))
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(dumper.Dump(root), dumper.Close()); err != nil {
 		return nil, err
 	}
 	parsed := newDocumentNode()
