@@ -157,7 +157,7 @@ func (a *startAttempt) passGate(ctx context.Context) error {
 		return err
 	}
 	err = a.readLedger(ctx, func(view *ledger.View) error {
-		return cmp.Or(a.listApprovalReasons(view, recording), checkEscapedKeys(view, a.start.Edits), view.CheckAdmission(&a.start, time.Now()))
+		return cmp.Or(a.listApprovalReasons(view, recording), view.CheckEscapedKeys(a.start.Edits), view.CheckAdmission(&a.start, time.Now()))
 	})
 	if err != nil {
 		return err
@@ -168,7 +168,7 @@ func (a *startAttempt) passGate(ctx context.Context) error {
 	})
 	if err == nil {
 		err = a.readLedger(ctx, func(view *ledger.View) error {
-			return cmp.Or(a.listApprovalReasons(view, recording), checkEscapedKeys(view, a.start.Edits), view.CheckStart(&a.start, time.Now()))
+			return cmp.Or(a.listApprovalReasons(view, recording), view.CheckEscapedKeys(a.start.Edits), view.CheckStart(&a.start, time.Now()))
 		})
 	}
 	if _, isInvalid := errors.AsType[*spec.InputError](err); isInvalid {

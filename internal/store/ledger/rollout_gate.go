@@ -180,7 +180,10 @@ func (v *View) CheckAdmission(start *RolloutStart, now time.Time) error {
 	if err = cmp.Or(err, v.checkNotHalted(&rollout.Rollout{Definition: *definition})); err != nil {
 		return err
 	}
-	if err := cmp.Or(v.CheckUpgradedControllers(start.Controllers), v.checkLocks(start)); err != nil {
+	if v.HasVersion4() {
+		err = v.CheckEscapedKeys(start.Edits)
+	}
+	if err := cmp.Or(err, v.CheckUpgradedControllers(start.Controllers), v.checkLocks(start)); err != nil {
 		return err
 	}
 	recording, _ := v.GetLatestRecording()
