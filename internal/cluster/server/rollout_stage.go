@@ -258,12 +258,20 @@ func (g *stageGate) rehearseStage(stage mix.Stage, kind rehearsalKind, isNeeded 
 	if err = cmp.Or(err, g.requireRecording(g.term)); err != nil {
 		return nil, err
 	}
+	recording, err := g.topologies.getTopology(g.term, g.getRecording().ID)
+	if err != nil {
+		return nil, err
+	}
 	var variants []mix.Stage
 	var held heldValues
 	verdict := ledger.MixVerdict{Rollout: r.ID, BuiltIn: getBuiltInReferences(), IsRecheck: kind == rehearsalAfterRevert}
 	err = g.readLedger(g.term, func(view *ledger.View) error {
 		held = g.readHeldValues(view, stage)
 		variants, verdict.MixRevision = g.listVariants(view, stage, held, kind == rehearsalOfCompletion), view.MixRevision()
+		if exact := stage; kind != rehearsalOfCompletion && mix.HasUnlistedTarget(&recording.Fleet, view.ScanLayers(), stage) {
+			exact.HasExactHosts = true
+			variants = slices.Insert(variants, 0, exact)
+		}
 		return nil
 	})
 	if err != nil {

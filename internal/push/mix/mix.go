@@ -43,6 +43,8 @@ type Stage struct {
 	OmittedRollouts []string
 	// OmitsPendingKeys selects the mix without the keys that live controllers get once other unfinished rollouts complete.
 	OmitsPendingKeys bool
+	// HasExactHosts selects the mix in which no recorded host has an unfinished rollout's values before its stage.
+	HasExactHosts bool
 	// Substitutes replaces committed controllers. A nil entry selects the controller of fleet.yaml.
 	Substitutes map[spec.ControllerName]*spec.ControllerProcess
 	// LacksApproval is that of snapshot.Mix.
@@ -92,7 +94,7 @@ func Build(fleet *snapshot.Fleet, configs Configs, past Past, stage Stage) (mix 
 			if layer.Rollout == "" || layer.Rollout != stage.Rollout {
 				pushes = append(pushes, listLayerPushes(service, layer)...)
 				if layer.IsLocked {
-					pushes = append(pushes, listCompletingPushes(fleet, service, layer, slices.Collect(maps.Keys(layer.Hosts)))...)
+					pushes = append(pushes, listCompletingPushes(fleet, service, layer, slices.Collect(maps.Keys(layer.Hosts)), stage.HasExactHosts)...)
 				}
 				continue
 			}
@@ -103,7 +105,7 @@ func Build(fleet *snapshot.Fleet, configs Configs, past Past, stage Stage) (mix 
 					mix.Stage = append(mix.Stage, push.Push)
 				}
 			}
-			for _, push := range listCompletingPushes(fleet, service, layer, hosts) {
+			for _, push := range listCompletingPushes(fleet, service, layer, hosts, stage.HasExactHosts) {
 				mix.Stage = append(mix.Stage, push.Push)
 			}
 		}
@@ -129,15 +131,19 @@ func Build(fleet *snapshot.Fleet, configs Configs, past Past, stage Stage) (mix 
 	return mix, err
 }
 
-// listCompletingPushes gives the settings of layer to future hosts too, where hosts includes all recorded ones. Its rollout
-// may then complete without a further rehearsal, and from then on each added host gets them.
-func listCompletingPushes(fleet *snapshot.Fleet, service string, layer rollout.Layer, hosts []string) []sequencedPush {
+// listCompletingPushes gives the settings of layer to future hosts too, where hosts includes all of the recording's last sample, or of
+// every sample if hasExactHosts is true. Its rollout may then complete without a further rehearsal, and from then on each added host gets them.
+func listCompletingPushes(fleet *snapshot.Fleet, service string, layer rollout.Layer, hosts []string, hasExactHosts bool) []sequencedPush {
+	listRequiredHosts := listLatestHosts
+	if hasExactHosts {
+		listRequiredHosts = listRecordedHosts
+	}
 	if len(hosts) == 0 {
 		return nil
 	}
 	hosts = slices.Sorted(slices.Values(hosts))
 	return slices.DeleteFunc(groupSettings(service, layer.Settings), func(push sequencedPush) bool {
-		return slices.ContainsFunc(listLatestHosts(fleet, service, push.Zones), func(name string) bool {
+		return slices.ContainsFunc(listRequiredHosts(fleet, service, push.Zones), func(name string) bool {
 			_, isListed := slices.BinarySearch(hosts, name)
 			return !isListed
 		})
