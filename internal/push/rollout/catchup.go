@@ -152,7 +152,9 @@ func (h *reconciler) limitJoin(exemptKeys keysByRollout, haltedEnd uint64) uint6
 			if isLacking && (h.isHalted(r) || r.MinCatchUpEnd >= haltedEnd) {
 				return h.limitJoin(exemptKeys, r.EndSequence)
 			}
-			isUsable = isUsable && (!isLacking || h.isHalted(source))
+			holder := h.getRollout(h.host.Keys[key].Rollout)
+			hasLaterValue := holder.Sequence > source.Sequence && !holder.IsReversing
+			isUsable = isUsable && !hasLaterValue && (!isLacking || h.isHalted(source))
 		}
 	}
 	if !isUsable {

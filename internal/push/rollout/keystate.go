@@ -60,6 +60,7 @@ func (h *reconciler) observeKeys(previous *HostConfig, watched []string) {
 	}
 	h.releaseLostValues()
 	h.keepPartlyReplacedRollouts()
+	h.keepIrreversibleImages()
 }
 
 func (h *reconciler) updateFingerprints() {
@@ -242,6 +243,8 @@ func (h *reconciler) observeImage(key string, held heldValue) KeyState {
 			state.Image = ImageValue{IsPushed: true, IsSecret: history[index].IsSecret}
 		}
 		state.Image.SharedSecret = sharedSecret
+	} else if state.Original != held.text && !h.host.IsController && findMajority(h.listOverwrittenValues(oldest.Rollout, key), state.Original) == "" {
+		state.Original = "" // fleet.yaml states a value that the files leave to the application's default.
 	}
 	return state
 }

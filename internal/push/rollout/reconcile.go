@@ -197,6 +197,8 @@ func (h *reconciler) reconcileLayer(layer *Layer) {
 			continue // The host has not lost this rollout's value: the revert of a later one restores it.
 		case record.IsReverse && state.IsWriteLost:
 			continue // A rollout after the backup has replaced this rollout's value.
+		case record.IsReverse && h.hasIrreversibleImage(r):
+			continue
 		case record.IsReverse && holder != r && (!layer.IsLocked || hasCatchUp && !state.HasDrifted):
 			continue // The host has nothing to give back, and gets the committed value in a catch-up.
 		default:

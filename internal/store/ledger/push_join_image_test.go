@@ -68,7 +68,7 @@ func TestJoinKeepsAnImageWithAllValuesOfAnUnfinishedRolloutThatUnsetsAKey(t *tes
 func TestRevertRestoresAKeyThatAnImageLacksBecauseOfAnUnfinishedRollout(t *testing.T) {
 	for _, test := range []struct{ otherContent, image, expectedFile, expectedDifferences string }{
 		{`{"database":1}`, `{"url":2}`, `{"database":1}`, ""},
-		{`{"database":3}`, `{"url":2}`, "{}", "api-new [database] []"},
+		{`{"database":3}`, `{"url":2}`, `{"url":2}`, "api-new [database url] []"},
 		{`{"database":1}`, "{}", "{}", ""},
 	} {
 		f := newFileFleet(t, nil, `{"database":1}`, test.otherContent)

@@ -36,7 +36,7 @@ func (m *historyModel) watchHost(h *fileHost, zone string) {
 		m.logOperation("    %s writes %s on %s", ids, h.readFile(), host.name)
 		last := m.getRollout(strings.Trim(ids[strings.LastIndex(ids, "+")+1:], "~!"))
 		hasHalt := slices.ContainsFunc(m.rollouts, func(r *historyRollout) bool { return r.isCommitted && r.haltID != "" })
-		if hasHalt && !last.HasEnded() && !last.IsReversing && len(last.MergedRollouts) > 0 && last.Charged["api"] == 1 {
+		if hasHalt && last != nil && !last.HasEnded() && !last.IsReversing && len(last.MergedRollouts) > 0 && last.Charged["api"] == 1 {
 			host.fixIDs = append(host.fixIDs, last.ID)
 		}
 		m.checkHostWrite(host, strings.Split(ids, "+"), previous, h.readLeaves())
@@ -317,7 +317,8 @@ func TestRevertOfAnAbortedRolloutGivesARehearsedState(t *testing.T) {
 
 func TestHostsGetOnlyRehearsedStates(t *testing.T) {
 	// In the further histories, a revert omits rollouts on a host that is still joining, and on one that gets back an aborted value.
-	for _, seed := range append(listModelSeeds(5), 400234, 700340) {
+	// In the last, a host that is still joining under a halt holds the values of an aborted rollout.
+	for _, seed := range append(listModelSeeds(5), 400234, 700340, 55001360) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			seeds := drawOperationSeeds(seed)
