@@ -124,8 +124,16 @@ func writeConfig(output io.Writer, config api.Config) {
 
 func writeHostDifferences(output io.Writer, differences api.HostDifferences, maxHostCount int) {
 	writeHosts := func(title string, count int, hosts []api.HostDifference) {
+		importCount := len(slices.DeleteFunc(slices.Clone(hosts), func(host api.HostDifference) bool { return !host.IsImported }))
+		var subjects []string
+		if count > importCount {
+			subjects = append(subjects, english.Plural(count-importCount, "host", ""))
+		}
+		if importCount > 0 {
+			subjects = append(subjects, english.Plural(importCount, "imported service", ""))
+		}
 		if count > 0 {
-			fmt.Fprintf(output, "\n"+title+"\n", english.Plural(count, "host", ""))
+			fmt.Fprintf(output, "\n"+title+"\n", english.WordSeries(subjects, "and"))
 		}
 		for _, host := range hosts[:min(len(hosts), maxHostCount)] {
 			fmt.Fprintf(output, "  %v\n", host)

@@ -101,6 +101,7 @@ func (l *leaderState) adoptConfig(r *http.Request) (api.Adoption, error) {
 			}
 			config := view.GetServiceConfig(request.Service)
 			adoption = rollout.PlanAdoption(recording, request.Service, &config, l.newHostDirectory(view, recording).listHosts(request.Service))
+			adoptImportedDrift(view, recording, &adoption)
 			mixRevision = view.MixRevision()
 			err = checkAdoption(pinned, adoption)
 			// The platform goes first, so that the drift remains if the request ends between the two commands.
@@ -158,8 +159,9 @@ func (d *hostDirectory) listHosts(service string) (hosts []rollout.HostConfig) {
 	return hosts
 }
 
-// compareHosts adds the hosts of service that do not hold their desired config to differences.
+// compareHosts adds the imported drift of service, and its hosts that do not hold their desired config, to differences.
 func (d *hostDirectory) compareHosts(service string, differences *api.HostDifferences) {
+	d.compareImport(service, differences)
 	view, recording, hosts := d.view, d.recording, d.listHosts(service)
 	if len(hosts) == 0 {
 		return

@@ -215,6 +215,7 @@ func (s *Server) pinMix(ctx context.Context, stage mix.Stage) (pinnedConfig, err
 		s.addDrift(view, configs)
 		s.addOutdatedValues(view, configs, stage)
 		s.addControllerValues(view, configs)
+		s.addImportedDrift(view, configs)
 		removeUncommittedControllerKeys(view, configs, stage)
 		staged, _ := view.GetRollout(stage.Rollout)
 		stage.LacksApproval, stage.StartedAt = staged.Approval == nil || staged.IsVerified, staged.StartedAt
