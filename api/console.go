@@ -75,6 +75,8 @@ type RehearsalOverview struct {
 	Edits []verdict.KeyEdit `json:"edits,omitempty"`
 	// Acceptances describes each entry of the change's `accept`.
 	Acceptances []string `json:"acceptances,omitempty"`
+	// Estimates describes the Estimate of each verdict that has one, by scenario.
+	Estimates map[string]string `json:"estimates,omitempty"`
 	// Stages are those of the change. The last one repeats until every target host has the change.
 	Stages []spec.Stage `json:"stages"`
 	// ComingStages are those that a start would have, under the present policy and with the latest recording's hosts.

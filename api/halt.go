@@ -18,9 +18,11 @@ type Halt struct {
 	// Committed is false while the answering server holds the halt only in memory.
 	Committed bool `json:"committed"`
 	// Cleared is true after a resume that named the halt.
-	Cleared   bool      `json:"cleared"`
-	CreatedBy string    `json:"created_by,omitempty"`
-	CreatedAt time.Time `json:"created_at,omitzero"`
+	Cleared bool `json:"cleared"`
+	// Overridden is true if a revert has exempted its rollback from the halt.
+	Overridden bool      `json:"overridden,omitempty"`
+	CreatedBy  string    `json:"created_by,omitempty"`
+	CreatedAt  time.Time `json:"created_at,omitzero"`
 }
 
 // HaltProgress is a halt with the confirmations that the answering server has received.

@@ -119,3 +119,23 @@ Logging each run showed that no core was idle. The browser kept the previous pag
 
 It downloaded the snapshot and executed every ablation itself. Once verdicts had replicates, that took 2.6 s on `calm` instead of 1.5 s. It now requests the
 console's playback and ablations, and takes 0.6 to 1.0 s.
+
+## Showing and doing only what is true
+
+A browser review by models found twelve false displays or unseen actions. They had four causes.
+
+| Cause | Options | Choice |
+|---|---|---|
+| The console derived statuses and warnings by its own rules, which lagged behind the CLI's | Add the missing cases in TypeScript; derive once in Go | Once in Go: `phase`, `next_step`, `warnings`, `outdated`. The first option had already failed once for catch-ups. |
+| Reports cut lists, and a verdict stores 200 edits, or 4 in a scenario with faults | Store all edits in each verdict; resolve them on request | On request, only when the verdicts lack some. Larger verdicts would cost every rehearsal ledger space. |
+| A confirmation named its subject, but not that subject's state | A field per case, like `drift_only`; the rollout's revision; a digest of the shown facts | A digest, `expected_state`. The revision rises with every stage and host report, so it would refuse most aborts of a running rollout. |
+| The facts were not stored: the harm under an `accept`, and the cause of a halt for an invalid change | Execute the runs again for the dialog; store them | Stored, in model version 7 and ledger version 4. Earlier records say that they lack the harm, and keep an empty cause. |
+
+The comparison of `expected_state` is a linearizable read before the command, not a part of it. A check inside the ledger would close the
+remaining milliseconds, but changes the input of four commands.
+
+A wrong guess: a host that is new to the fleet seemed enough to test a failed catch-up. It joins outside any stage. One reimaged host that
+fails leaves the catch-up waiting for evidence, and one of two passes it. The test reimages seven, of which three fail.
+
+A second tap on Halt is ignored for 10 s while the server lists the user's own halt. Ignoring it for as long as the halt is listed was
+rejected: a server without a majority can list a halt that was resumed.

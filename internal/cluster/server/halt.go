@@ -78,7 +78,8 @@ func (s *Server) rejectUnknownRollout(ctx context.Context, id string) error {
 func convertHalt(record rollout.HaltRecord) api.Halt {
 	return api.Halt{
 		HaltRequest: api.HaltRequest{ID: record.ID, Rollout: record.Rollout, All: record.Rollout == ""},
-		Committed:   true, Cleared: record.IsCleared, CreatedBy: record.CreatedBy, CreatedAt: record.CreatedAt,
+		Committed:   true, Cleared: record.IsCleared, Overridden: len(record.RevertedRollouts) > 0,
+		CreatedBy: record.CreatedBy, CreatedAt: record.CreatedAt,
 	}
 }
 

@@ -42,7 +42,12 @@ func (l *leaderState) getRehearsalOverview(r *http.Request) (overview api.Rehear
 	if overview.Edits != nil {
 		rehearsal.Edits, rehearsal.EditCount = overview.Edits, len(overview.Edits)
 	}
-	overview.Summary = report.SummarizeRehearsal(rehearsal)
+	overview.Summary, overview.Estimates = report.SummarizeRehearsal(rehearsal), map[string]string{}
+	for _, judged := range rehearsal.Verdicts {
+		if judged.Estimate != nil {
+			overview.Estimates[judged.Scenario] = report.FormatEstimate(*judged.Estimate)
+		}
+	}
 	return overview, err
 }
 

@@ -18,12 +18,16 @@ const (
 	maxSearchWordCount = 20
 )
 
-// statusWords holds further words under which a search finds a status.
-var statusWords = map[api.RehearsalStatus]string{api.StatusPass: "passed", api.StatusFail: "failed failure"}
+// statusesByWord holds the words that match only a rehearsal's status.
+var statusesByWord = map[string]api.RehearsalStatus{
+	"pass": api.StatusPass, "passed": api.StatusPass, "fail": api.StatusFail, "failed": api.StatusFail, "failure": api.StatusFail,
+	"queued": api.StatusQueued, "running": api.StatusRunning, "incomplete": api.StatusIncomplete,
+}
 
 // rehearsalSearch holds the query parameters of GET /v1/rehearsals/search.
 type rehearsalSearch struct {
 	words         []string
+	service       string
 	includesGate  bool
 	limit, before int
 }
@@ -35,7 +39,10 @@ func parseRehearsalSearch(r *http.Request) (rehearsalSearch, error) {
 	}
 	limit, limitError := parseQuery(r, "limit", strconv.Atoi, 0, maxListLimit)
 	before, beforeError := parseQuery(r, "before", strconv.Atoi, math.MaxInt, math.MaxInt)
-	search := rehearsalSearch{words: words, includesGate: r.URL.Query().Get("gate") == "true", limit: cmp.Or(limit, defaultListLimit), before: before}
+	search := rehearsalSearch{
+		words: words, service: r.URL.Query().Get("service"), includesGate: r.URL.Query().Get("gate") == "true",
+		limit: cmp.Or(limit, defaultListLimit), before: before,
+	}
 	return search, cmp.Or(limitError, beforeError)
 }
 
@@ -44,10 +51,10 @@ func (s *rehearsalSearch) matchesRehearsal(record *rehearsalRecord, summary api.
 	if summary.Submitter == gateSubmitter && !s.includesGate {
 		return false
 	}
-	if len(s.words) == 0 {
+	if len(s.words) == 0 && s.service == "" {
 		return true
 	}
-	terms := []string{summary.ID, summary.ChangeName, summary.Submitter, string(summary.Priority), string(summary.Status), statusWords[summary.Status]}
+	terms := []string{summary.ID, summary.ChangeName, summary.Submitter, string(summary.Priority)}
 	if summary.ChangeName == "" {
 		terms = append(terms, summary.Change)
 	}
@@ -57,14 +64,23 @@ func (s *rehearsalSearch) matchesRehearsal(record *rehearsalRecord, summary api.
 	if summary.Error != nil {
 		terms = append(terms, string(summary.Error.Code))
 	}
-	if change, err := record.decodeChange(); err == nil {
+	change, err := record.decodeChange()
+	if s.service != "" && (err != nil || !change.TargetsService(s.service)) {
+		return false
+	}
+	if err == nil {
 		terms = append(terms, change.Services.Names...)
 		for _, edit := range change.Edits {
 			terms = append(terms, edit.ListKeys()...)
 		}
 	}
 	text := strings.ToLower(strings.Join(terms, " "))
-	return !slices.ContainsFunc(s.words, func(word string) bool { return !strings.Contains(text, word) })
+	return !slices.ContainsFunc(s.words, func(word string) bool {
+		if status, isStatus := statusesByWord[word]; isStatus {
+			return summary.Status != status
+		}
+		return !strings.Contains(text, word)
+	})
 }
 
 func (l *leaderState) searchRehearsals(r *http.Request) (api.RehearsalList, error) {

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -122,7 +123,9 @@ func (s *Server) listRollouts(r *http.Request) (api.RolloutList, error) {
 	}
 	err = s.readLedger(r.Context(), func(view *ledger.View) error {
 		for _, listed := range view.ListRollouts(limit) {
-			list.Rollouts = append(list.Rollouts, summarizeRollout(view, &listed))
+			if service := r.URL.Query().Get("service"); service == "" || slices.Contains(listed.Services, service) {
+				list.Rollouts = append(list.Rollouts, summarizeRollout(view, &listed))
+			}
 		}
 		return nil
 	})

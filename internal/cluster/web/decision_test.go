@@ -3,9 +3,12 @@ package web
 // Tests that a rehearsal's page shows everything on which an approval or a start rests.
 
 import (
+	"encoding/json"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -128,4 +131,65 @@ func TestErrorSpikeRowSaysWhyItDiffersFromTheChart(t *testing.T) {
 	assertContains(t, "the violations", c.readText("[aria-label=Violations]"),
 		"errors in one of the 3 worst 5-minute periods", "its values can be below the peaks of the chart")
 	c.checkAppearance("scenario-error-spike")
+}
+
+func TestApprovalShowsTheMeasuredHarm(t *testing.T) {
+	c := startConsole(t, generateSmallFleet(t), localcluster.Options{ServerCount: 1})
+	c.applyPolicy("{max_snapshot_age: 87600h, scenarios: [{name: calm}]}")
+	const change = "{services: [catalog], set: {cpu_cost: 3, autoscaler.enabled: false}, accept: %s}"
+	c.writeFleetFile("changes/costly.yaml", fmt.Sprintf(change, "[]"))
+	failed := c.rehearseSample("costly", 1)
+	c.writeFleetFile("changes/costly.yaml", fmt.Sprintf(change, testsupport.RequireValue(json.Marshal(failed.SuggestedAccept))))
+	c.openPage("rehearsals/" + c.rehearseSample("costly", 0).ID)
+	c.clickText("^Approve$")
+	shown := c.readText("dialog")
+	c.checkAppearance("approval-harm")
+	match := regexp.MustCompile(`catalog: failed_requests up to [\d.]+% in every scenario; measured ([\d.]+)% instead of [\d.]+%, in calm`).FindStringSubmatch(shown)
+	if match == nil {
+		t.Fatalf("the dialog lacks the measured failed_requests of catalog:\n%s", shown)
+	}
+	// The failed rehearsal measured the same harm, in a pair that is at most the worst.
+	index := slices.IndexFunc(failed.Verdicts[0].Violations, func(violation verdict.Violation) bool {
+		return violation.Service == "catalog" && violation.Check == verdict.CheckFailedRequests
+	})
+	measured, expected := testsupport.RequireValue(strconv.ParseFloat(match[1], 64)), 100*failed.Verdicts[0].Violations[index].Candidate.Float64()
+	if measured < expected-0.01 || measured > 1.5*expected {
+		t.Errorf("measured harm = %v%%; expected about %v%%", measured, expected)
+	}
+}
+
+func TestEstimateIsShownInTheUnitOfItsCheck(t *testing.T) {
+	c := startConsole(t, generateSmallFleet(t), localcluster.Options{ServerCount: 1})
+	failed := c.rehearseSample("slow-start", 1)
+	index := slices.IndexFunc(failed.Verdicts, func(judged api.Verdict) bool {
+		return judged.Estimate != nil && judged.Estimate.Check == verdict.CheckFailedRequests && judged.Estimate.Mean > 0
+	})
+	judged := failed.Verdicts[index]
+	c.openPage("rehearsals/" + failed.ID + "?scenarios=all")
+	card := c.readText("[href*='/" + judged.Scenario + "/'] .estimate")
+	match := regexp.MustCompile(`failed_requests (?:at least )?\+([\d.]+) percentage points`).FindStringSubmatch(card)
+	expected := 100 * judged.Estimate.Mean.Float64() * judged.Estimate.Margin.Float64()
+	if match == nil || math.Abs(testsupport.RequireValue(strconv.ParseFloat(match[1], 64))-expected) > 0.051 {
+		t.Errorf("card = %q; expected %.2f percentage points", card, expected)
+	}
+	c.checkAppearance("rehearsal-estimates")
+	c.openPage("rehearsals/" + failed.ID + "/" + judged.Scenario)
+	c.waitForText(".estimate-summary", card)
+}
+
+func TestVerdictOfAnEarlierReleaseIsShownWithoutAnEstimate(t *testing.T) {
+	tab := openBrowser(t)
+	tab.loadURL(signInToMockAPI(tab, map[string]any{
+		"rehearsals/r1": json.RawMessage(`{"id": "r1", "change": "c", "change_name": "old", "snapshot": "s", "status": "fail", "submitted_at": "2027-01-01T00:00:00Z",
+			"verdicts": [{"scenario": "calm", "result": "fail", "trace_digest": "t", "model_version": 6, "replicates": 1, "interactions": [], "violation_count": 1,
+			"violations": [{"check": "failed_requests", "service": "web", "control": 0, "candidate": 0.5, "limit": 0.001}]}]}`),
+		"rehearsals/r1/input":   json.RawMessage(`{"change": {"services": ["web"]}, "scenarios": [{"name": "calm"}]}`),
+		"rehearsals/r1/summary": json.RawMessage(`{"tally": "0 of 1 scenarios passed", "sections": []}`),
+	}) + "/#/rehearsals/r1?scenarios=all")
+	tab.waitForText("main", "0 of 1 scenarios passed")
+	tab.waitForText("[data-status=fail]", "web, failed requests: 50%")
+	tab.waitForCount(".estimate", 0)
+	tab.openPage("rehearsals/r1/calm")
+	tab.waitForText("[aria-label=Violations]", "50%")
+	tab.waitForCount(".estimate-summary", 0)
 }

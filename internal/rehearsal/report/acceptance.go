@@ -3,18 +3,43 @@ package report
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
-// ListAcceptances describes each entry of a change's `accept` in the unit of its check.
-func ListAcceptances(acceptances []spec.Acceptance, _ []verdict.Verdict) (lines []string) {
+// acceptedHarmModelVersion is the first whose verdicts have AcceptedHarm.
+const acceptedHarmModelVersion = 7
+
+// ListAcceptances describes each entry of a change's `accept` and the harm that verdicts measured under it, in the unit of its check.
+func ListAcceptances(acceptances []spec.Acceptance, verdicts []verdict.Verdict) (lines []string) {
 	for _, acceptance := range acceptances {
 		check := verdict.Check(acceptance.Check)
-		lines = append(lines, fmt.Sprintf("%s: %s up to %s in %s", cmp.Or(acceptance.Service, "fleet"), check,
-			FormatMeasure(check, acceptance.UpTo), cmp.Or(strings.Join(acceptance.Scenarios, ", "), "every scenario")))
+		lines = append(lines, fmt.Sprintf("%s: %s up to %s in %s; %s", cmp.Or(acceptance.Service, "fleet"), check, FormatMeasure(check, acceptance.UpTo),
+			cmp.Or(strings.Join(acceptance.Scenarios, ", "), "every scenario"), describeAcceptedHarm(acceptance, verdicts)))
 	}
 	return lines
+}
+
+func describeAcceptedHarm(acceptance spec.Acceptance, verdicts []verdict.Verdict) string {
+	description, highest := "no verdict records the harm", spec.Ratio(0)
+	for index := range verdicts {
+		judged := &verdicts[index]
+		if judged.ModelVersion < acceptedHarmModelVersion || len(acceptance.Scenarios) > 0 && !slices.Contains(acceptance.Scenarios, judged.Scenario) {
+			continue
+		}
+		if highest == 0 {
+			description = "no increase was measured"
+		}
+		for _, harm := range judged.AcceptedHarm {
+			if harm.Service == acceptance.Service && string(harm.Check) == acceptance.Check && harm.Candidate > highest {
+				highest = harm.Candidate
+				description = fmt.Sprintf("measured %s instead of %s, in %s",
+					FormatMeasure(harm.Check, harm.Candidate), FormatMeasure(harm.Check, harm.Control), judged.Scenario)
+			}
+		}
+	}
+	return description
 }

@@ -25,6 +25,7 @@ async () => {
   return [
     ...listFaults("has low contrast", ".badge, button.primary, button.danger", hasLowContrast),
     ...listFaults("overflows", "html, .panel, .table, button", (element) => element.scrollWidth > element.clientWidth + 1),
+    ...listFaults("overflows downward", ".panel", (element) => element.scrollHeight > element.clientHeight + 1),
     ...listFaults("is too narrow", ".track", (element) => element.clientWidth < MIN_TRACK_PIXELS),
   ];
 }

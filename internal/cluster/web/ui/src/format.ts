@@ -94,6 +94,7 @@ const CHECK_DESCRIPTIONS: Record<string, string> = {
   oscillation: "reversals of scaling direction",
   cost: "host time, used or requested",
   rollout: "end of the staged push",
+  unlisted_hosts: "hosts beyond max_backends",
   crash_containment: "hosts that a crashing value reaches",
 };
 

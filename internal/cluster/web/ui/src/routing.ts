@@ -52,3 +52,15 @@ export function useUrlParameter(name: string): [string, (value: string) => void]
   };
   return [new URLSearchParams(query).get(name) ?? "", setValue];
 }
+
+/** A URL parameter that selects rows. A new value returns every table to its first page. */
+export function useFilterParameter(name: string): [string, (value: string) => void] {
+  const [value, setValue] = useUrlParameter(name);
+  const setFilter = (next: string) => {
+    const { path, query } = splitFragment();
+    const kept = [...new URLSearchParams(query)].filter(([key]) => !key.endsWith("page") && key !== "before");
+    history.replaceState(null, "", `${path}?${new URLSearchParams(kept)}`);
+    setValue(next);
+  };
+  return [value, setFilter];
+}

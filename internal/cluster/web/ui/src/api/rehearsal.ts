@@ -32,6 +32,8 @@ export interface RehearsalOverview {
   recording_end?: string;
   callers?: string[];
   acceptances?: string[];
+  /** By scenario. Verdicts of earlier releases have none. */
+  estimates?: Record<string, string>;
 }
 
 export interface SummarySection {
@@ -71,6 +73,7 @@ export interface RehearsalInput {
 }
 
 export interface Change extends Edit {
+  name?: string;
   edits?: Edit[];
   controllers?: Record<string, unknown>;
 }

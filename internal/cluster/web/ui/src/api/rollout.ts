@@ -84,6 +84,7 @@ export interface Halt {
   all?: boolean;
   committed: boolean;
   cleared: boolean;
+  overridden?: boolean;
   created_by?: string;
   created_at?: string;
   agent_count: number;

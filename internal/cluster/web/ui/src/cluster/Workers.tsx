@@ -4,7 +4,7 @@ import { Badge, ProgressBar } from "../components/feedback";
 import { FilterInput, Panel } from "../components/layout";
 import { type Column, Table } from "../components/Table";
 import { formatNumber, formatPercent } from "../format";
-import { useUrlParameter } from "../routing";
+import { useFilterParameter, useUrlParameter } from "../routing";
 
 const PAGE_SIZE = 15;
 
@@ -44,7 +44,7 @@ function renderHeatMap(workers: Worker[], onSelect: (address: string) => void) {
 
 /** A table of workers and, if that has several pages, a heat map of every worker's load. */
 export function Workers({ workers }: { workers: Worker[] }) {
-  const [filter, setFilter] = useUrlParameter("q");
+  const [filter, setFilter] = useFilterParameter("q");
   const [requestedOrder, setOrder] = useUrlParameter("sort");
   const order = Object.hasOwn(SORT_KEYS, requestedOrder) ? requestedOrder : "address";
   const heatMap = useMemo(() => workers.length > PAGE_SIZE && renderHeatMap(workers, setFilter), [workers]);

@@ -90,3 +90,23 @@ export function Lines({ lines }: { lines: string[] }) {
     </>
   );
 }
+
+/** Selects one of statuses, or all of them with the empty value. */
+export function StatusSelect({
+  statuses,
+  value,
+  onChange,
+}: {
+  statuses: string[];
+  value: string;
+  onChange: (value: string) => void;
+}) {
+  return (
+    <select aria-label="Status" value={value} onChange={(event) => onChange(event.currentTarget.value)}>
+      <option value="">Any status</option>
+      {statuses.map((status) => (
+        <option value={status}>{status}</option>
+      ))}
+    </select>
+  );
+}

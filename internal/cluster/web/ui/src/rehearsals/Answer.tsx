@@ -100,8 +100,16 @@ export function Answer(props: AnswerProps) {
         </div>
         {rehearsal.status === "pass" && (
           <Panel title="What to do">
-            {selectSections(overview, "missing").map(renderSection)}
-            <RolloutStart rehearsal={rehearsal} edits={listEdits(props)} />
+            {rehearsal.other_failures ? (
+              <Notice severity="error">
+                This change cannot be pushed: it has failed required scenarios. A rehearsal of all scenarios explains them.
+              </Notice>
+            ) : (
+              <>
+                {selectSections(overview, "missing").map(renderSection)}
+                <RolloutStart rehearsal={rehearsal} edits={listEdits(props)} />
+              </>
+            )}
           </Panel>
         )}
         {rehearsal.status === "fail" && (

@@ -3,12 +3,13 @@ import { getDisplayStatus, hasEnded, type RehearsalList, type RehearsalSummary }
 import { encodeUrl } from "../api/request";
 import { useResource } from "../api/resource";
 import { Badge, Loaded, ProgressBar } from "../components/feedback";
-import { FilterInput, PageHeader, Panel } from "../components/layout";
+import { FilterInput, PageHeader, Panel, StatusSelect } from "../components/layout";
 import { type Column, Table } from "../components/Table";
 import { formatChangeName, formatDigest, formatDuration, formatNumber, formatTimestamp } from "../format";
-import { getRehearsalUrl, useUrlParameter } from "../routing";
+import { getRehearsalUrl, useFilterParameter, useUrlParameter } from "../routing";
 
 const LIST_LIMIT = 1024;
+const STATUSES = ["queued", "running", "pass", "fail", "incomplete"];
 
 function renderScenarioCount(rehearsal: RehearsalSummary) {
   if (hasEnded(rehearsal)) return rehearsal.scenario_count;
@@ -58,12 +59,14 @@ function RehearsalTables({ rehearsals, isSubset }: { rehearsals: RehearsalSummar
 }
 
 export function QueuePage() {
-  const [query, setQuery] = useUrlParameter("q");
+  const [query, setQuery] = useFilterParameter("q");
   const [before, setBefore] = useUrlParameter("before");
-  const [gate, setGate] = useUrlParameter("gate");
-  const isSubset = Boolean(query.trim() || before);
+  const [gate, setGate] = useFilterParameter("gate");
+  const [status, setStatus] = useFilterParameter("status");
+  const [service, setService] = useFilterParameter("service");
+  const isSubset = Boolean(query.trim() || status || service || before);
   const list = useResource<RehearsalList>(
-    encodeUrl`/v1/rehearsals/search?q=${query}&before=${before}&gate=${gate}&limit=${LIST_LIMIT}`,
+    encodeUrl`/v1/rehearsals/search?q=${`${query} ${status}`}&service=${service.trim()}&before=${before}&gate=${gate}&limit=${LIST_LIMIT}`,
     { intervalMilliseconds: isSubset ? 5000 : 1500 },
   );
   // One request searches a bounded range. A range without a match is skipped.
@@ -72,10 +75,6 @@ export function QueuePage() {
   useLayoutEffect(() => {
     if (isSkipping) setBefore(String(nextBefore));
   }, [isSkipping, nextBefore]);
-  const changeQuery = (value: string) => {
-    setBefore("");
-    setQuery(value);
-  };
   return (
     <>
       <PageHeader title="Rehearsals">
@@ -83,7 +82,9 @@ export function QueuePage() {
           <input type="checkbox" checked={gate === "true"} onChange={() => setGate(gate === "true" ? "" : "true")} /> Include
           those of rollout stages
         </label>
-        <FilterInput label="Name, service, key, submitter, status" value={query} onChange={changeQuery} />
+        <FilterInput label="Name, key, submitter or ID" value={query} onChange={setQuery} />
+        <FilterInput label="Exact service" value={service} onChange={setService} />
+        <StatusSelect statuses={STATUSES} value={status} onChange={setStatus} />
       </PageHeader>
       <Loaded resource={isSkipping ? {} : list}>
         {({ rehearsals }) => <RehearsalTables rehearsals={rehearsals} isSubset={isSubset} />}

@@ -1,9 +1,10 @@
 import { useContext } from "preact/hooks";
+import type { Status } from "../api/cluster";
 import { getDisplayStatus, hasEnded, type Rehearsal, type RehearsalOverview } from "../api/rehearsal";
 import { encodeUrl } from "../api/request";
 import { useResource } from "../api/resource";
 import { ActionButton } from "../components/ActionButton";
-import { Loaded } from "../components/feedback";
+import { Loaded, Notice } from "../components/feedback";
 import { PageHeader } from "../components/layout";
 import { formatChangeName, formatDigest, formatTimestamp } from "../format";
 import { IdentityContext } from "../identity";
@@ -25,6 +26,12 @@ function CancelButton({ rehearsal }: { rehearsal: Rehearsal }) {
   );
 }
 
+function WorkerWarning() {
+  const status = useResource<Status>("/v1/status", { intervalMilliseconds: 5000 }).data;
+  const warning = status?.warnings?.find(({ kind }) => kind === "idle");
+  return warning ? <Notice severity="warning">{warning.message}</Notice> : null;
+}
+
 function RehearsalDetails({ rehearsal, input }: RehearsalDocuments) {
   // The server ignores the query. A new path makes useResource discard the summary of the unfinished rehearsal.
   const overview = useResource<RehearsalOverview>(
@@ -43,6 +50,7 @@ function RehearsalDetails({ rehearsal, input }: RehearsalDocuments) {
       >
         {!hasEnded(rehearsal) && <CancelButton rehearsal={rehearsal} />}
       </PageHeader>
+      {!hasEnded(rehearsal) && <WorkerWarning />}
       <Loaded resource={overview}>{(loaded) => <Answer rehearsal={rehearsal} input={input} overview={loaded} />}</Loaded>
       {hasAnswer && (
         <div class="toolbar">
@@ -51,7 +59,7 @@ function RehearsalDetails({ rehearsal, input }: RehearsalDocuments) {
           </button>
         </div>
       )}
-      {(!hasAnswer || scenarios) && <ScenarioGrid rehearsal={rehearsal} input={input} />}
+      {(!hasAnswer || scenarios) && <ScenarioGrid rehearsal={rehearsal} input={input} estimates={overview.data?.estimates} />}
       <p class="secondary">
         Rehearsal <code>{rehearsal.id}</code> on snapshot <code>{formatDigest(rehearsal.snapshot)}</code>, submitted by{" "}
         {rehearsal.submitter} on {formatTimestamp(rehearsal.submitted_at)} with {rehearsal.priority} priority.

@@ -24,7 +24,7 @@ function describeScenario(rehearsal: Rehearsal, scenario: Scenario) {
 }
 
 /** One card per scenario. The order is fixed, so that a card does not move when a verdict arrives. */
-export function ScenarioGrid({ rehearsal, input }: RehearsalDocuments) {
+export function ScenarioGrid({ rehearsal, input, estimates }: RehearsalDocuments & { estimates?: Record<string, string> }) {
   return (
     <div class="scenario-grid">
       {input.scenarios.map((scenario) => {
@@ -36,6 +36,7 @@ export function ScenarioGrid({ rehearsal, input }: RehearsalDocuments) {
               <Badge status={status} />
             </header>
             <div class="secondary">{detail}</div>
+            {estimates?.[scenario.name] && <p class="estimate">{estimates[scenario.name]}</p>}
           </a>
         );
       })}

@@ -1,3 +1,4 @@
+import type { Change } from "../api/rehearsal";
 import { encodeUrl } from "../api/request";
 import { useResource } from "../api/resource";
 import type { Suggestions } from "../api/search";
@@ -9,11 +10,20 @@ import { formatCount } from "../format";
 /** Part of the description of an alternative from which the server has removed secret keys. */
 const SECRET_KEYS_NOTICE = "add the secret keys again";
 
+const MAX_NAME_PREFIX_LENGTH = 40;
+
 function describeSearch({ status, suggestions, rehearsed_count: rehearsedCount, error }: Suggestions): string {
   const rehearsed = formatCount(rehearsedCount, "rehearsed alternative");
   if (status === "running") return `Searching: ${rehearsed} so far…`;
   const result = `Of ${rehearsed}, ${suggestions.length > 0 ? "these pass every scenario" : "none passes"}.`;
   return error ? `${result} There may be others: ${error.message}.` : result;
+}
+
+/** The lists of rehearsals and rollouts must distinguish an alternative from the failed change. */
+function renameAlternative(change: Change, index: number): Change {
+  return change.name
+    ? { ...change, name: `${[...change.name].slice(0, MAX_NAME_PREFIX_LENGTH).join("")}-alternative-${index + 1}` }
+    : change;
 }
 
 /** The passing alternatives to a failed change. The search uses workers, so only a button starts it. */
@@ -41,13 +51,20 @@ export function SuggestionList({ rehearsalId }: { rehearsalId: string }) {
       {(search) => (
         <>
           <p role="status">{describeSearch(search)}</p>
-          {search.suggestions.map(({ description, change, evidence }) => (
+          {search.suggestions.map(({ description, change, evidence }, index) => (
             <div class="stack suggestion" key={description}>
               <h3>{description}</h3>
               {evidence === "unverified" && <p class="secondary">It is unverified, so it needs an approval.</p>}
-              <ProposedChange change={change} lacksSecrets={description.includes(SECRET_KEYS_NOTICE)} />
+              <ProposedChange change={renameAlternative(change, index)} lacksSecrets={description.includes(SECRET_KEYS_NOTICE)} />
             </div>
           ))}
+          {search.status === "complete" && search.suggestions.length === 0 && (
+            <p>
+              Open a failed scenario: its sequence of events and its ablation show which controller turns the change into harm.
+              Then change that controller's settings together with it, or split the change and rehearse each part. Deliberate harm
+              goes under <code>accept</code>, and needs an approval.
+            </p>
+          )}
           {search.status === "incomplete" && searchButton}
         </>
       )}

@@ -5,7 +5,7 @@ import { refreshResources, useResource } from "../api/resource";
 import type { Halt } from "../api/rollout";
 import { RoleHint } from "../components/ActionButton";
 import { Notice } from "../components/feedback";
-import { useHasRole } from "../identity";
+import { IdentityContext, useHasRole } from "../identity";
 
 const RETRY_MILLISECONDS = 500;
 const ATTEMPT_TIMEOUT_MILLISECONDS = 5000;
@@ -13,6 +13,7 @@ const ATTEMPT_TIMEOUT_MILLISECONDS = 5000;
 const RETRY_PERIOD_MILLISECONDS = 8000;
 /** A click this soon after the previous one is part of a double click. */
 const DOUBLE_CLICK_MILLISECONDS = 1000;
+const SECOND_TAP_MILLISECONDS = 10_000;
 
 /** A halt that is not known to be committed. */
 interface UnconfirmedHalt {
@@ -96,14 +97,31 @@ export function HaltProvider({ children }: { children: ComponentChildren }) {
 
 /** Halts one rollout, or all of them without rolloutId. It asks for no confirmation: a halt is urgent, and a resume undoes it. */
 export function HaltButton({ rolloutId = "" }: { rolloutId?: string }) {
-  const hasRole = useHasRole("proposer");
+  const [identity, hasRole] = [useContext(IdentityContext), useHasRole("proposer")];
   const { halts, sendHalt } = useContext(HaltContext);
   const isSending = halts[rolloutId]?.isSending;
+  // A second halt by the same user would need a second resume, and stop nothing more unless a revert has overridden the first.
+  // A server without a majority can list a halt that was resumed, so this guard ends after SECOND_TAP_MILLISECONDS.
+  const [isRecent, setIsRecent] = useState(false);
+  const requestHalt = () => {
+    setIsRecent(true);
+    setTimeout(() => setIsRecent(false), SECOND_TAP_MILLISECONDS);
+    sendHalt(rolloutId);
+  };
+  const inForce = useResource<{ halts: Halt[] }>(isRecent ? "/v1/halts" : undefined, { intervalMilliseconds: 500 });
+  const isOwnHalt = (halt: Halt) =>
+    halt.committed && !halt.overridden && (halt.rollout ?? "") === rolloutId && halt.created_by === identity?.name;
+  const isHalted = !inForce.error && inForce.data?.halts.some(isOwnHalt);
   const label = rolloutId ? "Halt rollout" : "Halt all rollouts";
   return (
     <>
-      <button class="danger" disabled={!hasRole} aria-disabled={isSending} onClick={() => isSending || sendHalt(rolloutId)}>
-        {isSending ? "Halting…" : label}
+      <button
+        class="danger"
+        disabled={!hasRole}
+        aria-disabled={isSending || isHalted}
+        onClick={() => isSending || isHalted || requestHalt()}
+      >
+        {isSending ? "Halting…" : isHalted ? "Halted by you" : label}
       </button>
       <RoleHint requiredRole="proposer" />
     </>

@@ -1,11 +1,12 @@
+import { encodeUrl } from "../api/request";
 import { useResource } from "../api/resource";
 import { type RolloutSummary } from "../api/rollout";
 import { Badge, Loaded, ProgressBar } from "../components/feedback";
-import { FilterInput, PageHeader, Panel } from "../components/layout";
+import { FilterInput, PageHeader, Panel, StatusSelect } from "../components/layout";
 import { type Column, Table } from "../components/Table";
 import { matchesFilter } from "../filter";
 import { formatChangeName, formatDigest, formatNumber, formatTimestamp } from "../format";
-import { getRolloutUrl, useUrlParameter } from "../routing";
+import { getRolloutUrl, useFilterParameter } from "../routing";
 import { HaltButton } from "./HaltButton";
 import { Halts } from "./Halts";
 import { History } from "./History";
@@ -24,22 +25,37 @@ const COLUMNS: Column<RolloutSummary>[] = [
 ];
 
 export function RolloutListPage() {
-  const list = useResource<{ rollouts: RolloutSummary[] }>(`/v1/rollouts?limit=${LIST_LIMIT}`, { intervalMilliseconds: 1500 });
-  const [filter, setFilter] = useUrlParameter("q");
+  const [phase, setPhase] = useFilterParameter("status");
+  const [service, setService] = useFilterParameter("service");
+  const list = useResource<{ rollouts: RolloutSummary[] }>(
+    encodeUrl`/v1/rollouts?limit=${LIST_LIMIT}&service=${service.trim()}`,
+    { intervalMilliseconds: 1500 },
+  );
+  // A halt's panel names every rollback that it does not stop, whatever the filter.
+  const unfiltered = useResource<{ rollouts: RolloutSummary[] }>(service ? `/v1/rollouts?limit=${LIST_LIMIT}` : undefined, {
+    intervalMilliseconds: 1500,
+  });
+  const [filter, setFilter] = useFilterParameter("q");
   const matchesRollout = (row: RolloutSummary) =>
-    matchesFilter(filter, row.id, row.rehearsal, formatChangeName(row), row.started_by, row.status, row.phase);
+    (!phase || row.phase === phase) && matchesFilter(filter, row.id, row.rehearsal, formatChangeName(row), row.started_by);
+  const phases = [...new Set([phase, ...(list.data?.rollouts.map((row) => row.phase) ?? [])])].filter(Boolean).sort();
   const isTruncated = list.data?.rollouts.length === LIST_LIMIT;
-  const emptyText = filter ? "No match." : "No rollout. Start one from the page of a rehearsal that has passed.";
+  const emptyText =
+    filter || phase || service ? "No match." : "No rollout. Start one from the page of a rehearsal that has passed.";
   return (
     <>
       <PageHeader title="Rollouts">
-        <FilterInput label="Name, starter, status or ID" value={filter} onChange={setFilter} />
+        <FilterInput label="Name, starter or ID" value={filter} onChange={setFilter} />
+        <FilterInput label="Exact service" value={service} onChange={setService} />
+        <StatusSelect statuses={phases} value={phase} onChange={setPhase} />
         <HaltButton />
       </PageHeader>
-      <Halts rollouts={list.data?.rollouts ?? []} />
+      <Halts rollouts={unfiltered.data?.rollouts ?? list.data?.rollouts ?? []} />
       <Panel
         title="Recent rollouts"
-        detail={isTruncated ? `the newest ${formatNumber(LIST_LIMIT)}; a service's page has older ones` : "newest first"}
+        detail={
+          isTruncated || service ? `of the newest ${formatNumber(LIST_LIMIT)}; a service's page has older ones` : "newest first"
+        }
       >
         <Loaded resource={list}>
           {({ rollouts }) => <Table columns={COLUMNS} rows={rollouts.filter(matchesRollout)} emptyText={emptyText} />}

@@ -41,8 +41,8 @@ export function Edits({ rollout }: { rollout: Rollout }) {
         columns={[
           { title: "Service", renderCell: renderScope },
           { title: "Key", renderCell: (row) => row.key },
-          { title: "From", renderCell: (row) => <code>{formatOldValue(row)}</code> },
-          { title: "To", renderCell: (row) => <code>{formatValue(row.new)}</code> },
+          { title: "From", renderCell: (row) => <code class="value">{formatOldValue(row)}</code> },
+          { title: "To", renderCell: (row) => <code class="value">{formatValue(row.new)}</code> },
         ]}
       />
     </Panel>

@@ -7,7 +7,7 @@ import { FilterInput, PageHeader } from "../components/layout";
 import { usePagination } from "../components/Table";
 import { matchesFilter } from "../filter";
 import { formatCount, formatDigest, formatNumber, formatTimestamp } from "../format";
-import { useUrlParameter } from "../routing";
+import { useFilterParameter } from "../routing";
 import { FindingPanel } from "./FindingPanel";
 
 const PAGE_SIZE = 10;
@@ -33,7 +33,7 @@ function describeEmptyResult({ status, findings, outdated }: Scan): string {
 }
 
 function Findings({ scan }: { scan: Scan }) {
-  const [filter, setFilter] = useUrlParameter("q");
+  const [filter, setFilter] = useFilterParameter("q");
   const matches = scan.findings
     .map((finding, index) => ({ finding, rank: index + 1 }))
     .filter(({ finding }) => matchesFilter(filter, ...finding.services));

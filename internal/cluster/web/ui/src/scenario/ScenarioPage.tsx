@@ -32,7 +32,8 @@ function VerdictDetails({ rehearsalId, scenario, change, verdict, service }: Ver
   const playback = shown.current;
   const isLoading = !requested.data && !requested.error;
   const getServiceUrl = (name: string) => getScenarioUrl(rehearsalId, scenario.name, name) + splitFragment().query;
-  const callers = useResource<RehearsalOverview>(encodeUrl`/v1/rehearsals/${rehearsalId}/summary`).data?.callers;
+  const { callers, estimates } = useResource<RehearsalOverview>(encodeUrl`/v1/rehearsals/${rehearsalId}/summary`).data ?? {};
+  const estimate = estimates?.[scenario.name];
   const getRelation = (name: string) => {
     const isChanged = (change.edits ?? [change]).some(({ services }) => !Array.isArray(services) || services.includes(name));
     if (isChanged) return "changed";
@@ -41,6 +42,13 @@ function VerdictDetails({ rehearsalId, scenario, change, verdict, service }: Ver
   const links = { getServiceUrl, getRelation };
   return (
     <>
+      {estimate && (
+        <p class="panel estimate-summary">
+          <span>
+            <b>Estimated effect on the worst check:</b> {estimate}
+          </span>
+        </p>
+      )}
       {verdict.violations.length > 0 && verdict.violations.every(({ replicate }) => replicate) && (
         <Notice severity="warning">
           The charts show the first pair of runs. The listed violations occur only in later pairs, whose timing and load differ.

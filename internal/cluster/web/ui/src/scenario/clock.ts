@@ -1,4 +1,4 @@
-import { useEffect, useLayoutEffect, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { useUrlParameter } from "../routing";
 
 const FRAME_MILLISECONDS = 100;
@@ -11,9 +11,17 @@ export const SPEEDS = [60, 300, 1200];
 /** The virtual time of a playback. It starts paused at the time in the URL, or else at the end, where the whole run is visible. */
 export function usePlaybackClock(durationSeconds: number) {
   const [urlTime, setUrlTime] = useUrlParameter("t");
-  const [time, setTime] = useState(/^\d+$/.test(urlTime) ? Math.min(Number(urlTime), durationSeconds) : durationSeconds);
+  const parseTime = (text: string) => (/^\d+$/.test(text) ? Math.min(Number(text), durationSeconds) : durationSeconds);
+  const [time, setTime] = useState(parseTime(urlTime));
+  // A time in the URL that the clock has not written comes from the user.
+  const writtenTime = useRef(urlTime);
   useLayoutEffect(() => {
-    const timer = setTimeout(() => setUrlTime(time < durationSeconds ? String(Math.floor(time)) : ""), URL_DELAY_MILLISECONDS);
+    if (urlTime !== writtenTime.current) setTime(parseTime(urlTime));
+    writtenTime.current = urlTime;
+    const timer = setTimeout(() => {
+      writtenTime.current = time < durationSeconds ? String(Math.floor(time)) : "";
+      setUrlTime(writtenTime.current);
+    }, URL_DELAY_MILLISECONDS);
     return () => clearTimeout(timer);
   }, [time, urlTime]);
   const [speed, setSpeed] = useState(SPEEDS[0]!);

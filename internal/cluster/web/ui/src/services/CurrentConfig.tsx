@@ -5,7 +5,7 @@ import { FilterInput, Panel } from "../components/layout";
 import { Table } from "../components/Table";
 import { matchesFilter } from "../filter";
 import { formatNames, formatValue } from "../format";
-import { getRolloutUrl, useUrlParameter } from "../routing";
+import { getRolloutUrl, useFilterParameter } from "../routing";
 
 /** The origins in display order. */
 const ORIGIN_DESCRIPTIONS: Record<string, string> = {
@@ -25,8 +25,13 @@ function renderOrigin({ origin }: { origin: string }) {
   );
 }
 
+function renderOverrideOrigin({ rollout, hosts }: { rollout?: string; hosts?: string[] }) {
+  if (rollout) return <a href={getRolloutUrl(rollout)}>rollout {rollout}</a>;
+  return hosts ? "adopted" : "committed for the zone";
+}
+
 export function CurrentConfig({ config, service }: { config: Config; service: string }) {
-  const [filter, setFilter] = useUrlParameter("q");
+  const [filter, setFilter] = useFilterParameter("q");
   const rows = Object.entries(config.services[service] ?? {})
     .map(([key, entry]) => ({ key, ...entry }))
     .filter(({ key, origin }) => matchesFilter(filter, key, origin))
@@ -41,9 +46,9 @@ export function CurrentConfig({ config, service }: { config: Config; service: st
             emptyText=""
             columns={[
               { title: "Key", renderCell: (row) => row.key },
-              { title: "Value", renderCell: (row) => <code>{formatValue(row.value)}</code> },
+              { title: "Value", renderCell: (row) => <code class="value">{formatValue(row.value)}</code> },
               { title: "Where", renderCell: (row) => (row.hosts ? formatNames(row.hosts) : row.zone) },
-              { title: "Rollout", renderCell: (row) => row.rollout && <a href={getRolloutUrl(row.rollout)}>{row.rollout}</a> },
+              { title: "Origin", renderCell: renderOverrideOrigin },
             ]}
           />
         </Panel>
@@ -54,7 +59,7 @@ export function CurrentConfig({ config, service }: { config: Config; service: st
           emptyText="No match."
           columns={[
             { title: "Key", renderCell: (row) => row.key },
-            { title: "Value", renderCell: (row) => <code>{formatValue(row.value)}</code> },
+            { title: "Value", renderCell: (row) => <code class="value">{formatValue(row.value)}</code> },
             { title: "Origin", renderCell: renderOrigin },
           ]}
         />

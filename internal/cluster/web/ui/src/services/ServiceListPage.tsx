@@ -5,7 +5,7 @@ import { FilterInput, PageHeader, Panel } from "../components/layout";
 import { type Column, Table } from "../components/Table";
 import { matchesFilter } from "../filter";
 import { formatNumber } from "../format";
-import { getServiceUrl, useUrlParameter } from "../routing";
+import { getServiceUrl, useFilterParameter } from "../routing";
 
 const COLUMNS: Column<ServiceSummary>[] = [
   { title: "Service", renderCell: (row) => <a href={getServiceUrl(row.name)}>{row.name}</a> },
@@ -15,7 +15,7 @@ const COLUMNS: Column<ServiceSummary>[] = [
 
 export function ServiceListPage() {
   const list = useResource<{ services: ServiceSummary[] }>("/v1/services");
-  const [filter, setFilter] = useUrlParameter("q");
+  const [filter, setFilter] = useFilterParameter("q");
   return (
     <>
       <PageHeader title="Services">

@@ -41,7 +41,8 @@ function renderEdit(edit: KeyEdit) {
   return (
     <div>
       {edit.key}
-      {edit.zone && ` in ${edit.zone}`}: <code>{formatOldValue(edit)}</code> → <code>{formatValue(edit.new)}</code>
+      {edit.zone && ` in ${edit.zone}`}: <code class="value">{formatOldValue(edit)}</code> →{" "}
+      <code class="value">{formatValue(edit.new)}</code>
     </div>
   );
 }

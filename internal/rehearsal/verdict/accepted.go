@@ -1,0 +1,31 @@
+package verdict
+
+import "github.com/kobaltline/twin/internal/rehearsal/scenario"
+
+// listAcceptedHarm returns Verdict.AcceptedHarm.
+func (t *trial) listAcceptedHarm() (harms []Violation) {
+	for _, current := range t.test.estimates {
+		limit, isAccepted := t.acceptedLimits[current.Subject]
+		var worst Violation
+		for index, m := range current.measurements {
+			if isAccepted && m.Candidate > max(m.Control, worst.Candidate) {
+				worst = Violation{
+					Check: m.Check, Service: t.getServiceName(m.Service), Control: m.Control, Candidate: m.Candidate, Limit: limit, Replicate: index,
+				}
+			}
+		}
+		if worst.Candidate > 0 {
+			harms = append(harms, worst)
+		}
+	}
+	for index := range t.effects.Services {
+		effect := &t.effects.Services[index]
+		if limit, isAccepted := t.acceptedLimits[Subject{effect.Service, CheckUnlistedHosts}]; isAccepted {
+			before, after := t.countUnlistedHosts(&scenario.Effect{Service: effect.Service}, effect.Before), t.countUnlistedHosts(effect, effect.After)
+			if after > before {
+				harms = append(harms, Violation{Check: CheckUnlistedHosts, Service: t.getServiceName(effect.Service), Control: before, Candidate: after, Limit: limit})
+			}
+		}
+	}
+	return harms
+}
