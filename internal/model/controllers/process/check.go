@@ -116,6 +116,9 @@ func checkRole(ctx context.Context, options CheckOptions, role controller.Role) 
 			result.Status = CheckPassed
 			err = program.runWorkload(ctx, &result)
 		}
+		if err == nil {
+			err = program.probeDates(ctx)
+		}
 		if errors.As(err, &result.Fault) {
 			result.Status, err = CheckFailed, nil
 		}
@@ -131,14 +134,43 @@ func compareSpecificity(a, b CheckResult) int {
 	return slices.Index(order, a.Fault.Kind) - slices.Index(order, b.Fault.Kind)
 }
 
-// probeSupport returns nil if the program answers any input without an error.
-func (p *program) probeSupport(ctx context.Context) error {
+// generateFirstRequests returns the same inputs without a state on each call.
+func (p *program) generateFirstRequests() [][]byte {
 	generator := workload.Generator{Random: rand.New(rand.NewPCG(uint64(p.role), 0)), Now: checkStartTime, Declaration: p.declaration}
 	requests := make([][]byte, checkInstanceCount)
 	for index := range requests {
 		generator.Seed = uint32(index)
 		requests[index] = generator.NewRequest(p.role)
 	}
+	return requests
+}
+
+// probeDates returns a Fault if a decision differs on an earlier date. Absolute timeouts expire at once there, so a process
+// that fails or returns an error shows nothing.
+func (p *program) probeDates(ctx context.Context) error {
+	// The multiples of dateStep have every day of the week, and differ in their hours, months and years.
+	const dateCount, dateStep = 7, 414*24*time.Hour + 3*time.Hour + 13*time.Minute
+	requests, identity := p.generateFirstRequests(), standardIdentity
+	expected, err := p.runOnce(ctx, identity, requests)
+	for count := 0; err == nil && count < dateCount; count++ {
+		identity.clockOffset -= dateStep
+		replies, runError := p.runOnce(ctx, identity, requests)
+		if runError != nil {
+			return context.Cause(ctx)
+		}
+		for index, reply := range replies {
+			if canonicalizeReply(reply) != nil && !areRepliesEqual(expected[index], reply) {
+				return p.newFault(FaultNondeterministic, "it probably reads the date: it decided %s today and %s on %s for the input %s", formatReply(expected[index]),
+					formatReply(reply), time.Now().Add(identity.clockOffset).UTC().Format(time.DateOnly), formatRequest(p.role, requests[index]))
+			}
+		}
+	}
+	return err
+}
+
+// probeSupport returns nil if the program answers any input without an error.
+func (p *program) probeSupport(ctx context.Context) error {
+	requests := p.generateFirstRequests()
 	replies, err := p.runOnce(ctx, standardIdentity, requests)
 	if err != nil {
 		return err

@@ -97,7 +97,7 @@ func (p *program) startChild(identity machineIdentity) (*child, error) {
 	c.process.Stdin, c.process.Stdout, c.process.Stderr = childStdin, childStdout, &c.stderr
 	c.process.WaitDelay = exitGrace
 	ctx, cancel := context.WithCancel(context.Background())
-	if err := sandbox.StartWithHostName(ctx, c.process, identity.hostName); err != nil {
+	if err := sandbox.StartWithIdentity(ctx, c.process, sandbox.Identity{HostName: identity.hostName, ClockOffset: identity.clockOffset}); err != nil {
 		cancel()
 		closeFiles(stdin, stdout)
 		return nil, p.newFault(FaultCrash, "it could not be started: %v", err)

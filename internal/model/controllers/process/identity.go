@@ -6,7 +6,10 @@ import (
 )
 
 // machineIdentity is what a process reads about its machine.
-type machineIdentity struct{ hostName, timeZone string }
+type machineIdentity struct {
+	hostName, timeZone string
+	clockOffset        time.Duration
+}
 
 // standardIdentity is the same on every machine, so that no decision depends on its worker.
 var standardIdentity = machineIdentity{hostName: "localhost", timeZone: "UTC"}

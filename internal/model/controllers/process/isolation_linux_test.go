@@ -15,7 +15,6 @@ import (
 	"github.com/kobaltline/twin/controller/wire"
 	"github.com/kobaltline/twin/internal/model/controllers/sandbox"
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func writePythonScript(t *testing.T, script string) []string {
@@ -69,8 +68,27 @@ func TestCheckFindsADependencyOnTheHostNameOrTheLocalDate(t *testing.T) {
 
 func TestCheckFindsADependencyOnTheUTCDate(t *testing.T) {
 	t.Parallel()
-	result := checkWakeExpression(t, "time.gmtime().tm_year")
-	knownbug.Expect(t, "controller-may-depend-on-date", result.Status == CheckPassed, "a controller that reads the year passes")
+	for expression, expected := range map[string]CheckStatus{
+		"time.gmtime().tm_year": CheckFailed, "(time.gmtime().tm_wday == 6)": CheckFailed, "int(time.time() // 86400)": CheckFailed,
+		"0 * time.gmtime().tm_year": CheckPassed,
+	} {
+		testsupport.AssertEqual(t, "status with "+expression, checkWakeExpression(t, expression).Status, expected)
+	}
+}
+
+func TestCheckPassesAControllerWithAnAbsoluteTimeout(t *testing.T) {
+	t.Parallel()
+	// The controller exits if sem_timedwait returns over half of its 20 ms early.
+	command := writePythonScript(t, `import ctypes
+libc, semaphore, start = ctypes.CDLL(None), ctypes.create_string_buffer(64), time.monotonic()
+libc.sem_init(semaphore, 0, 0)
+libc.sem_timedwait(semaphore, (ctypes.c_long * 2)(*divmod(time.time_ns() + 20_000_000, 10**9)))
+assert time.monotonic() - start > 0.01
+for line in sys.stdin:
+    batch = json.loads(line)
+    print(json.dumps({"id": batch["id"], "decisions": [{} for _ in batch["autoscaler"]]}), flush=True)`)
+	results := testsupport.RequireValue(Check(t.Context(), CheckOptions{Command: command, Roles: allRoles[:1], Codecs: allCodecs[:1], Timeout: DefaultTimeout}))
+	testsupport.AssertEqual(t, "fault", results[0].Fault, nil)
 }
 
 func TestControllerReadsTheSameHostNameAndTimeZoneOnEveryMachine(t *testing.T) {

@@ -2,7 +2,9 @@ package sandbox
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"slices"
@@ -12,10 +14,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A UTS namespace needs privileges. So the launcher has seccomp forward each uname call to its parent, which answers it.
+// A UTS namespace needs privileges, and no namespace shifts the date. So the launcher has seccomp forward each uname call to its
+// parent, which answers it, and on request each read of the clock.
 const (
 	// forwardUnameFlag, as the launcher's first argument, makes it send a seccomp listener to parentDescriptor.
 	forwardUnameFlag = "--forward-uname"
+	// forwardClockFlag does the same, and forwards clockCalls too.
+	forwardClockFlag = "--forward-clock"
 	parentDescriptor = 3
 )
 
@@ -23,20 +28,23 @@ const (
 type notification struct {
 	id        uint64
 	threadID  uint32
-	_         [20]byte
+	_         uint32
+	number    int32
+	_         [12]byte
 	arguments [6]uint64
 }
 
 // notificationResponse is the kernel's struct seccomp_notif_resp.
 type notificationResponse struct {
 	id    uint64
-	_     [12]byte
+	value int64
+	_     int32
 	flags uint32
 }
 
-// StartWithHostName starts a command of NewCommand, whose processes read hostName as the machine's name until ctx ends.
-// They read the real one if the system lets twin neither intercept a system call nor write to their memory.
-func StartWithHostName(ctx context.Context, command *exec.Cmd, hostName string) error {
+// StartWithIdentity starts a command of NewCommand, whose processes read identity until ctx ends.
+// They read the real values if the system lets twin neither intercept a system call nor write to their memory.
+func StartWithIdentity(ctx context.Context, command *exec.Cmd, identity Identity) error {
 	if command.Args[0] != launcherName {
 		return command.Start()
 	}
@@ -48,10 +56,14 @@ func StartWithHostName(ctx context.Context, command *exec.Cmd, hostName string) 
 	defer launcherSocket.Close()
 	go serveDescriptor(ctx, sockets[0], func() {
 		if listener, isReceived := receiveDescriptor(sockets[0]); isReceived {
-			go serveDescriptor(ctx, listener, func() { answerUname(listener, hostName) })
+			go serveDescriptor(ctx, listener, func() { answerCall(listener, identity) })
 		}
 	})
-	command.Args, command.ExtraFiles = slices.Insert(command.Args, 1, forwardUnameFlag), []*os.File{launcherSocket}
+	flag := forwardUnameFlag
+	if identity.ClockOffset != 0 {
+		flag = forwardClockFlag
+	}
+	command.Args, command.ExtraFiles = slices.Insert(command.Args, 1, flag), []*os.File{launcherSocket}
 	return command.Start()
 }
 
@@ -95,33 +107,46 @@ func receiveDescriptor(socket int) (descriptor int, isReceived bool) {
 	return 0, false
 }
 
-// answerUname completes one forwarded call. The ioctls fail if its thread has ended or was interrupted.
-func answerUname(listener int, hostName string) {
+// answerCall completes one forwarded call, or lets the kernel do that. The ioctls fail if its thread has ended or was interrupted.
+func answerCall(listener int, identity Identity) {
 	var call notification
 	if !callIoctl(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call)) {
 		return
 	}
-	response := notificationResponse{id: call.id}
-	if !writeUnameResult(listener, &call, hostName) {
-		response.flags = unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE
-	}
-	callIoctl(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response))
-}
-
-func writeUnameResult(listener int, call *notification, hostName string) (isWritten bool) {
-	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", call.threadID), os.O_WRONLY, 0)
+	response := notificationResponse{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+	defer callIoctl(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response))
+	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", call.threadID), os.O_RDWR, 0)
 	if err != nil {
-		return false
+		return
 	}
 	defer memory.Close()
-	var result unix.Utsname
 	// While the call is pending, its thread's ID cannot have been reused.
-	if !callIoctl(listener, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&call.id)) || unix.Uname(&result) != nil {
+	if !callIoctl(listener, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&call.id)) {
+		return
+	}
+	var isAnswered bool
+	if call.number == unix.SYS_UNAME {
+		isAnswered = writeUnameResult(memory, &call, identity.HostName)
+	} else {
+		response.value, isAnswered = answerClockCall(memory, &call, identity.ClockOffset)
+	}
+	if isAnswered {
+		response.flags = 0
+	}
+}
+
+func writeUnameResult(memory *os.File, call *notification, hostName string) (isWritten bool) {
+	var result unix.Utsname
+	if unix.Uname(&result) != nil {
 		return false
 	}
 	clear(result.Nodename[copy(result.Nodename[:], hostName):])
-	_, err = memory.WriteAt(unsafe.Slice((*byte)(unsafe.Pointer(&result)), unsafe.Sizeof(result)), int64(call.arguments[0]))
-	return err == nil
+	return writeValue(memory, call.arguments[0], result)
+}
+
+// writeValue stores a value of a kernel type at an address of another process.
+func writeValue(memory *os.File, address uint64, value any) (isWritten bool) {
+	return binary.Write(io.NewOffsetWriter(memory, int64(address)), binary.NativeEndian, value) == nil
 }
 
 func callIoctl(descriptor int, request uintptr, argument unsafe.Pointer) (hasSucceeded bool) {
@@ -132,8 +157,8 @@ func callIoctl(descriptor int, request uintptr, argument unsafe.Pointer) (hasSuc
 	}
 }
 
-// forwardUname runs in the launcher, before sendmsg is denied.
-func forwardUname() error {
+// forwardCalls runs in the launcher, before sendmsg is denied.
+func forwardCalls(names []string) error {
 	defer unix.Close(parentDescriptor)
 	architecture, err := arch.GetInfo("")
 	if err != nil {
@@ -141,14 +166,16 @@ func forwardUname() error {
 	}
 	// seccomp.LoadFilter would discard the listener.
 	const load, jumpIfEqual, numberOffset, architectureOffset = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ, 0, 4
+	allow := unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW}
 	filter := []unix.SockFilter{
-		{Code: load, K: architectureOffset},
-		{Code: jumpIfEqual, K: uint32(architecture.ID), Jf: 3},
-		{Code: load, K: numberOffset},
-		{Code: jumpIfEqual, K: unix.SYS_UNAME, Jf: 1},
-		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_USER_NOTIF},
-		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
+		{Code: load, K: architectureOffset}, {Code: jumpIfEqual, K: uint32(architecture.ID), Jt: 1}, allow, {Code: load, K: numberOffset},
 	}
+	for _, name := range names {
+		if number, exists := architecture.SyscallNames[name]; exists {
+			filter = append(filter, unix.SockFilter{Code: jumpIfEqual, K: uint32(number), Jf: 1}, unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_USER_NOTIF})
+		}
+	}
+	filter = append(filter, allow)
 	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
 	listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER, uintptr(unsafe.Pointer(&program)))
 	if errno == 0 { // A process has one listener at most, and some container runtimes take it.

@@ -45,11 +45,11 @@ func init() {
 		return
 	}
 	readablePaths, command := os.Args[1:separator], os.Args[separator+1:]
-	forwardsUname := os.Args[1] == forwardUnameFlag
-	if forwardsUname {
+	forwardedCalls := map[string][]string{forwardUnameFlag: {"uname"}, forwardClockFlag: append(clockCalls, "uname")}[os.Args[1]]
+	if forwardedCalls != nil {
 		readablePaths = readablePaths[1:]
 	}
-	err := restrictProcess(readablePaths, forwardsUname)
+	err := restrictProcess(readablePaths, forwardedCalls)
 	if err == nil {
 		err = unix.Exec(command[0], command, os.Environ())
 	}
@@ -57,7 +57,7 @@ func init() {
 	os.Exit(launchFailureCode)
 }
 
-func restrictProcess(readablePaths []string, forwardsUname bool) error {
+func restrictProcess(readablePaths, forwardedCalls []string) error {
 	if err := restrictFiles(readablePaths); err != nil {
 		return fmt.Errorf("restrict files with Landlock: %w; %s=off runs controllers without a sandbox", err, ModeVariable)
 	}
@@ -69,8 +69,8 @@ func restrictProcess(readablePaths []string, forwardsUname bool) error {
 	if err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &noCapabilities[0]); err != nil {
 		return fmt.Errorf("drop capabilities: %w", err)
 	}
-	if forwardsUname {
-		if err := forwardUname(); err != nil {
+	if forwardedCalls != nil {
+		if err := forwardCalls(forwardedCalls); err != nil {
 			return fmt.Errorf("replace the host name: %w", err)
 		}
 	}

@@ -12,8 +12,10 @@ const launcherPath = ""
 
 var errUnsupported = errors.New("the controller sandbox needs Linux; " + ModeVariable + "=off runs controllers without it")
 
-// StartWithHostName starts command with the real host name, because there is no sandbox.
-func StartWithHostName(_ context.Context, command *exec.Cmd, _ string) error { return command.Start() }
+// StartWithIdentity starts command with the real host name and date, because there is no sandbox.
+func StartWithIdentity(_ context.Context, command *exec.Cmd, _ Identity) error {
+	return command.Start()
+}
 
 // MonitorGroup does nothing, because there is no sandbox.
 func MonitorGroup(context.Context, int, func(error)) {}

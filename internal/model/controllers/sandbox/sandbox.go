@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 )
 
 const (
@@ -43,6 +44,14 @@ var runtimePaths = []string{
 	"/bin", "/sbin", "/lib", "/lib64", "/usr/bin", "/usr/sbin", "/usr/lib", "/usr/lib64", "/usr/libexec", "/usr/share",
 	"/usr/local/bin", "/usr/local/lib", "/etc/ld.so.cache", "/etc/ssl/openssl.cnf", "/etc/pki/tls/openssl.cnf",
 	"/dev/urandom", "/dev/zero", "/sys/devices/system/cpu",
+}
+
+// Identity is what a sandboxed process reads about its machine.
+type Identity struct {
+	HostName string
+	// ClockOffset is added to the date. Unless it is 0, each read of a clock takes about 0.1 ms, and the kernel still compares
+	// an absolute timeout with the real date: with a negative offset it expires at once, and with a positive one late.
+	ClockOffset time.Duration
 }
 
 func isDisabled() bool { return os.Getenv(ModeVariable) == "off" }
