@@ -55,8 +55,10 @@ func (w *Workload) isCountReset() bool {
 
 // stopsMoreThanAStage reports whether an update may stop more pods together than a default stage does, which is one pod or a quarter.
 func (w *Workload) stopsMoreThanAStage() bool {
-	counts := []int{unknownPodCount}
-	if w.Autoscaler != nil {
+	counts := []int{4, unknownPodCount}
+	if w.kind == "DaemonSet" {
+		counts = counts[1:]
+	} else if w.Autoscaler != nil {
 		counts = []int{int(*w.Autoscaler.MinReplicas), int(w.Autoscaler.MaxReplicas)}
 	} else if w.hasReplicas {
 		counts = []int{int(w.replicas)}
@@ -138,7 +140,7 @@ func (d *difference) addContext(before, after *Workload) []string {
 		// An update then does not wait for the start.
 		addName(previous.gatesReadiness() && !current.gatesReadiness() && (current.prefix == "" || !after.isMainStated), "the missing "+current.prefix+"readinessProbe")
 	}
-	addName(after.stopsMoreThanAStage() && (before.isRecreated != after.isRecreated || !before.stopsMoreThanAStage() ||
+	addName(after.stopsMoreThanAStage() && (before.isRecreated != after.isRecreated ||
 		!equality.Semantic.DeepEqual(before.update, after.update) || !equality.Semantic.DeepEqual(before.source.getTemplate(), after.source.getTemplate())),
 		"the update strategy, which stops more pods together than a stage")
 	isLowered := func(key string) bool { return d.Multiply[key] != 0 && d.Multiply[key] < spec.One }

@@ -55,6 +55,8 @@ func TestOnlyListedFieldsOfAWorkloadAreCovered(t *testing.T) {
 		{"64Mi", "32Mi", "pod.initContainers.migrate.resources.limits.memory"},
 		{"64Mi}}", "64Mi}}, ports: [{containerPort: 1, hostPort: 1}]", "pod.initContainers.migrate.ports"},
 		{"limits: {cpu: 1", "limits: {ephemeral-storage: 1Mi, cpu: 1", "resources.limits.ephemeral-storage"},
+		{"image: cart:1", "image: cart:2\n        securityContext: {privileged: null}", ""},
+		{"team: a}", "team: a}, annotations: {lb.example/balancer-name: b}", "metadata.annotations.lb.example/balancer-name"},
 		{"reader", "writer", "pod.serviceAccountName"},
 		{"serviceAccountName:", "futureField: 1\n      serviceAccountName:", "pod.futureField"},
 		{"first", "second", "pod.volumes.data.persistentVolumeClaim.claimName"},
@@ -91,6 +93,8 @@ func TestUnchangedContextDecidesWhatAnEditMeans(t *testing.T) {
 		{setField("strategy: {rollingUpdate: {maxUnavailable: 50%}}"), "cart:1", "cart:2", strategyName},
 		{setField("strategy: {rollingUpdate: {maxUnavailable: 2}}"), "cart:1", "cart:2", ""},
 		{setField("strategy: {rollingUpdate: {maxUnavailable: 2}}"), "able: 2", "able: 3", strategyName},
+		{strings.Replace(setField("strategy: {rollingUpdate: {maxUnavailable: 1}}"), "replicas: 8", "", 1), "able: 1", "able: 9", strategyName},
+		{sizedDeployment + "{apiVersion: v1, kind: ConfigMap, metadata: {name: coredns, namespace: kube-system}, data: {ttl: t30}}", "t30", "t0", "configmap.coredns.ttl"},
 		{setField("paused: true"), "cpu: 1}", "cpu: 2}", "resources of a paused, partitioned or manual update"},
 		{autoscaled, "replicas: 8", "", "spec.replicas"},
 	} {

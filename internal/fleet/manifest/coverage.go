@@ -32,7 +32,8 @@ var (
 	// catalogs, monitoring and deployment tools.
 	plainNamePattern = regexp.MustCompile(`^[^/]*$|^(checksum|prometheus\.io|(kubectl|deployment|app|config|pv)\.kubernetes\.io|meta\.helm\.sh|` +
 		`(.*\.)?(fluxcd\.io|backstage\.io|a8r\.io|datadoghq\.com|opencontainers\.org))/|^(helm\.sh/chart|argocd\.argoproj\.io/(sync-wave|tracking-id|instance))$|` +
-		`[/-](name|change-cause|description|owner|team|contact|version|revision|commit|sha|hash|checksum|build|build-id|timestamp|conditions|current-metrics|neg-status)$`)
+		`/((git|app|config|build|commit|deploy)-)?(name|change-cause|description|owner|team|contact|version|revision|commit|sha|hash|checksum|build|build-id|timestamp|` +
+		`conditions|current-metrics|neg-status)$`)
 	// bookkeepingPattern matches the fields of a workload or an autoscaler that do not affect its pods, or that addContext and addResources judge.
 	bookkeepingPattern = regexp.MustCompile(`^(spec\.(revisionHistoryLimit|progressDeadlineSeconds|strategy\.type|\w+trategy\.rollingUpdate\.max\w+)|` +
 		`hpa\.(scaleTargetRef\.apiVersion|targetCPUUtilizationPercentage))$`)
@@ -75,7 +76,9 @@ func describeUncovered(before, after *Workload, key string) string {
 	}
 	oldObject, existed := before.otherObjects[source.objectID]
 	newObject, exists := after.otherObjects[source.objectID]
-	isConfig := source.group == "" && (source.kind == "ConfigMap" || source.kind == "Secret")
+	// One in a system namespace, unless the workload refers to it, configures the cluster or its mesh.
+	isConfig := source.group == "" && (source.kind == "ConfigMap" || source.kind == "Secret") && (!strings.HasSuffix(source.Namespace, "-system") ||
+		hasReference([]any{before.source.getTemplate(), after.source.getTemplate()}, source.objectID))
 	switch {
 	case (!existed || oldObject.isInert()) && (!exists || newObject.isInert()) && source.isInert():
 	case exists && !existed && !isConfig && !slices.Contains(additiveKinds, source.kind):

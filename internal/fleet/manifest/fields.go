@@ -64,6 +64,9 @@ func (f *fieldSet) addTree(path string, tree any) {
 	if len(f.values) > initialCount || tree == nil && f.isKubernetes {
 		return
 	}
+	if members != nil { // All its members are null.
+		tree = map[string]any{}
+	}
 	if _, isDuplicate := f.values[path]; isDuplicate {
 		f.err = cmp.Or(f.err, fmt.Errorf("%s appears twice, as a nested and as a dotted name", path))
 	}
