@@ -8,8 +8,6 @@ import (
 
 	autoscalingv2 "k8s.io/api/autoscaling/v2"
 	corev1 "k8s.io/api/core/v1"
-
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 const (
@@ -93,8 +91,5 @@ func (w *Workload) translateMetrics() {
 	}
 	if w.translate(targetPercentField, w.targetUtilization); w.targetUtilization == 0 {
 		w.targetContainer = container
-	}
-	if slices.Contains(w.utilizedResources, corev1.ResourceMemory) {
-		w.context[spec.MemoryTargetKey] = "true"
 	}
 }

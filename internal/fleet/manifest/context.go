@@ -2,7 +2,6 @@ package manifest
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	corev1 "k8s.io/api/core/v1"
@@ -38,7 +37,9 @@ func (w *Workload) findRunningID(id WorkloadID) WorkloadID {
 
 // addContextSettings adds what the verdict needs for a diff of a file that lacks the workload's other objects.
 func (w *Workload) addContextSettings() {
-	maps.Copy(w.Settings, w.context)
+	if slices.Contains(w.utilizedResources, corev1.ResourceMemory) {
+		w.Settings[spec.MemoryTargetKey] = "true"
+	}
 	if len(w.listControllers("VerticalPodAutoscaler")) > 0 {
 		w.Settings[spec.ResizedKey] = "true"
 	}

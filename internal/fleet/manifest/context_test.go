@@ -106,6 +106,8 @@ func TestUnchangedContextDecidesWhatAnEditMeans(t *testing.T) {
 		{sizedDeployment, strings.Replace(sizedDeployment, "250m", "16", 1), `"pod.cpu_request":16`},
 		{sizedDeployment, strings.Replace(sizedDeployment, "64Mi", "2Gi", 1), `"pod.memory_request":2147483648`},
 		{sizedDeployment, strings.Replace(sizedDeployment, "250m", "-1", 1), "resources.requests.cpu is negative"},
+		{sizedDeployment, strings.Replace(sizedDeployment, "250m", "1e-2000000000", 1), `requests.cpu is "1e-2000000000"`},
+		{sizedDeployment, strings.Replace(sizedDeployment, "250m", "'1e2000000000'", 1), `requests.cpu is "1e2000000000"`},
 	})
 }
 

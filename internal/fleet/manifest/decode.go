@@ -16,6 +16,9 @@ import (
 var measuredPathPattern = regexp.MustCompile(`\.((r|minR|maxR)eplicas|(limits|requests)\.(cpu|memory)|terminationGracePeriodSeconds|` +
 	`(liveness|startup)Probe\.\w+(Seconds|Threshold)|stabilizationWindowSeconds|averageUtilization|targetCPUUtilizationPercentage)$`)
 
+// hugeExponentPattern matches a JSON member such as 1e-2000000000, which the parser of quantities would compute digit by digit.
+var hugeExponentPattern = regexp.MustCompile(`([^\\]":)("\s*[-+\d.]*[eE][-+]?\d{4,}\s*"|[-\d.]+[eE][-+]?\d{4,})`)
+
 // decodeSpec returns the spec of an object as a type of Kubernetes' API. It skips an invalid field, such as a
 // placeholder for a port, unless measuredPathPattern matches it.
 func decodeSpec[T any](source object) (decoded T, err error) {
@@ -43,7 +46,7 @@ func DecodeObjects[T any](w *Workload, kind string) ([]T, error) {
 
 func decodeTree(tree, target any) error {
 	encoded, _ := json.Marshal(tree) // A parsed document always encodes.
-	return kubernetesjson.Unmarshal(encoded, target)
+	return kubernetesjson.Unmarshal(hugeExponentPattern.ReplaceAll(encoded, []byte(`$1"out of range"`)), target)
 }
 
 // removeInvalidFields returns tree without the fields that isValid refuses, and reports each. The decoder stops at its

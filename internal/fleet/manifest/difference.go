@@ -120,11 +120,12 @@ func (d *difference) addSettings(before, after *Workload) {
 	if before.Settings[startupTimeoutKey] != "" && after.Settings[startupTimeoutKey] == "" {
 		d.Set[startupTimeoutKey] = "0s"
 	}
-	losesAutoscaler := before.Autoscaler != nil && after.Autoscaler == nil && !addsScaledObject(before, after)
+	addsScaledObject := len(after.listControllers("ScaledObject")) > len(before.listControllers("ScaledObject")) // It needs an approval.
+	losesAutoscaler := before.Autoscaler != nil && after.Autoscaler == nil && !addsScaledObject
 	if losesAutoscaler {
 		d.Set[autoscalerEnabledKey] = "false"
 	}
-	if (after.Autoscaler != nil || addsScaledObject(before, after)) && !after.hasReplicas {
+	if (after.Autoscaler != nil || addsScaledObject) && !after.hasReplicas {
 		delete(d.Set, "replicas")
 	}
 	for key := range d.Set {
@@ -137,16 +138,6 @@ func (d *difference) addSettings(before, after *Workload) {
 		d.Set["replicas"] = count
 		delete(d.previous, "replicas")
 	}
-}
-
-// addsScaledObject reports whether a workload gets an autoscaler of KEDA, which needs an approval.
-func addsScaledObject(before, after *Workload) bool {
-	for id := range after.otherObjects {
-		if _, existed := before.otherObjects[id]; id.kind == "ScaledObject" && !existed {
-			return true
-		}
-	}
-	return false
 }
 
 func isFieldEquivalent(before, after *Workload, name string) bool {

@@ -73,8 +73,6 @@ type Workload struct {
 	sources      map[string]fieldSource
 	translations map[string]translation
 	otherObjects map[objectID]object
-	// context holds the keys that LoadWorkloads adds to Settings.
-	context spec.Settings
 	// err is the first error of setNumber.
 	err error
 
@@ -104,7 +102,7 @@ type Workload struct {
 
 func newWorkload() *Workload {
 	return &Workload{
-		Settings: spec.Settings{}, context: spec.Settings{}, fields: map[string]any{}, sources: map[string]fieldSource{},
+		Settings: spec.Settings{}, fields: map[string]any{}, sources: map[string]fieldSource{},
 		translations: map[string]translation{}, otherObjects: map[objectID]object{}, latestReadySeconds: math.Inf(1),
 	}
 }

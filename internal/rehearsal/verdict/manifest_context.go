@@ -17,6 +17,11 @@ var requestLimits = []struct {
 	defaultLimit        spec.Value
 }{{spec.CPURequestKey, spec.MaxCPURequestKey, "cores", "2"}, {spec.MemoryRequestKey, spec.MaxMemoryRequestKey, "bytes", "4294967296"}}
 
+const (
+	riskMemoryScaling  = "from the first stage on, the autoscaler may move the service to its largest or smallest size, whatever the load"
+	remedyMemoryTarget = "scale by CPU alone"
+)
+
 // parseNumber returns 0 unless value is a number.
 func parseNumber(value spec.Value) float64 {
 	number, _ := strconv.ParseFloat(string(value), 64)
@@ -36,23 +41,27 @@ func (e *Evaluation) addClusterContext(unverified *unverifiedList, group *scenar
 			limit = limit * float64(oldCount) / float64(newCount)
 		}
 		if value := group.Edit.Set[request.key]; parseNumber(value) > limit {
-			unverified.addKeys(name, []string{request.key}, fmt.Sprintf("each pod requests %s %s, and the nodes are known to hold all pods only up to %s (%s)",
-				value, request.unit, strconv.FormatFloat(limit, 'f', -1, 64), request.limitKey))
+			unverified.addKeys(name, []string{request.key}, formatReason(fmt.Sprintf("each pod requests %s %s, and the nodes are known to hold all pods only up to %s (%s)",
+				value, request.unit, strconv.FormatFloat(limit, 'f', -1, 64), request.limitKey),
+				"from the first stage on, the service's new pods may stay pending, while the update removes old ones", "add nodes and import again, or state that key in fleet.yaml"))
 		}
 	}
 	keys := e.listEffectiveKeys(group)
 	if primary := getStated(spec.PrimaryServiceKey); primary != "" {
-		unverified.addKeys(name, keys, fmt.Sprintf("a controller copies its pods to %s, which is the service to rehearse", primary))
+		unverified.addKeys(name, keys, formatReason(fmt.Sprintf("a controller copies its pods to %s, which serves the load", primary), riskUntested,
+			fmt.Sprintf("pass --service %s, or the controller's object, to `twin change diff`", primary)))
 	}
 	editsResources := hasResourceEdit(group.Edit)
 	if editsResources && getStated(spec.ResizedKey) == "true" {
-		unverified.addKeys(name, keys, "its pods do not run with the resources of the manifest, as under a VerticalPodAutoscaler or a LimitRange")
+		unverified.addKeys(name, keys, formatReason("its pods do not run with the resources of the manifest, as under a VerticalPodAutoscaler or a LimitRange",
+			riskOverload, "import the manifests that are applied, with all requests and limits stated"))
 	}
 	// A memory request defaults to the limit.
 	editsMemory := before.MemoryLimit != after.MemoryLimit || before.MemoryCost != after.MemoryCost ||
 		slices.ContainsFunc(keys, func(key string) bool { return strings.HasSuffix(key, "resources.requests.memory") })
 	if editsMemory && getStated(spec.MemoryTargetKey) == "true" {
-		unverified.addKeys(name, keys, "the service's autoscaler has a target for memory, which the rehearsal does not simulate")
+		unverified.addKeys(name, keys, formatReason("the service's autoscaler has a target for memory, which the rehearsal does not simulate",
+			riskMemoryScaling, remedyMemoryTarget))
 	}
 	applied := group.Edit.Set[spec.AppliedReplicasKey]
 	if applied == "" && after.Autoscaler.Enabled && (editsResources || slices.ContainsFunc(keys, config.IsOpaque)) {
@@ -60,7 +69,8 @@ func (e *Evaluation) addClusterContext(unverified *unverifiedList, group *scenar
 	}
 	if applied != "" && parseNumber(applied) < float64(before.Replicas) {
 		unverified.addKeys(name, []string{spec.AppliedReplicasKey},
-			fmt.Sprintf("the manifest states replicas beside an autoscaler, so an apply cuts %d pods to %s", before.Replicas, applied))
+			formatReason(fmt.Sprintf("the manifest states replicas beside an autoscaler, so an apply cuts %d pods to %s", before.Replicas, applied),
+				"at each apply, the service may fail requests until the autoscaler's new pods are ready", "remove replicas from the manifest and from its last applied state"))
 	}
 }
 

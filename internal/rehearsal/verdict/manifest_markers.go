@@ -8,14 +8,18 @@ import (
 )
 
 // manifestMarkers are the opaque keys with which a manifest's diff reports an effect that no envelope bounds.
-var manifestMarkers = []struct{ key, reason string }{
-	{spec.AddedLimitsKey, "it gives a container its first CPU or memory limit, and the recording does not show whether its use is below that"},
-	{spec.UnmodelledFieldsKey, "twin does not translate this part of the manifests, and no envelope covers it"},
-	{spec.MissingRequestKey, "a container has no CPU request, without which Kubernetes does not scale by CPU utilization"},
+var manifestMarkers = []struct{ key, cause, risk, remedy string }{
+	{spec.AddedLimitsKey, "it gives a container its first CPU or memory limit, and the recording does not show whether its use is below that",
+		"whenever the container reaches the limit, it is throttled or killed, and the service's requests fail", "none; compare the container's peak use with the limit"},
+	{spec.UnmodelledFieldsKey, "twin does not translate this part of the manifests, and no envelope covers it", riskUntested,
+		"submit that part as a change of its own, and pass a chart as rendered manifests"},
+	{spec.MissingRequestKey, "a container has no CPU request, without which Kubernetes does not scale by CPU utilization", riskLateScaling, remedyCPURequest},
 }
 
+const remedyCPURequest = "give every container a CPU request"
+
 func (e *Evaluation) listManifestMarkers() (unverified unverifiedList) {
-	const inactiveReason = "the rehearsal has the service's autoscaler, but a missing CPU request keeps the real one inactive"
+	inactiveReason := formatReason("the rehearsal has the service's autoscaler, but a missing CPU request keeps the real one inactive", riskLateScaling, remedyCPURequest)
 	lacksRequest := func(service int) bool {
 		return e.prepared.Snapshot.Config.Imported[e.getServiceName(service)][spec.MissingRequestKey] != ""
 	}
@@ -37,7 +41,7 @@ func (e *Evaluation) listManifestMarkers() (unverified unverifiedList) {
 		}
 		for _, marker := range manifestMarkers {
 			if group.Edit.Set[marker.key] != "" && e.prepared.Snapshot.Config.IsOpaque(marker.key) && (marker.key != spec.MissingRequestKey || e.mayScaleByRequests(group)) {
-				unverified.addKeys(e.getServiceName(group.Service), []string{marker.key}, marker.reason+describeMarker(group.Edit.Set[marker.key]))
+				unverified.addKeys(e.getServiceName(group.Service), []string{marker.key}, formatReason(marker.cause+describeMarker(group.Edit.Set[marker.key]), marker.risk, marker.remedy))
 			}
 		}
 		e.addClusterContext(&unverified, group)

@@ -22,7 +22,8 @@ func (e *Evaluation) listReadinessDelays(group *scenario.Effect) (keys []string,
 			keys = append(keys, marker.key)
 		}
 	}
-	return keys, "a startup or readiness probe delays a start by more than the envelope's startup_time"
+	return keys, formatReason("a startup or readiness probe delays a start by more than the envelope's startup_time",
+		riskSlowRecovery, "state an envelope whose startup_time covers the delay")
 }
 
 // listKeysWithUnknownLiveness returns the keys after which live_before_ready may no longer hold, although a start needs it.
@@ -44,7 +45,8 @@ func (e *Evaluation) listKeysWithUnknownLiveness(group *scenario.Effect) (keys [
 			keys = append(keys, key)
 		}
 	}
-	return keys, "a start outlasts repair's deadline, and the recording does not show how early a process passes the probe"
+	return keys, formatReason("a start outlasts repair's deadline, and the recording does not show how early a process passes the probe",
+		riskRestartLoop, "give the probe a deadline beyond the whole start")
 }
 
 // listKeysWithUnmeasuredStart returns the keys that shorten repair's deadline for a start whose length the recording does not show.
@@ -59,7 +61,8 @@ func (e *Evaluation) listKeysWithUnmeasuredStart(group *scenario.Effect) (keys [
 			keys = append(keys, edit.key)
 		}
 	}
-	return keys, "it shortens the time for a start, and without a readiness probe the recording does not show how long one takes; state startup_time in fleet.yaml"
+	return keys, formatReason("it shortens the time for a start, and without a readiness probe the recording does not show how long one takes",
+		riskRestartLoop, "state startup_time in fleet.yaml")
 }
 
 // listKeysWithUnknownScaling returns the keys whose effect depends on an autoscaler's metric that the model lacks.
@@ -70,7 +73,8 @@ func (e *Evaluation) listKeysWithUnknownScaling(group *scenario.Effect) (keys []
 		isRequest := func(key string) bool { return strings.HasSuffix(key, "resources.requests.memory") }
 		reliesOnScaling := after.Autoscaler.Enabled && after.Autoscaler.Metric != spec.MetricMemory && after.CPUCost > before.CPUCost
 		if reliesOnScaling || before.MemoryCost != after.MemoryCost || before.Replicas != after.Replicas || slices.ContainsFunc(group.Edit.ListKeys(), isRequest) {
-			return e.listEffectiveKeys(group), "the service's autoscaler follows memory, which the rehearsal does not simulate"
+			return e.listEffectiveKeys(group), formatReason("the service's autoscaler follows memory, which the rehearsal does not simulate",
+				riskMemoryScaling, remedyMemoryTarget)
 		}
 	case "custom":
 		const maxLoadFactor = 2 // that of the largest built-in surge
@@ -79,7 +83,8 @@ func (e *Evaluation) listKeysWithUnknownScaling(group *scenario.Effect) (keys []
 		}
 		if after.Autoscaler.Enabled && after.Autoscaler.Metric == spec.MetricCPU && after.CPUCost > before.CPUCost &&
 			slices.ContainsFunc(e.prepared.GetRecordedSpans(group.Service), needsScaling) && len(listDefaults(e.prepared, group, []string{"autoscaler.metric"})) > 0 {
-			return e.listEffectiveKeys(group), "the rehearsal adds hosts for more CPU, but the service's autoscaler reads no CPU; state the nearest autoscaler.metric in fleet.yaml"
+			return e.listEffectiveKeys(group), formatReason("the rehearsal adds hosts for more CPU, but the service's autoscaler reads no CPU",
+				riskLateScaling, "state the nearest autoscaler.metric in fleet.yaml")
 		}
 	}
 	return nil, ""
@@ -107,7 +112,8 @@ func (e *Evaluation) listKeysWithEarlierGain(group *scenario.Effect) (keys []str
 	}
 	hasCPUGain := before.CPUCost < multiply(recordedCost, before.SidecarRatio)
 	if cutsSidecarMemory && before.MemoryLimit > first.MemoryLimit || hasCPUGain && (after.CPUCost > before.CPUCost || usesCPUHeadroom(&fleet.Config, group)) {
-		return e.listEffectiveKeys(group), "it relies on the gain of an earlier push, which a sidecar's own limit may prevent, and which the recording does not show throughout"
+		return e.listEffectiveKeys(group), formatReason("it relies on the gain of an earlier push, which a sidecar's own limit may prevent, and which the recording does not show throughout",
+			riskOverload, remedyLaterRecording)
 	}
 	return nil, ""
 }
