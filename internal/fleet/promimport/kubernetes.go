@@ -7,10 +7,13 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/prometheus/common/model"
 	"golang.org/x/sync/errgroup"
+	autoscalingv2 "k8s.io/api/autoscaling/v2"
+	schedulingv1 "k8s.io/api/scheduling/v1"
 
 	"github.com/kobaltline/twin/internal/fleet/manifest"
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -32,8 +35,6 @@ type workloadID struct {
 // clusterLabels are the labels with which a store for several clusters usually marks their series.
 const clusterLabels = "cluster, k8s_cluster, k8s_cluster_name"
 
-const autoscalerLabel, autoscalerLimitMetric = "horizontalpodautoscaler", "kube_horizontalpodautoscaler_spec_max_replicas"
-
 // getClusterName returns the value of the first of clusterLabels that a series has.
 func getClusterName(labels model.Metric) (name model.LabelValue) {
 	for label := range strings.SplitSeq(clusterLabels, ", ") {
@@ -46,17 +47,29 @@ func getClusterName(labels model.Metric) (name model.LabelValue) {
 // PromQL, where one duplicate series fails a whole query. See journal/kubernetes-import.md.
 type cluster struct {
 	server          *server
+	manifests       manifest.Workloads
 	pods            map[objectID][]*pod // oldest first; a StatefulSet gives a new pod the name of its predecessor
 	workloads       map[workloadID]*workload
 	workloadsByName map[objectID][]*workload
-	deployments     map[objectID]workloadID // by ReplicaSet
-	autoscalers     map[objectID]*workload  // the target of each
-	nodeLabels      map[model.LabelValue]model.Metric
-	nodeLastSeen    map[model.LabelValue]float64 // the time of nodeLabels, in Unix seconds
-	freeCores       map[model.LabelValue]float64 // by node
-	nodeTaints      map[model.LabelValue][]taint
-	isSchedulable   map[model.LabelValue]bool // by node, whatever its taints
-	nodesByHost     map[string]model.LabelValue
+	// revisions holds each workload under the IDs that its objects have in the cluster.
+	revisions map[workloadID]*workload
+	// owners has the zero ID for an object that is known to have no owner.
+	owners map[workloadID]workloadID
+	// endingOwners holds the kinds of the owners of pods that run to completion.
+	endingOwners []string
+	autoscalers  map[objectID]*autoscaler
+	// hasResourceSeries is true if kube-state-metrics reports any container's request or limit.
+	hasResourceSeries bool
+	limitRanges       map[string]limitRange // by namespace
+	freeQuotas        map[string]resources  // by namespace
+
+	nodes         map[model.LabelValue]*node
+	nodesByHost   map[string]model.LabelValue
+	scheduledPods map[objectID]*scheduledPod
+	// priorityClasses has the global default under the empty name.
+	priorityClasses map[model.LabelValue]schedulingv1.PriorityClass
+	unknownClasses  []string
+
 	// deferredCPU holds the series that count only if another pod shows their container to be a sidecar.
 	deferredCPU model.Matrix
 	// outages is the result of fetchOutages.
@@ -69,12 +82,18 @@ type pod struct {
 	uid, node model.LabelValue
 	// replicaSet is empty for a pod with another kind of owner.
 	replicaSet model.LabelValue
-	// cpuLimits has an entry for every container, which is 0 if it has no limit.
-	cpuLimits                     map[model.LabelValue]float64
-	cpuRequest                    float64
-	cpuRequests                   map[model.LabelValue]float64 // by container
+	// These are by container. cpuLimits has an entry for every container, which is 0 if it has no limit.
+	cpuLimits, cpuRequests, memoryLimits amounts
+	// ownLimits, by resource, and ownCPURequest apply to all containers together. They are 0 if the pod has none.
+	ownLimits                     amounts
+	ownCPURequest                 float64
+	hasOverhead                   bool
 	initContainers                []initContainer
 	createdAt, startedAt, readyAt float64
+	// restartCount is the first in the window, or nil if it is unknown.
+	restartCount *float64
+	// isStartRecorded is true if the pod started in the window, so that readyAt is its first readiness.
+	isStartRecorded bool
 	// hasContainerList is false without kube_pod_container_info. cpuLimits then lacks the containers without a limit.
 	hasContainerList bool
 	// isDeleted is true if the pod had a deletion timestamp, and hasFinalCPU if cAdvisor reports its name at the last sample.
@@ -87,27 +106,9 @@ type pod struct {
 	peakMemory float64
 }
 
-// initContainer ends before its pod is ready, unless it is a sidecar. isSidecar is true if the exporter says so.
-type initContainer struct {
-	name                 model.LabelValue
-	cpuLimit, cpuRequest float64
-	isSidecar            bool
-}
-
-// addSidecars adds the init containers that isSidecar accepts to the pod's containers, and returns their CPU request.
-func (p *pod) addSidecars(isSidecar func(initContainer) bool) (cores float64) {
-	for _, container := range p.initContainers {
-		if _, isAdded := p.cpuLimits[container.name]; !isAdded && isSidecar(container) {
-			p.cpuLimits[container.name], p.cpuRequests[container.name] = container.cpuLimit, container.cpuRequest
-			cores += container.cpuRequest
-		}
-	}
-	p.cpuRequest += cores
-	return cores
-}
-
 // workload is a service.
 type workload struct {
+	id             workloadID
 	service        string
 	hasReplicaSets bool
 	pods           []*pod
@@ -117,13 +118,17 @@ type workload struct {
 	clusters       map[string]bool                     // the values of clusterLabels
 	// unlistedSidecars holds the containers that cpuLimits lacks, but that ran in a ready pod for over maxCPUDelay.
 	unlistedSidecars []model.LabelValue
-	// These describe the workload's autoscaler. maxReplicas is 0 if it has none.
-	minReplicas, maxReplicas, targetPercent float64
-	isScalingInactive                       bool
-	// targetContainer is the container to which targetPercent refers, or empty for the whole pod.
-	targetContainer model.LabelValue
-	// targetNames and targetTypes have an entry for each metric. They are empty if the exporter omits the targets.
-	targetNames, targetTypes model.LabelValues
+	// knativeName is the Configuration that the pods' labels name, if the exporter reports those.
+	knativeName string
+	// isResized is true if a vertical autoscaler sets the pods' resources.
+	isKnative, isResized bool
+
+	autoscaler
+	// scalingDoubt, unless it is empty, says why autoscaler may not be what scales the workload.
+	scalingDoubt string
+	// These are nil if --manifests lacks them.
+	manifest         *manifest.Workload
+	statedAutoscaler *autoscalingv2.HorizontalPodAutoscalerSpec
 }
 
 // inventoryQuery is an instant query, with the function that takes each of its samples.
@@ -137,94 +142,11 @@ func selectLatest(metric, matchers, labels string) string {
 	return fmt.Sprintf("max by (namespace, %s) (%s{%s$selector}) or max by (namespace, %[1]s) (last_over_time(%s{%s$selector}[6h]))", labels, metric, matchers)
 }
 
-// selectEarliest returns a query for the first time that a timestamp metric reports for all containers of each pod.
-func selectEarliest(metric string) string {
-	return fmt.Sprintf("max by (namespace, pod, uid) (min by (namespace, pod, uid, container) (min_over_time(%s{$selector}[6h])))", metric)
-}
-
-// listQueries returns the queries for pods, in the order in which their samples must be added.
-func (c *cluster) listQueries() []inventoryQuery {
-	const ownerLabels = "owner_kind, owner_name"
-	forPod := func(update func(p *pod, labels model.Metric, value float64)) func(model.Metric, float64) {
-		return func(labels model.Metric, value float64) {
-			for _, target := range c.findPods(labels) {
-				update(target, labels, value)
-			}
-		}
-	}
-	const containerLabels, isCPU = "pod, uid, container", `resource="cpu",`
-	setLimit := func(p *pod, labels model.Metric, cores float64) { p.cpuLimits[labels["container"]] = cores }
-	addRequest := func(p *pod, labels model.Metric, cores float64) {
-		p.cpuRequest += cores
-		p.cpuRequests[labels["container"]] += cores
-	}
-	forInitContainer := func(update func(*initContainer, model.Metric, float64)) func(model.Metric, float64) {
-		return forPod(func(p *pod, labels model.Metric, value float64) {
-			index := slices.IndexFunc(p.initContainers, func(other initContainer) bool { return other.name == labels["container"] })
-			if index < 0 {
-				index, p.initContainers = len(p.initContainers), append(p.initContainers, initContainer{name: labels["container"]})
-			}
-			update(&p.initContainers[index], labels, value)
-		})
-	}
-	return []inventoryQuery{
-		{"replicaset", selectLatest("kube_replicaset_owner", `owner_kind!~"<none>|",`, "replicaset, "+ownerLabels), func(labels model.Metric, _ float64) {
-			c.deployments[getObjectID(labels, "replicaset")] = workloadID{getObjectID(labels, "owner_name"), labels["owner_kind"]}
-		}},
-		{"pod", selectLatest("kube_pod_owner", `owner_kind!~"Job|Node|<none>|",`, "pod, uid, exported_namespace, exported_pod, "+clusterLabels+", "+ownerLabels), c.addPod},
-		{"pod", selectLatest("kube_pod_info", "", "pod, uid, node"), forPod(func(p *pod, labels model.Metric, _ float64) { p.node = max(p.node, labels["node"]) })},
-		{"pod", selectLatest("kube_pod_container_info", "", containerLabels), forPod(func(p *pod, labels model.Metric, _ float64) {
-			p.cpuLimits[labels["container"]], p.hasContainerList = 0, true
-		})},
-		{"pod", selectLatest("kube_pod_container_resource_limits", isCPU, containerLabels), forPod(setLimit)},
-		{"pod", selectLatest("kube_pod_container_resource_requests", isCPU, containerLabels), forPod(addRequest)},
-		{"pod", selectLatest("kube_pod_init_container_info", "", containerLabels+", restart_policy"),
-			forInitContainer(func(i *initContainer, labels model.Metric, _ float64) {
-				i.isSidecar = i.isSidecar || labels["restart_policy"] == "Always"
-			})},
-		{"pod", selectLatest("kube_pod_init_container_resource_limits", isCPU, containerLabels),
-			forInitContainer(func(i *initContainer, _ model.Metric, cores float64) { i.cpuLimit = cores })},
-		{"pod", selectLatest("kube_pod_init_container_resource_requests", isCPU, containerLabels),
-			forInitContainer(func(i *initContainer, _ model.Metric, cores float64) { i.cpuRequest = cores })},
-		{"pod", selectEarliest("kube_pod_deletion_timestamp"), forPod(func(p *pod, _ model.Metric, _ float64) { p.isDeleted = true })},
-		{"pod", selectEarliest("kube_pod_created"), forPod(func(p *pod, _ model.Metric, seconds float64) { p.createdAt = seconds })},
-		{"pod", selectEarliest("kube_pod_container_state_started"), forPod(func(p *pod, _ model.Metric, seconds float64) { p.startedAt = seconds })},
-		{"pod", selectEarliest("kube_pod_status_ready_time"), forPod(func(p *pod, _ model.Metric, seconds float64) { p.readyAt = seconds })},
-	}
-}
-
-// listAutoscalerQueries is listQueries for the autoscalers of the pods' workloads.
-func (c *cluster) listAutoscalerQueries(offset scrapeOffset) []inventoryQuery {
-	forTarget := func(getField func(*workload) *float64) func(model.Metric, float64) {
-		return bindObject(c.autoscalers, autoscalerLabel, func(w *workload, _ model.Metric, value float64) { *getField(w) = value })
-	}
-	return []inventoryQuery{
-		{autoscalerLabel, offset.applyTo("kube_horizontalpodautoscaler_info{$selector}"), func(labels model.Metric, _ float64) {
-			targetID := workloadID{getObjectID(labels, "scaletargetref_name"), labels["scaletargetref_kind"]}
-			c.autoscalers[getObjectID(labels, autoscalerLabel)] = cmp.Or(c.workloads[targetID], c.findOnlyWorkload(targetID.objectID))
-		}},
-		{autoscalerLabel, offset.applyTo("kube_horizontalpodautoscaler_spec_min_replicas{$selector}"), forTarget(func(w *workload) *float64 { return &w.minReplicas })},
-		{autoscalerLabel, offset.applyTo(autoscalerLimitMetric + "{$selector}"), forTarget(func(w *workload) *float64 { return &w.maxReplicas })},
-		{autoscalerLabel, offset.applyTo(`kube_horizontalpodautoscaler_spec_target_metric{metric_name="cpu",metric_target_type="utilization",$selector}`),
-			forTarget(func(w *workload) *float64 { return &w.targetPercent })},
-		{autoscalerLabel, offset.applyTo(`{__name__=~"kube_horizontalpodautoscaler_spec_target_(container_|object_)?metric",$selector}`),
-			bindObject(c.autoscalers, autoscalerLabel, func(w *workload, labels model.Metric, value float64) {
-				w.targetNames, w.targetTypes = append(w.targetNames, labels["metric_name"]), append(w.targetTypes, labels["metric_target_type"])
-				// The previous query has returned any target for the whole pod.
-				if labels["metric_name"] == "cpu" && labels["metric_target_type"] == "utilization" && w.targetPercent == 0 {
-					w.targetPercent, w.targetContainer = value, labels["container"]
-				}
-			})},
-		{autoscalerLabel, offset.applyTo(`kube_horizontalpodautoscaler_status_condition{condition="ScalingActive",status="false",$selector} == 1`),
-			bindObject(c.autoscalers, autoscalerLabel, func(w *workload, _ model.Metric, _ float64) { w.isScalingInactive = true })},
-	}
-}
-
-// bindObject returns a function that passes each sample to update, with the object that it is about, if that is known.
-func bindObject[T any](objects map[objectID]*T, nameLabel model.LabelName, update func(*T, model.Metric, float64)) func(model.Metric, float64) {
+// bindPods returns a function that passes each sample to update, with each pod that it is about.
+func (c *cluster) bindPods(update func(p *pod, labels model.Metric, value float64)) func(model.Metric, float64) {
 	return func(labels model.Metric, value float64) {
-		if object := objects[getObjectID(labels, nameLabel)]; object != nil {
-			update(object, labels, value)
+		for _, target := range c.findPods(labels) {
+			update(target, labels, value)
 		}
 	}
 }
@@ -246,58 +168,48 @@ func (c *cluster) findOnlyWorkload(id objectID) *workload {
 	return c.workloadsByName[id][0]
 }
 
-func (c *cluster) addPod(labels model.Metric, _ float64) {
-	podID, ownerID := getObjectID(labels, "pod"), workloadID{getObjectID(labels, "owner_name"), labels["owner_kind"]}
-	if len(c.findPods(labels)) > 0 {
-		return
+func newCluster(server *server, manifests manifest.Workloads) *cluster {
+	return &cluster{
+		server: server, manifests: manifests, pods: map[objectID][]*pod{}, workloads: map[workloadID]*workload{}, workloadsByName: map[objectID][]*workload{},
+		owners: map[workloadID]workloadID{}, autoscalers: map[objectID]*autoscaler{}, limitRanges: map[string]limitRange{}, freeQuotas: map[string]resources{},
+		nodes: map[model.LabelValue]*node{}, nodesByHost: map[string]model.LabelValue{}, scheduledPods: map[objectID]*scheduledPod{},
 	}
-	deployment, hasDeployment := c.deployments[ownerID.objectID]
-	if hasDeployment = hasDeployment && ownerID.kind == "ReplicaSet"; hasDeployment {
-		ownerID = deployment
-	}
-	owner := c.workloads[ownerID]
-	if owner == nil {
-		owner = &workload{hasReplicaSets: hasDeployment, containerUse: map[model.LabelValue][]containerUse{}, clusters: map[string]bool{}}
-		c.workloads[ownerID], c.workloadsByName[ownerID.objectID] = owner, append(c.workloadsByName[ownerID.objectID], owner)
-		// An autoscaler usually has the name of its target, which older exporters do not report.
-		c.autoscalers[ownerID.objectID] = c.findOnlyWorkload(ownerID.objectID)
-	}
-	if name := getClusterName(labels); name != "" {
-		owner.clusters[string(name)] = true
-	}
-	added := &pod{workload: owner, uid: labels["uid"], cpuLimits: map[model.LabelValue]float64{}, cpuRequests: map[model.LabelValue]float64{}}
-	if labels["owner_kind"] == "ReplicaSet" {
-		added.replicaSet = labels["owner_name"]
-	}
-	c.pods[podID], owner.pods = append(c.pods[podID], added), append(owner.pods, added)
 }
 
-func fetchCluster(ctx context.Context, server *server) (*cluster, error) {
-	c := &cluster{
-		server: server, pods: map[objectID][]*pod{}, workloads: map[workloadID]*workload{}, deployments: map[objectID]workloadID{},
-		autoscalers: map[objectID]*workload{}, nodeLabels: map[model.LabelValue]model.Metric{}, freeCores: map[model.LabelValue]float64{},
-		nodesByHost: map[string]model.LabelValue{}, nodeLastSeen: map[model.LabelValue]float64{}, workloadsByName: map[objectID][]*workload{},
-		nodeTaints: map[model.LabelValue][]taint{}, isSchedulable: map[model.LabelValue]bool{},
+// fetchPods reads the pods of the window, with their workloads.
+func (c *cluster) fetchPods(ctx context.Context) error {
+	nodeQuery := inventoryQuery{"pod", selectLatest("kube_pod_info", "", "pod, uid, node"),
+		c.bindPods(func(p *pod, labels model.Metric, _ float64) { p.node = max(p.node, labels["node"]) })}
+	queries := slices.Concat(c.listOwnerQueries(), []inventoryQuery{nodeQuery}, c.listLimitQueries(), c.listStartQueries())
+	if err := fetchInventory(ctx, c.server, c.server.options.Selector, queries); err != nil {
+		return err
 	}
-	outages, hasRecentScrape, err := server.fetchOutages(ctx)
-	if err != nil {
-		return nil, err
+	if len(c.pods) == 0 {
+		return spec.Errorf("", 0, "kube_pod_owner with --selector %q lists no pod of a workload; --preset %s needs kube-state-metrics",
+			c.server.options.Selector, PresetKubernetes)
 	}
-	c.outages = outages
-	if err := fetchInventory(ctx, server, server.options.Selector, c.listQueries()); err != nil {
-		return nil, err
-	}
+	c.server.warnAboutNames("kinds of owners with pods that are left out, because they run to completion", c.endingOwners)
 	for _, pods := range c.pods {
 		slices.SortStableFunc(pods, func(a, b *pod) int { return cmp.Compare(a.createdAt, b.createdAt) })
 	}
 	for _, source := range c.listPods() {
 		source.addSidecars(func(container initContainer) bool { return container.isSidecar })
 	}
-	if len(c.pods) == 0 {
-		return nil, spec.Errorf("", 0, "kube_pod_owner with --selector %q lists no pod of a workload; --preset %s needs kube-state-metrics",
-			server.options.Selector, PresetKubernetes)
-	}
 	if err := c.fetchReadiness(ctx); err != nil {
+		return err
+	}
+	c.mergeRevisions()
+	return nil
+}
+
+func fetchCluster(ctx context.Context, server *server, manifests manifest.Workloads) (*cluster, error) {
+	c := newCluster(server, manifests)
+	outages, hasRecentScrape, err := server.fetchOutages(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.outages = outages
+	if err := c.fetchPods(ctx); err != nil {
 		return nil, err
 	}
 	if err := c.fetchAutoscalersAndNodes(ctx); err != nil {
@@ -321,15 +233,16 @@ func (c *cluster) fetchAutoscalersAndNodes(ctx context.Context) error {
 	autoscalerOffset := c.server.computeScrapeOffset(slices.DeleteFunc(slices.Clone(c.outages), exporterScrape.hasOnlyPods))
 	nodeSelector, err := c.server.fetchNodeSelector(ctx, offset)
 	if err == nil {
-		err = fetchInventory(ctx, c.server, c.server.options.Selector, c.listAutoscalerQueries(autoscalerOffset))
+		err = fetchInventory(ctx, c.server, c.server.options.Selector, append(c.listAutoscalerQueries(autoscalerOffset), c.newQuotaQuery(offset)))
+		c.attachAutoscalers()
 	}
 	if err == nil {
-		err = fetchInventory(ctx, c.server, nodeSelector, c.listNodeQueries(nodeSelector, offset))
+		err = fetchInventory(ctx, c.server, nodeSelector, append(c.listNodeQueries(offset), c.listScheduledPodQueries(offset)...))
 	}
 	return err
 }
 
-// nameServices names the workloads, after fetchSamples. Of several kinds with one name, the one that outlasts the
+// nameServices names the workloads, after fetchCPU. Of several kinds with one name, the one that outlasts the
 // others, as after a migration, is the only workload of that name.
 func (c *cluster) nameServices() {
 	for id, candidates := range c.workloadsByName {
@@ -367,8 +280,7 @@ func fetchInventory(ctx context.Context, server *server, selector string, querie
 				selector = removePodMatchers(selector)
 			}
 			results[index], err = server.fetchInstant(ctx, instantQuery{query.expression, query.expression, selector, query.splitLabel}, nil)
-			// Floating-point sums depend on the order.
-			slices.SortFunc(results[index], func(a, b *model.Sample) int { return cmp.Compare(a.Metric["container"], b.Metric["container"]) })
+			sort.Sort(results[index]) // Of conflicting series, the same one must count in each import.
 			return err
 		})
 	}
@@ -390,7 +302,7 @@ func fetchInventory(ctx context.Context, server *server, selector string, querie
 }
 
 // indexServiceNames maps each workload's name to its service, or to "" if several workloads have that name. A name
-// is also found without a namespace, and a service KIND.NAME by its own name.
+// is also found without a namespace, a workload by the names of its revisions, and a service KIND.NAME by its own name.
 func (c *cluster) indexServiceNames() map[objectID]string {
 	services := map[objectID]string{}
 	for id := range c.workloadsByName {
@@ -406,6 +318,15 @@ func (c *cluster) indexServiceNames() map[objectID]string {
 			services[objectID{Namespace: id.Namespace, Name: source.service}] = source.service
 		}
 	}
+	for id, source := range c.revisions {
+		for _, name := range []objectID{id.objectID, {Name: id.Name}} {
+			if _, isTaken := services[name]; !isTaken {
+				services[name] = source.service
+			} else if name.Namespace == "" && id.Name != source.id.Name && services[name] != source.service {
+				services[name] = ""
+			}
+		}
+	}
 	return services
 }
 
@@ -418,7 +339,7 @@ func (r *recording) fetchKubernetes(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	c, err := fetchCluster(ctx, r.server)
+	c, err := fetchCluster(ctx, r.server, manifests)
 	if err == nil {
 		r.hosts, err = c.fetchHosts(ctx)
 	}
@@ -434,6 +355,5 @@ func (r *recording) fetchKubernetes(ctx context.Context) (err error) {
 		return cmp.Or(services[id], path.Join(id.Namespace, id.Name))
 	}
 	r.server.callSplitter = &callSplitter{c, services, map[callEnd]map[string]float64{}, map[objectID]bool{}}
-	c.addFreeCapacity(r.fleet)
-	return r.addClusterSettings(c, manifests)
+	return r.addClusterSettings(c)
 }

@@ -23,10 +23,13 @@ const (
 	// A terminating pod is not ready, but has not failed. The object of a completed or evicted one remains for long.
 	podReadyQuery = `max by (namespace, pod, uid) (kube_pod_status_ready{condition="true",$selector})` +
 		` unless on (namespace, pod, uid) (kube_pod_deletion_timestamp{$selector} or ` + podEndedQuery + `)`
-	podEndedQuery  = `kube_pod_status_phase{phase=~"Succeeded|Failed",$selector} == 1`
-	podMemoryQuery = `max by (namespace, pod, container) (max_over_time(container_memory_working_set_bytes` + containerMatchers + `[5m]))` +
-		` / max by (namespace, pod, container) (kube_pod_container_resource_limits{resource="memory",$selector}` +
-		` or kube_pod_init_container_resource_limits{resource="memory",$selector})`
+	podEndedQuery        = `kube_pod_status_phase{phase=~"Succeeded|Failed",$selector} == 1`
+	usedMemoryQuery      = `max by (namespace, pod, container) (max_over_time(container_memory_working_set_bytes` + containerMatchers + `[5m]))`
+	containerMemoryQuery = usedMemoryQuery + ` / (` +
+		`max by (namespace, pod, container) (kube_pod_container_status_resource_limits{resource="memory",$selector}) or ` +
+		`max by (namespace, pod, container) (kube_pod_container_resource_limits{resource="memory",$selector}` +
+		` or kube_pod_init_container_resource_limits{resource="memory",$selector}) or ` +
+		`max by (namespace, pod, container) (container_spec_memory_limit_bytes` + containerMatchers + `) > 0 < 1e15)`
 
 	// unlimitedHeadroom is the assumed capacity of a pod without a CPU limit, relative to its workload's highest use.
 	unlimitedHeadroom = 2
@@ -60,8 +63,7 @@ func (c *cluster) findMeasuredPods(labels model.Metric) []*pod {
 
 // newPodQuery returns a query that passes each value to store, with its pod.
 func (c *cluster) newPodQuery(metric, expression string, store func(p *pod, sample int, value float64)) *rangeQuery {
-	isCoarse := expression == podMemoryQuery
-	return &rangeQuery{flag: metric, expression: expression, isCoarse: isCoarse, includesEnd: isCoarse, addSeries: func(stream *model.SampleStream) error {
+	return &rangeQuery{flag: metric, expression: expression, addSeries: func(stream *model.SampleStream) error {
 		for _, target := range c.findMeasuredPods(stream.Metric) {
 			for sample, value := range c.server.listFiniteValues(stream) {
 				store(target, sample, value)
@@ -87,42 +89,76 @@ func (c *cluster) fetchReadiness(ctx context.Context) error {
 	return c.extendReadiness(ctx)
 }
 
-// fetchSamples fills the pods' usedCores and peakMemory.
-func (c *cluster) fetchSamples(ctx context.Context) error {
-	names := c.listPodNames()
-	for _, query := range []*rangeQuery{
-		{flag: "container_cpu_usage_seconds_total", expression: buildCPUQuery(`container!="",container!="POD"`), prepareSeries: truncatePredecessors, addSeries: c.addOrDeferCPU},
-		c.newPodQuery("container_memory_working_set_bytes", podMemoryQuery, func(p *pod, sample int, value float64) {
-			if !c.server.window.SampleTime(sample).Before(time.Unix(int64(p.createdAt), 0)) { // An earlier value is a predecessor's.
-				p.peakMemory = max(p.peakMemory, value)
-			}
-		}),
-	} {
-		if err := c.server.fetchRange(ctx, query, names); err != nil {
-			return err
-		}
+// fetchCPU fills the pods' usedCores.
+func (c *cluster) fetchCPU(ctx context.Context) error {
+	query := &rangeQuery{
+		flag: "container_cpu_usage_seconds_total", expression: buildCPUQuery(`container!="",container!="POD"`), prepareSeries: truncatePredecessors, addSeries: c.addOrDeferCPU,
+	}
+	if err := c.server.fetchRange(ctx, query, c.listPodNames()); err != nil {
+		return err
 	}
 	for _, stream := range c.deferredCPU {
 		c.addContainerCPU(stream)
 	}
-	c.addUnlistedSidecars()
-	return c.checkDisjointLifetimes()
-}
-
-// addUnlistedSidecars counts the limits and requests of the sidecars that addOrDeferCPU has detected.
-func (c *cluster) addUnlistedSidecars() {
-	microcoresByNode := map[model.LabelValue]int64{} // integers, so that the order of the sum does not matter
 	for _, source := range c.listPods() {
-		cores := source.addSidecars(func(container initContainer) bool {
+		source.addSidecars(func(container initContainer) bool {
 			return slices.Contains(source.workload.unlistedSidecars, container.name)
 		})
-		if source.findLastSample(0) == c.server.window.SampleCount-1 {
-			microcoresByNode[source.node] += int64(math.Round(cores * 1e6))
+	}
+	return cmp.Or(c.checkDisjointLifetimes(), c.fetchSandboxCPU(ctx))
+}
+
+// fetchSandboxCPU reads the pod's own cgroup for the pods whose containers have none, as under gVisor and Kata.
+func (c *cluster) fetchSandboxCPU(ctx context.Context) error {
+	var names model.LabelValues
+	isUnmeasured := map[*pod]bool{}
+	for id, pods := range c.pods {
+		for _, source := range pods {
+			if slices.Max(source.usedCores) == missingValue && slices.Contains(source.isReady, 1) {
+				isUnmeasured[source], names = true, append(names, model.LabelValue(id.Name))
+			}
 		}
 	}
-	for node, microcores := range microcoresByNode {
-		c.freeCores[node] -= float64(microcores) / 1e6
+	if len(names) == 0 {
+		return nil
 	}
+	// A pod's cgroup includes those of its sandbox, which have no container label either.
+	expression := "max by (namespace, pod) (" + buildCPUQuery(`container=""`) + ")"
+	slices.Sort(names)
+	return c.server.fetchRange(ctx, c.newPodQuery("container_cpu_usage_seconds_total", expression, func(p *pod, sample int, cores float64) {
+		if isUnmeasured[p] && p.isReady[sample] == 1 {
+			p.usedCores[sample] = float32(cores)
+		}
+		p.hasFinalCPU = p.hasFinalCPU || isUnmeasured[p] && sample == len(p.usedCores)-1
+	}), slices.Compact(names))
+}
+
+// fetchMemory fills the pods' peakMemory, from each container's limit and from the pod's own.
+func (c *cluster) fetchMemory(ctx context.Context) error {
+	fetchPeaks := func(expression string, names model.LabelValues, getUnit func(*pod) float64) error {
+		query := c.newPodQuery("container_memory_working_set_bytes", expression, func(p *pod, sample int, value float64) {
+			// An earlier value is a predecessor's.
+			if unit := getUnit(p); unit > 0 && !c.server.window.SampleTime(sample).Before(time.Unix(int64(p.createdAt), 0)) {
+				p.peakMemory = max(p.peakMemory, value/unit)
+			}
+		})
+		query.isCoarse, query.includesEnd = true, true
+		return c.server.fetchRange(ctx, query, names)
+	}
+	err := fetchPeaks(containerMemoryQuery, c.listPodNames(), func(*pod) float64 { return 1 })
+	var names model.LabelValues
+	for id, pods := range c.pods {
+		if slices.ContainsFunc(pods, func(p *pod) bool {
+			sum, _ := p.sumLimits("memory")
+			return p.ownLimits["memory"] > 0 && p.ownLimits["memory"] != sum
+		}) {
+			names = append(names, model.LabelValue(id.Name))
+		}
+	}
+	if slices.Sort(names); err != nil || len(names) == 0 {
+		return err
+	}
+	return fetchPeaks("sum by (namespace, pod) ("+usedMemoryQuery+")", slices.Compact(names), func(p *pod) float64 { return p.ownLimits["memory"] })
 }
 
 // addOrDeferCPU detects the native sidecars that an older kube-state-metrics does not mark with restart_policy.
@@ -225,17 +261,6 @@ func (c *cluster) checkDisjointLifetimes() error {
 	return nil
 }
 
-// getCPULimit returns 0 unless every container has a limit.
-func (p *pod) getCPULimit() (cores float64) {
-	for _, limit := range slices.Sorted(maps.Values(p.cpuLimits)) {
-		if limit == 0 {
-			return 0
-		}
-		cores += limit
-	}
-	return cores
-}
-
 // containerUse sums the CPU of a workload's containers of one name at one sample, as integers, whose order does not matter.
 type containerUse struct{ microcores, sampleCount int64 }
 
@@ -257,7 +282,7 @@ func (p *pod) computeSaturatingUse(isIncluded func(container string) bool) float
 }
 
 // computeUseAtLimits returns the pod's total use at which a container first reaches its positive value in limits, or else infinity.
-func (p *pod) computeUseAtLimits(limits map[model.LabelValue]float64) float64 {
+func (p *pod) computeUseAtLimits(limits amounts) float64 {
 	var totalUses []float64
 	for _, name := range slices.Sorted(maps.Keys(p.cpuLimits)) {
 		for sample, use := range p.workload.containerUse[name] {
@@ -285,8 +310,8 @@ type podSize struct {
 	// request and capacity are those of the newest pod that served last. Capacity is the CPU at which a host is fully utilized.
 	request, capacity float64
 	newest            *pod
-	// unlimitedCapacity is the capacity of a pod without a limit.
-	unlimitedCapacity float64
+	// unlimitedCapacity is the capacity of a pod without a limit, and peakCores the highest use of any pod.
+	unlimitedCapacity, peakCores float64
 	// isAssumed is true if no limit determines capacity.
 	isAssumed bool
 }
@@ -310,27 +335,43 @@ func (p *pod) hasLostExporter(window snapshot.Window) bool {
 func (w *workload) measurePodSize() podSize {
 	newest := slices.MaxFunc(w.pods, func(a, b *pod) int {
 		return cmp.Or(a.findLastSample(1)-b.findLastSample(1),
-			cmp.Compare(a.createdAt, b.createdAt), cmp.Compare(a.cpuRequest, b.cpuRequest), cmp.Compare(a.getCPULimit(), b.getCPULimit()))
+			cmp.Compare(a.createdAt, b.createdAt), cmp.Compare(a.getCPURequest(), b.getCPURequest()), cmp.Compare(a.getCPULimit(), b.getCPULimit()))
 	})
-	size := podSize{request: newest.cpuRequest, newest: newest, unlimitedCapacity: max(newest.cpuRequest, minUnlimitedCores)}
+	size := podSize{request: newest.getCPURequest(), newest: newest}
 	for _, member := range w.pods {
-		size.unlimitedCapacity = max(size.unlimitedCapacity, unlimitedHeadroom*float64(slices.Max(member.usedCores)))
+		size.peakCores = max(size.peakCores, float64(slices.Max(member.usedCores)))
 	}
+	size.unlimitedCapacity = max(size.request, minUnlimitedCores, unlimitedHeadroom*size.peakCores)
 	size.capacity = newest.computeCapacity(size.unlimitedCapacity)
 	size.isAssumed = newest.getCPULimit() == 0 && size.capacity == size.unlimitedCapacity
 	return size
 }
 
-// fetchHosts returns the pods as the series that a machine's exporter would have.
-func (c *cluster) fetchHosts(ctx context.Context) (*hostTable, error) {
-	if err := c.fetchSamples(ctx); err != nil {
-		return nil, err
+// measureWorkloads reads the pods' use and limits, and names and sizes the workloads.
+func (c *cluster) measureWorkloads(ctx context.Context) error {
+	if err := c.fetchCPU(ctx); err != nil {
+		return err
 	}
 	c.nameServices()
+	if err := cmp.Or(c.attachManifests(), c.fetchOtherLimits(ctx)); err != nil {
+		return err
+	}
 	for _, source := range c.workloads {
+		c.addStatedLimits(source)
 		source.size = source.measurePodSize()
 		lastSample := source.findLastSample()
 		source.currentPods = slices.DeleteFunc(slices.Clone(source.pods), func(p *pod) bool { return p.findLastSample(0) < lastSample })
+		for _, member := range source.pods {
+			c.noteRecordedStart(member)
+		}
+	}
+	return c.fetchMemory(ctx)
+}
+
+// fetchHosts returns the pods as the series that a machine's exporter would have.
+func (c *cluster) fetchHosts(ctx context.Context) (*hostTable, error) {
+	if err := c.measureWorkloads(ctx); err != nil {
+		return nil, err
 	}
 	table := newHostTable(c.server)
 	if err := table.fetchStaleSamples(ctx, `kube_pod_status_ready{condition="true",$selector}`, c.listPodNames()); err != nil {
@@ -403,7 +444,7 @@ func (c *cluster) addHost(table *hostTable, id objectID, name string, source *po
 	if table.byLabel[labels["pod"]] != nil {
 		return errors.New("several namespaces have a pod of that name; pass --qualify-names")
 	}
-	maps.Copy(labels, c.nodeLabels[source.node])
+	maps.Copy(labels, c.findOrAddNode(source.node).labels)
 	capacity := source.computeCapacity(size.unlimitedCapacity)
 	err := cmp.Or(table.addCPUSeries(c.buildStream(labels, source.usedCores, capacity)), table.addUpSeries(c.buildStream(labels, source.isReady, 1)))
 	source.usedCores, source.isReady = nil, nil
@@ -426,46 +467,4 @@ func (c *cluster) buildStream(labels model.Metric, values []float32, unit float6
 		}
 	}
 	return stream
-}
-
-// addFreeCapacity adds a spare for each further pod of the mean CPU request that the workloads' nodes could hold.
-func (c *cluster) addFreeCapacity(fleet *snapshot.Fleet) {
-	const millicoresPerCore = 1000
-	requestedMillicores := 0 // an integer, so that the order of the sum does not matter
-	var pods []*pod
-	for id, source := range c.workloads {
-		if id.kind != "DaemonSet" { // Its pods take no spares.
-			pods = append(pods, source.pods...)
-		}
-	}
-	if !slices.ContainsFunc(pods, func(source *pod) bool { return source.cpuRequest > 0 }) {
-		pods = c.listPods()
-	}
-	for _, source := range pods {
-		requestedMillicores += int(math.Round(source.cpuRequest * millicoresPerCore))
-	}
-	if requestedMillicores == 0 {
-		return
-	}
-	meanRequest := float64(requestedMillicores) / millicoresPerCore / float64(len(pods))
-	spareCounts, isCounted := make([]int, len(fleet.Zones)), map[model.LabelValue]bool{}
-	isTolerated, untoleratedKeys := c.findToleratedTaints(), map[string]bool{}
-	isUntolerated := func(current taint) bool {
-		if _, hasWorkload := isTolerated[current]; hasWorkload && !isTolerated[current] {
-			untoleratedKeys[string(current.key)] = true
-		}
-		return !isTolerated[current]
-	}
-	for _, service := range fleet.Services {
-		for _, slot := range service.Slots {
-			if node := c.nodesByHost[slot.Name]; !isCounted[node] && !slices.ContainsFunc(c.nodeTaints[node], isUntolerated) {
-				isCounted[node] = true
-				spareCounts[slot.Zone] += int(max(c.freeCores[node], 0) / meanRequest)
-			}
-		}
-	}
-	c.server.warnAboutNames("taints whose nodes give no spares, because some workloads may not tolerate them (see --selector)", slices.Collect(maps.Keys(untoleratedKeys)))
-	for zone, count := range spareCounts {
-		addZoneSpares(fleet, zone, min(count, len(c.pods)*maxSparePercent/100/len(spareCounts)), "free-capacity")
-	}
 }

@@ -243,7 +243,7 @@ func TestStartThatOutlastsItsProbesIsLiveBeforeReady(t *testing.T) {
 
 func TestIdlePodWithoutALimitHasAMinimalCapacity(t *testing.T) {
 	idle := &workload{}
-	idle.pods = []*pod{{workload: idle, cpuRequest: 0.01, usedCores: []float32{0.012}}}
+	idle.pods = []*pod{{workload: idle, cpuRequests: amounts{"app": 0.01}, usedCores: []float32{0.012}}}
 	testsupport.AssertEqual(t, "cores", idle.measurePodSize().capacity, 0.25)
 }
 

@@ -94,9 +94,7 @@ func TestKubernetesPresetFollowsPodLifecycles(t *testing.T) {
 }
 
 func TestTargetAboveCapacityIsKept(t *testing.T) {
-	settings, source := spec.Settings{}, workload{maxReplicas: 9, targetPercent: 150, size: podSize{request: 1, capacity: 1}}
-	testsupport.RequireNoError(t, source.addAutoscalerSettings(settings))
-	testsupport.AssertEqual(t, "target", settings["autoscaler.target_cpu"], "1.5")
+	testsupport.AssertEqual(t, "target", importAutoscaledPod(t, 1, 150).Config.Imported["web"]["autoscaler.target_cpu"], "1.5")
 }
 
 func TestKubernetesPresetNamesMissingAndRenamedSeries(t *testing.T) {

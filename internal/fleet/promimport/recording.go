@@ -17,8 +17,8 @@ type recording struct {
 	fleet    *snapshot.Fleet
 	settings settingsByService
 	defaults spec.Settings
-	// unmodelled holds the services of which each fact is true.
-	unmodelled map[unmodelledFact][]string
+	// findings holds the services of which each is true.
+	findings map[finding][]string
 	// hasPresetServiceQueries is set if a preset, not the user, gave Options.ServiceQueries.
 	hasPresetServiceQueries bool
 	// presetCalls is the source of Options.CallsQuery, or nil unless a preset gave it.
@@ -27,13 +27,13 @@ type recording struct {
 
 func fetchRecording(ctx context.Context, server *server) (r *recording, err error) {
 	options := server.options
-	r = &recording{server: server, settings: settingsByService{}, unmodelled: map[unmodelledFact][]string{}}
+	r = &recording{server: server, settings: settingsByService{}, findings: map[finding][]string{}}
 	if options.Preset == PresetKubernetes {
 		err = r.fetchKubernetes(ctx)
 	} else {
 		err = r.fetchMachines(ctx)
 	}
-	r.reportUnmodelled()
+	r.reportFindings()
 	if err == nil && options.Preset != "" {
 		err = r.detectRequestMetrics(ctx)
 	}

@@ -31,7 +31,7 @@ const (
 	initialRetryDelay = 500 * time.Millisecond
 	// responseGrace lets the server report its own timeout, after which the query can be split.
 	responseGrace    = 10 * time.Second
-	maxWarningCount  = 20
+	maxWarningCount  = 50
 	maxRedirectCount = 5
 )
 

@@ -23,12 +23,19 @@ type ServiceQueries struct {
 
 // findService returns the service that the first service label or callee label of a series names.
 func (r *recording) findService(labels model.Metric) (index int, found bool) {
-	for _, label := range r.listServiceLabels() {
-		if labels[model.LabelName(label)] != "" {
-			return r.fleet.FindService(r.server.getServiceName(labels, label))
-		}
+	if label := r.findServiceLabel(labels); label != "" {
+		return r.fleet.FindService(r.server.getServiceName(labels, label))
 	}
 	return 0, false
+}
+
+func (r *recording) findServiceLabel(labels model.Metric) string {
+	for _, label := range r.listServiceLabels() {
+		if labels[model.LabelName(label)] != "" {
+			return label
+		}
+	}
+	return ""
 }
 
 func (r *recording) listServiceLabels() []string {
@@ -55,16 +62,21 @@ func (r *recording) fetchServiceMetrics(ctx context.Context) error {
 	type point = snapshot.MetricsPoint
 	queries := r.server.options.ServiceQueries
 	points := map[serviceSample]*point{}
+	var rates revisionValues
 	for index, query := range []metricQuery{
 		{"--service-rate-query", queries.Rate, 1, 1e9, func(p *point) *spec.Ratio { return &p.RequestsPerSecond }},
 		{"--latency-p50-query", queries.LatencyP50, 1000, 1e6, func(p *point) *spec.Ratio { return &p.LatencyP50Millis }},
 		{"--latency-p99-query", queries.LatencyP99, 1000, 1e6, func(p *point) *spec.Ratio { return &p.LatencyP99Millis }},
 		{"--error-rate-query", queries.ErrorRate, 1, 1, func(p *point) *spec.Ratio { return &p.ErrorRate }},
 	} {
-		values, err := r.fetchMetric(ctx, query)
+		parts, err := r.fetchMetric(ctx, query)
 		if err != nil {
 			return err
 		}
+		if index == 0 {
+			rates = parts
+		}
+		values := mergeRevisionValues(parts, rates, index == 0)
 		for key, value := range values {
 			if index == 0 {
 				points[key] = &point{FirstSample: key.sample}
@@ -91,8 +103,25 @@ func (r *recording) fetchServiceMetrics(ctx context.Context) error {
 	return nil
 }
 
-func (r *recording) fetchMetric(ctx context.Context, query metricQuery) (map[serviceSample]spec.Ratio, error) {
+// revisionValues holds a metric under each name that the series have for a service, as for the revisions of a workload.
+type revisionValues map[serviceSample]amounts
+
+// mergeRevisionValues returns the sum of each service's values, or else their mean weighted by rates.
+func mergeRevisionValues(parts, rates revisionValues, isSum bool) map[serviceSample]spec.Ratio {
 	values := map[serviceSample]spec.Ratio{}
+	for key, byName := range parts {
+		if total := rates[key].computeSum(); !isSum && (len(byName) > 1 || len(rates[key]) > 1) {
+			for name := range byName {
+				byName[name] *= rates[key][name] / cmp.Or(total, 1)
+			}
+		}
+		values[key] = snapshot.RoundToRatio(byName.computeSum())
+	}
+	return values
+}
+
+func (r *recording) fetchMetric(ctx context.Context, query metricQuery) (revisionValues, error) {
+	values := revisionValues{}
 	if query.expression == "" {
 		return values, nil
 	}
@@ -102,13 +131,17 @@ func (r *recording) fetchMetric(ctx context.Context, query metricQuery) (map[ser
 			return nil
 		}
 		for sample, value := range r.server.listFiniteValues(stream) {
-			if _, isDuplicate := values[serviceSample{service, sample}]; isDuplicate {
+			key, name := serviceSample{service, sample}, stream.Metric[model.LabelName(r.findServiceLabel(stream.Metric))]
+			if _, isDuplicate := values[key][name]; isDuplicate {
 				return fmt.Errorf("service %q has several series; aggregate them by the service label", r.fleet.Services[service].Name)
 			}
 			if value < 0 || checkFraction(value/query.maximum) != nil {
 				return fmt.Errorf("value %v is outside the range 0 to %v", value, query.maximum)
 			}
-			values[serviceSample{service, sample}] = snapshot.RoundToRatio(min(value, query.maximum) * query.scale)
+			if values[key] == nil {
+				values[key] = amounts{}
+			}
+			values[key][name] = min(value, query.maximum) * query.scale
 		}
 		return nil
 	}

@@ -8,24 +8,29 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
-// unmodelledFact is something true of a service that rehearsals lack. key is one of spec's Unmodelled keys.
-type unmodelledFact struct{ key, description string }
+// finding is something true of a service that rehearsals lack. key is one of spec's Unmodelled keys, or empty for a mere warning.
+type finding struct{ key, description string }
 
 // addUnmodelled makes those edits of service unverified that depend on the behavior that key stands for.
 func (r *recording) addUnmodelled(service, key, description string) {
-	fact := unmodelledFact{key, description}
-	if services := r.unmodelled[fact]; len(services) == 0 || services[len(services)-1] != service {
-		r.unmodelled[fact] = append(services, service)
-	}
+	r.findings[finding{key, description}] = append(r.findings[finding{key, description}], service)
 }
 
-// reportUnmodelled turns the facts into settings and warnings.
-func (r *recording) reportUnmodelled() {
+// addWarnedService lists service in a warning.
+func (r *recording) addWarnedService(warning, service string) { r.addUnmodelled(service, "", warning) }
+
+// reportFindings turns the findings into settings and warnings.
+func (r *recording) reportFindings() {
 	descriptions := map[[2]string][]string{}
-	for fact, services := range r.unmodelled {
-		r.server.warnAboutNames(fmt.Sprintf("services whose dependent edits are unverified, because %s (%s)", fact.description, fact.key), services)
+	for current, services := range r.findings {
+		if current.key == "" {
+			r.server.warnAboutNames(current.description, services)
+			continue
+		}
+		r.server.warnAboutNames(fmt.Sprintf("services with %s, because %s", current.key, current.description), services)
 		for _, service := range services {
-			descriptions[[2]string{service, fact.key}] = append(descriptions[[2]string{service, fact.key}], fact.description)
+			id := [2]string{service, current.key}
+			descriptions[id] = append(descriptions[id], current.description)
 		}
 	}
 	for id, texts := range descriptions {

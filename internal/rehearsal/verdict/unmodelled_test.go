@@ -41,7 +41,7 @@ func TestOnlyEditsThatDependOnUnmodelledBehaviorAreUnverified(t *testing.T) {
 	} {
 		fleet := newShop(t, 12, 0.4, "{imported: {db: {"+test.imported+"}}}")
 		result := rehearseChange(t, fleet, parseChange(fleet, test.change), "no-fault")
-		if strings.Contains(fmt.Sprint(result.Unverified), "(unmodelled.") != test.isUnverified {
+		if strings.Contains(fmt.Sprint(result.Unverified), "set unmodelled.") != test.isUnverified {
 			t.Errorf("%+v: unverified is %+v", test, result.Unverified)
 		}
 	}

@@ -1,0 +1,153 @@
+package promimport
+
+import (
+	"cmp"
+	"maps"
+	"regexp"
+	"slices"
+
+	"github.com/prometheus/common/model"
+)
+
+const hashSuffix = `[0-9a-f]*[0-9][0-9a-f]{5,}|[0-9a-f]{5,}[0-9][0-9a-f]*|[bcdfghjklmnpqrstvwxz2456789]{8,10}`
+
+// The first group of each pattern is a name without its revision.
+var (
+	hashedNamePattern  = regexp.MustCompile(`^(.+)-(` + hashSuffix + `)$`)
+	revisedNamePattern = regexp.MustCompile(`^(.+?)-(` + hashSuffix + `|(v|r|rev|revision)?-?[0-9]+|blue|green)$`)
+	// templateNamePattern matches a ReplicaSet of a Deployment, and a ReplicationController of a DeploymentConfig.
+	templateNamePattern = regexp.MustCompile(`^(.+)-([0-9a-z]*[0-9][0-9a-z]*|[bcdfghjklmnpqrstvwxz]{6,10})$`)
+	knativeNamePattern  = regexp.MustCompile(`^(.+)-[0-9]{5}-deployment$`)
+)
+
+// usualOwnerKinds has the kinds that hold one revision of a pod template, with the kind that usually owns them.
+var usualOwnerKinds = map[model.LabelValue]model.LabelValue{"ReplicaSet": "Deployment", "ReplicationController": "DeploymentConfig"}
+
+// listOwnerQueries returns the queries for pods and their owners, in the order in which their samples must be added.
+func (c *cluster) listOwnerQueries() (queries []inventoryQuery) {
+	const ownerLabels, isController = "owner_kind, owner_name", `owner_is_controller!="false",`
+	for label, kind := range map[string]model.LabelValue{"replicaset": "ReplicaSet", "replicationcontroller": "ReplicationController", "deployment": "Deployment"} {
+		queries = append(queries, inventoryQuery{label, selectLatest("kube_"+label+"_owner", isController, label+", "+ownerLabels), func(labels model.Metric, _ float64) {
+			id, owner := workloadID{getObjectID(labels, model.LabelName(label)), kind}, getOwnerID(labels)
+			if owner.kind == "<none>" || owner.kind == "" {
+				owner = workloadID{}
+			}
+			c.owners[id] = cmp.Or(c.owners[id], owner) // An object may have been adopted.
+		}})
+	}
+	// A pod that is never restarted runs to completion, whatever owns it.
+	endingPods := map[[2]objectID]bool{}
+	getKey := func(labels model.Metric) [2]objectID {
+		return [2]objectID{getObjectID(labels, "pod"), getObjectID(labels, "uid")}
+	}
+	podLabels := "pod, uid, exported_namespace, exported_pod, " + clusterLabels + ", " + ownerLabels
+	addPod := func(labels model.Metric, _ float64) {
+		if endingPods[getKey(labels)] {
+			c.endingOwners = append(c.endingOwners, string(labels["owner_kind"]))
+		} else {
+			c.addPod(labels)
+		}
+	}
+	const hasOwner = `owner_kind!~"Job|Node|<none>|",`
+	return append(queries,
+		inventoryQuery{"pod", selectLatest("kube_pod_restart_policy", `type=~"Never|OnFailure",`, "pod, uid"), func(labels model.Metric, _ float64) {
+			endingPods[getKey(labels)] = true
+		}},
+		// Of several owners, the controller comes first.
+		inventoryQuery{"pod", selectLatest("kube_pod_owner", hasOwner+isController, podLabels), addPod},
+		inventoryQuery{"pod", selectLatest("kube_pod_owner", hasOwner+`owner_is_controller="false",`, podLabels), addPod},
+		inventoryQuery{"pod", selectLatest("kube_pod_labels", `label_serving_knative_dev_configuration!="",`, "pod, uid, label_serving_knative_dev_configuration"),
+			c.bindPods(func(p *pod, labels model.Metric, _ float64) {
+				p.workload.knativeName = string(labels["label_serving_knative_dev_configuration"])
+			})})
+}
+
+func getOwnerID(labels model.Metric) workloadID {
+	return workloadID{getObjectID(labels, "owner_name"), labels["owner_kind"]}
+}
+
+func (c *cluster) addPod(labels model.Metric) {
+	if len(c.findPods(labels)) > 0 {
+		return
+	}
+	podID, ownerID := getObjectID(labels, "pod"), getOwnerID(labels)
+	added := &pod{uid: labels["uid"], cpuLimits: amounts{}, cpuRequests: amounts{}, memoryLimits: amounts{}, ownLimits: amounts{}}
+	hasTemplateOwner := usualOwnerKinds[ownerID.kind] != "" && c.owners[ownerID] != workloadID{}
+	if usualOwnerKinds[ownerID.kind] != "" {
+		added.replicaSet, ownerID = labels["owner_name"], cmp.Or(c.owners[ownerID], ownerID)
+	}
+	owner := c.workloads[ownerID]
+	if owner == nil {
+		owner = &workload{id: ownerID, hasReplicaSets: hasTemplateOwner, containerUse: map[model.LabelValue][]containerUse{}, clusters: map[string]bool{}}
+		c.workloads[ownerID] = owner
+	}
+	if name := getClusterName(labels); name != "" {
+		owner.clusters[string(name)] = true
+	}
+	added.workload, c.pods[podID], owner.pods = owner, append(c.pods[podID], added), append(owner.pods, added)
+}
+
+// findOrigin returns the identity that a workload shares with its other revisions, which is its own if it has none.
+func (c *cluster) findOrigin(w *workload) (origin workloadID, isKnative bool) {
+	owner, hasOwnerSeries := c.owners[w.id]
+	origin = w.id
+	trimName := func(pattern *regexp.Regexp, name string) string { return pattern.ReplaceAllString(name, "$1") }
+	switch {
+	case w.knativeName != "" || w.id.kind == "Deployment" && knativeNamePattern.MatchString(w.id.Name):
+		origin.Name, isKnative = cmp.Or(w.knativeName, trimName(knativeNamePattern, w.id.Name)), true
+	case owner.kind == "Revision":
+		origin.Name, isKnative = trimName(revisedNamePattern, owner.Name), true
+	case usualOwnerKinds[w.id.kind] != "" && !hasOwnerSeries && templateNamePattern.MatchString(w.id.Name):
+		origin.Name, origin.kind = trimName(templateNamePattern, w.id.Name), usualOwnerKinds[w.id.kind]
+	case usualOwnerKinds[w.id.kind] != "" || owner.Name != "" && owner.Name != w.id.Name:
+		origin.Name = trimName(revisedNamePattern, w.id.Name)
+	case owner.Name != "" || !slices.Contains(builtInKinds, w.id.kind):
+		origin.Name = trimName(hashedNamePattern, w.id.Name)
+	}
+	return origin, isKnative
+}
+
+// builtInKinds are the workloads that usually have the name of their manifest.
+var builtInKinds = []model.LabelValue{"Deployment", "StatefulSet", "DaemonSet", "ReplicaSet", "ReplicationController", "Rollout", "DeploymentConfig"}
+
+// mergeRevisions makes one workload of those that have one origin, and indexes the workloads. It needs the pods' readiness.
+func (c *cluster) mergeRevisions() {
+	revisions, isKnative := map[workloadID][]*workload{}, map[workloadID]bool{}
+	for _, source := range c.listWorkloads() {
+		origin, isKnativeRevision := c.findOrigin(source)
+		revisions[origin], isKnative[origin] = append(revisions[origin], source), isKnative[origin] || isKnativeRevision
+	}
+	c.revisions, c.workloads = c.workloads, map[workloadID]*workload{}
+	for origin, members := range revisions {
+		// Workloads that run side by side throughout are shards, unless Knative splits traffic among them.
+		permanent := slices.DeleteFunc(slices.Clone(members), func(w *workload) bool {
+			return w.findLastSample() < c.server.window.SampleCount-1 || !slices.ContainsFunc(w.pods, func(p *pod) bool { return p.isReady[0] == 1 })
+		})
+		if len(permanent) > 1 && !isKnative[origin] && usualOwnerKinds[members[0].id.kind] != origin.kind {
+			for _, member := range members {
+				c.workloads[member.id] = member
+			}
+			continue
+		}
+		merged := members[0]
+		for _, member := range members[1:] {
+			for _, moved := range member.pods {
+				moved.workload = merged
+			}
+			maps.Copy(merged.clusters, member.clusters)
+			merged.pods, c.revisions[member.id] = append(merged.pods, member.pods...), merged
+		}
+		merged.hasReplicaSets = merged.hasReplicaSets || merged.id.kind != origin.kind
+		merged.id, merged.isKnative, c.workloads[origin] = origin, isKnative[origin], merged
+	}
+	for _, source := range c.listWorkloads() {
+		c.workloadsByName[source.id.objectID] = append(c.workloadsByName[source.id.objectID], source)
+	}
+}
+
+// listWorkloads returns the workloads in a constant order.
+func (c *cluster) listWorkloads() []*workload {
+	return slices.SortedFunc(maps.Values(c.workloads), func(a, b *workload) int {
+		return cmp.Or(cmp.Compare(a.id.Namespace, b.id.Namespace), cmp.Compare(a.id.Name, b.id.Name), cmp.Compare(a.id.kind, b.id.kind))
+	})
+}

@@ -1,0 +1,329 @@
+package promimport
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+	"sort"
+
+	"github.com/prometheus/common/model"
+	corev1 "k8s.io/api/core/v1"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+const zoneLabel = "label_topology_kubernetes_io_zone"
+
+// basicResources exist on every node, so one that a node's series lack is unknown instead of absent.
+var basicResources = []model.LabelValue{"cpu", "memory", "pods", "ephemeral_storage"}
+
+// conditionTaintPattern matches the taints of a failing or draining node, whose pods predate them.
+var conditionTaintPattern = regexp.MustCompile(`^(node\.(cloudprovider\.)?kubernetes\.io/|ToBeDeletedByClusterAutoscaler$|karpenter\.sh/disrupt)`)
+
+// scheduler computes how many more pods the nodes can hold at the end of the window.
+type scheduler struct {
+	*cluster
+	// usableNodes accept pods, and are of the pools in which the fleet has had some.
+	usableNodes []*usableNode
+	// demands has the workloads whose count of pods can change.
+	demands map[*workload]*demand
+}
+
+type usableNode struct {
+	*node
+	zone int
+	pool string
+	// freeByPriority caches computeFree.
+	freeByPriority map[int]resources
+}
+
+// demand describes one more pod of a workload.
+type demand struct {
+	request resources
+	// Pods below preemptionPriority yield to it.
+	priority, preemptionPriority int
+	// podCounts holds the workload's pods on each node.
+	podCounts map[*node]int64
+}
+
+func newScheduler(c *cluster, fleet *snapshot.Fleet) *scheduler {
+	s := &scheduler{cluster: c, demands: map[*workload]*demand{}}
+	for _, source := range c.workloads {
+		s.demands[source] = &demand{request: resources{"cpu": convertToUnits("cpu", source.size.request), "pods": 1}, podCounts: map[*node]int64{}}
+	}
+	for id, scheduled := range c.scheduledPods {
+		if scheduled.hasEnded || scheduled.node == "" {
+			continue
+		}
+		host := c.findOrAddNode(scheduled.node)
+		var newest *pod
+		if pods := c.pods[id]; len(pods) > 0 {
+			newest = pods[len(pods)-1]
+			scheduled.workload = newest.workload
+			s.demands[newest.workload].podCounts[host]++
+		}
+		host.pods, scheduled.total = append(host.pods, scheduled), scheduled.computeRequest()
+		class := c.findPriorityClass(scheduled)
+		scheduled.priority = cmp.Or(scheduled.priority, new(int(class.Value)))
+		if newest != nil && newest == newest.workload.size.newest {
+			target := s.demands[newest.workload]
+			target.request, target.priority, target.preemptionPriority = scheduled.total, *scheduled.priority, *scheduled.priority
+			if class.PreemptionPolicy != nil && *class.PreemptionPolicy == corev1.PreemptNever {
+				target.preemptionPriority = math.MinInt
+			}
+		}
+	}
+	s.addUsableNodes(fleet)
+	return s
+}
+
+// describePool returns equal texts for nodes that the metrics tell apart only by their names and zones.
+func (n *node) describePool() string {
+	labels := maps.Clone(n.labels)
+	for _, name := range []model.LabelName{zoneLabel, "label_kubernetes_io_hostname", "label_failure_domain_beta_kubernetes_io_zone"} {
+		delete(labels, name)
+	}
+	return fmt.Sprint(labels, n.allocatable["cpu"], slices.Sorted(maps.Keys(n.allocatable)))
+}
+
+func (s *scheduler) addUsableNodes(fleet *snapshot.Fleet) {
+	zonesByNode, zonesByLabel, isUsedPool := map[*node]int{}, map[model.LabelValue]int{}, map[string]bool{}
+	for _, service := range fleet.Services {
+		for _, slot := range service.Slots {
+			zonesByNode[s.findOrAddNode(s.nodesByHost[slot.Name])] = slot.Zone
+		}
+	}
+	for used, zone := range zonesByNode {
+		zonesByLabel[used.labels[zoneLabel]], isUsedPool[used.describePool()] = max(zone, zonesByLabel[used.labels[zoneLabel]]), true
+	}
+	delete(zonesByLabel, "")
+	for _, candidate := range s.nodes {
+		zone, isUsable := zonesByNode[candidate]
+		if !isUsable && isUsedPool[candidate.describePool()] {
+			zone, isUsable = zonesByLabel[candidate.labels[zoneLabel]]
+		}
+		if isUsable && candidate.acceptsPods() {
+			s.usableNodes = append(s.usableNodes, &usableNode{candidate, zone, candidate.describePool(), map[int]resources{}})
+		}
+	}
+}
+
+// computeFree returns what remains of the node once the pods below priority are preempted.
+func (n *usableNode) computeFree(priority int) resources {
+	if n.freeByPriority[priority] == nil {
+		free := maps.Clone(n.allocatable)
+		for _, scheduled := range n.pods {
+			// A DaemonSet's pod would return at once.
+			if *scheduled.priority >= priority || scheduled.workload != nil && scheduled.workload.id.kind == "DaemonSet" {
+				free.addResources(scheduled.total, -1)
+			}
+		}
+		maps.DeleteFunc(free, func(name model.LabelValue, _ int64) bool { _, isReported := n.allocatable[name]; return !isReported })
+		n.freeByPriority[priority] = free
+	}
+	return n.freeByPriority[priority]
+}
+
+// countFitting returns how many pods fit into free, if podCount of them together request total. isUnlimited says
+// which of the resources that free lacks set no limit.
+func countFitting(free, total resources, podCount int64, isUnlimited func(model.LabelValue) bool) int64 {
+	count := int64(math.MaxInt32)
+	for name, amount := range total {
+		if available, isKnown := free[name]; amount > 0 && (isKnown || !isUnlimited(name)) {
+			count = min(count, int64(float64(max(available, 0))*float64(podCount)/float64(amount)+1e-9))
+		}
+	}
+	return count
+}
+
+func isBasicResource(name model.LabelValue) bool { return slices.Contains(basicResources, name) }
+
+// listSpareTakers returns the workloads for which spares stand. It omits DaemonSets, and the placeholders that others
+// preempt, which have a negative priority or use no CPU.
+func (s *scheduler) listSpareTakers() []*workload {
+	takers := slices.DeleteFunc(s.listWorkloads(), func(w *workload) bool { return w.id.kind == "DaemonSet" })
+	if !slices.ContainsFunc(takers, func(w *workload) bool { return s.demands[w].request["cpu"] > 0 }) {
+		takers = s.listWorkloads()
+	}
+	highest := math.MinInt
+	for _, source := range takers {
+		if source.id.Namespace != "kube-system" {
+			highest = max(highest, s.demands[source].priority)
+		}
+	}
+	return slices.DeleteFunc(takers, func(w *workload) bool {
+		return s.demands[w].priority < highest && (s.demands[w].priority < 0 || w.size.peakCores < w.size.request/100)
+	})
+}
+
+// listToleratedTaints returns the taints under which the workload has had a pod.
+func (s *scheduler) listToleratedTaints(w *workload) map[taint]bool {
+	isTolerated := map[taint]bool{}
+	for _, member := range w.pods {
+		for _, current := range s.findOrAddNode(member.node).taints {
+			isTolerated[current] = !conditionTaintPattern.MatchString(string(current.key))
+		}
+	}
+	return isTolerated
+}
+
+// addSpares adds a spare for each further pod of the mean request that the nodes could hold. Any service can take a
+// spare, so a node counts only if all tolerate its taints, except the cluster's own and those whose nodes are all gone.
+func (s *scheduler) addSpares(fleet *snapshot.Fleet) {
+	takers, total, podCount, priority := s.listSpareTakers(), resources{}, int64(0), math.MaxInt
+	var tolerations []map[taint]bool
+	for _, source := range takers {
+		total.addResources(s.demands[source].request, int64(len(source.pods)))
+		podCount, priority = podCount+int64(len(source.pods)), min(priority, s.demands[source].priority)
+		hasKnownNode := slices.ContainsFunc(source.pods, func(member *pod) bool { return s.findOrAddNode(member.node).acceptsPods() })
+		if source.id.kind != "DaemonSet" && source.id.Namespace != "kube-system" && hasKnownNode {
+			tolerations = append(tolerations, s.listToleratedTaints(source))
+		}
+	}
+	maps.DeleteFunc(total, func(name model.LabelValue, _ int64) bool {
+		return !isBasicResource(name) && slices.ContainsFunc(takers, func(w *workload) bool { return s.demands[w].request[name] == 0 })
+	})
+	if total["cpu"] == 0 {
+		return
+	}
+	var untoleratedKeys []string
+	isUntolerated := func(current taint) bool {
+		return len(tolerations) == 0 || slices.ContainsFunc(tolerations, func(isTolerated map[taint]bool) bool { return !isTolerated[current] })
+	}
+	spareCounts := make([]int, len(fleet.Zones))
+	for _, candidate := range s.usableNodes {
+		if index := slices.IndexFunc(candidate.taints, isUntolerated); index >= 0 {
+			untoleratedKeys = append(untoleratedKeys, string(candidate.taints[index].key))
+		} else {
+			spareCounts[candidate.zone] += int(countFitting(candidate.computeFree(priority), total, podCount, isBasicResource))
+		}
+	}
+	s.server.warnAboutNames("taints whose nodes give no spares, because some workloads may not tolerate them (see --selector)", untoleratedKeys)
+	for zone, count := range spareCounts {
+		addZoneSpares(fleet, zone, min(count, len(s.pods)*maxSparePercent/100/len(spareCounts)), "free-capacity")
+	}
+}
+
+// listEligibleNodes returns the nodes that may take a pod of the workload. The exporter omits most labels of a node, so a
+// workload that selects nodes gets those of the pools in which it has run.
+func (s *scheduler) listEligibleNodes(w *workload) []*usableNode {
+	stated, isTolerated, isOwnPool := w.getStatedPod(), s.listToleratedTaints(w), map[string]bool{}
+	selectsNodes := len(stated.NodeSelector) > 0 ||
+		stated.Affinity != nil && stated.Affinity.NodeAffinity != nil && stated.Affinity.NodeAffinity.RequiredDuringSchedulingIgnoredDuringExecution != nil
+	for host := range s.demands[w].podCounts {
+		isOwnPool[host.describePool()] = true
+	}
+	return slices.DeleteFunc(slices.Clone(s.usableNodes), func(candidate *usableNode) bool {
+		contradictsLabel := false
+		for name, value := range stated.NodeSelector {
+			actual := candidate.labels["label_"+model.LabelName(formatResourceName(model.LabelValue(name)))]
+			contradictsLabel = contradictsLabel || actual != "" && string(actual) != value
+		}
+		return contradictsLabel || selectsNodes && !isOwnPool[candidate.pool] ||
+			slices.ContainsFunc(candidate.taints, func(current taint) bool { return !isTolerated[current] })
+	})
+}
+
+// listExclusiveTopologies returns the topology keys of which each value has at most one pod of the workload.
+func (w *workload) listExclusiveTopologies() (keys []string) {
+	stated := w.getStatedPod()
+	for _, container := range stated.Containers {
+		if slices.ContainsFunc(container.Ports, func(port corev1.ContainerPort) bool { return port.HostPort > 0 || stated.HostNetwork }) {
+			keys = append(keys, corev1.LabelHostname)
+		}
+	}
+	if stated.Affinity != nil && stated.Affinity.PodAntiAffinity != nil {
+		for _, term := range stated.Affinity.PodAntiAffinity.RequiredDuringSchedulingIgnoredDuringExecution {
+			keys = append(keys, term.TopologyKey)
+		}
+	}
+	return keys
+}
+
+// countFurtherPods returns how many more pods of the workload nodes can hold.
+func (s *scheduler) countFurtherPods(w *workload, nodes []*usableNode) (count int64) {
+	own, exclusiveKeys := s.demands[w], w.listExclusiveTopologies()
+	// A term is about other workloads if this one has several pods in one of its domains.
+	podsByZone := map[model.LabelValue]int64{}
+	for host, podCount := range own.podCounts {
+		podsByZone[host.labels[zoneLabel]] += podCount
+	}
+	hasSeveral := func(podCount int64) bool { return podCount > 1 }
+	isOnePerZone := slices.Contains(exclusiveKeys, corev1.LabelTopologyZone) && !slices.ContainsFunc(slices.Collect(maps.Values(podsByZone)), hasSeveral)
+	isOnePerNode := len(exclusiveKeys) > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(own.podCounts)), hasSeveral)
+	for _, candidate := range nodes {
+		fitting := countFitting(candidate.computeFree(own.preemptionPriority), own.request, 1, isBasicResource)
+		if isOnePerNode {
+			fitting = min(fitting, 1-own.podCounts[candidate.node])
+		}
+		if zone := candidate.labels[zoneLabel]; isOnePerZone {
+			fitting = min(fitting, 1-podsByZone[zone])
+			podsByZone[zone] += fitting
+		}
+		count += fitting
+	}
+	return count
+}
+
+// addPlacementSettings reports the limits of a workload's own pods, which may differ from the mean pod of a spare.
+func (s *scheduler) addPlacementSettings(w *workload, settings spec.Settings, spareCount int) {
+	own, nodes := s.demands[w], s.listEligibleNodes(w)
+	charge := maps.Clone(own.request)
+	for _, resource := range []model.LabelValue{"cpu", "memory"} {
+		charge["limits_"+resource] = convertToUnits(resource, w.size.newest.getLimit(resource))
+	}
+	furtherCount := countFitting(s.freeQuotas[w.id.Namespace], charge, 1, func(model.LabelValue) bool { return true })
+	canAddNodes := s.server.options.SparePercent > 0
+	if !canAddNodes {
+		furtherCount = min(furtherCount, s.countFurtherPods(w, nodes))
+	}
+	if w.id.kind != "DaemonSet" && furtherCount < int64(spareCount) {
+		settings[spec.UnmodelledHostLimitKey] = spec.EncodeValue(int64(len(w.currentPods)) + furtherCount)
+	}
+	if cpu := s.computeMaxRequest(w, nodes, "cpu", canAddNodes); cpu > 0 {
+		cores := (float64(cpu) - 1000*w.sumInjectedRequests()) / 1000
+		settings[spec.MaxCPURequestKey] = formatRatio(cores)
+	}
+	if bytes := s.computeMaxRequest(w, nodes, "memory", canAddNodes); bytes > 0 {
+		settings[spec.MaxMemoryRequestKey] = spec.EncodeValue(bytes)
+	}
+}
+
+// computeMaxRequest returns the highest request of a resource at which all current pods of a workload fit, or 0 if that is unknown.
+func (s *scheduler) computeMaxRequest(w *workload, nodes []*usableNode, resource model.LabelValue, canAddNodes bool) int64 {
+	own, podCount := s.demands[w], int64(len(w.currentPods))
+	var rooms []int64
+	for _, candidate := range nodes {
+		free, isKnown := candidate.computeFree(own.preemptionPriority)[resource]
+		if canAddNodes {
+			free, isKnown = candidate.computeFree(math.MaxInt)[resource] // A new node has only DaemonSets.
+		}
+		if !canAddNodes || w.id.kind == "DaemonSet" {
+			free += own.podCounts[candidate.node] * own.request[resource]
+		}
+		if isKnown && (w.id.kind != "DaemonSet" || own.podCounts[candidate.node] > 0) {
+			rooms = append(rooms, max(free, 0))
+		}
+	}
+	if len(rooms) == 0 {
+		return 0
+	}
+	slices.Sort(rooms)
+	switch rooms = rooms[max(len(rooms)-int(podCount), 0):]; {
+	case w.id.kind == "DaemonSet":
+		return max(rooms[0], own.request[resource])
+	case canAddNodes:
+		return max(rooms[len(rooms)-1], own.request[resource])
+	}
+	return max(own.request[resource], int64(sort.Search(int(rooms[len(rooms)-1]), func(index int) bool {
+		var count int64
+		for _, room := range rooms {
+			count += room / int64(index+1)
+		}
+		return count < podCount
+	})))
+}

@@ -1,0 +1,78 @@
+package promimport
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+func TestSparesRespectEveryLimitOfANode(t *testing.T) {
+	// The pods of web and db request one core each of the node's eight.
+	withSeries := func(series map[string]float64) func(clusterScrape) {
+		return func(s clusterScrape) {
+			s.addNode("n1", map[string]float64{"cpu": 8})
+			s.addPod(newSteadyPod("web-0", "StatefulSet/web", "n1", 1))
+			s.addPod(newSteadyPod("db-0", "StatefulSet/db", "n1", 1))
+			for name, value := range series {
+				s.addSeries(name, value)
+			}
+		}
+	}
+	const allocatable, request = "kube_node_status_allocatable,node=n1,resource=", "kube_pod_container_resource_requests,node=n1,container=app,resource="
+	const zone = ",label_topology_kubernetes_io_zone=a"
+	withPlaceholder := func(s clusterScrape) {
+		withSeries(nil)(s)
+		s.addPod(testPod{"", "pause-0", "StatefulSet/pause", "n1", 0.0001, 1, -10, 999, -1})
+	}
+	formatClass := func(name, fields string) string {
+		return "{apiVersion: scheduling.k8s.io/v1, kind: PriorityClass, metadata: {name: " + name + "}, " + fields + "}\n---\n"
+	}
+	placeholder := formatStatefulSet("pause", "priorityClassName: low") + formatClass("low", "value: -10")
+	checkSituations(t, map[string]situation{
+		"cpu":       {withSeries(nil), "", "6 spares, limit none, 7 cores"},
+		"memory":    {withSeries(map[string]float64{allocatable + "memory": 15e9, request + "memory,pod=web-0": 3e9, request + "memory,pod=db-0": 3e9}), "", "3 spares, limit none, 7 cores"},
+		"pod-count": {withSeries(map[string]float64{allocatable + "pods": 5, "kube_pod_info,pod=job,node=n1": 1}), "", "2 spares, limit none, 7 cores"},
+		"gpu":       {withSeries(map[string]float64{allocatable + "nvidia_com_gpu": 2, request + "nvidia_com_gpu,pod=web-0": 1}), "", "6 spares, limit 2, 7 cores"},
+		"large-init-container": {withSeries(map[string]float64{"kube_pod_init_container_resource_requests,pod=web-0,container=unpack,resource=cpu": 3}),
+			"", "2 spares, limit 2, 7 cores"},
+		"overhead":  {withSeries(map[string]float64{"kube_pod_overhead_cpu_cores,pod=db-0": 2}), "", "2 spares, limit none, 5 cores"},
+		"not-ready": {withSeries(map[string]float64{"kube_node_status_condition,node=n1,condition=Ready,status=true": 0}), "", "0 spares, limit none, unknown cores"},
+		"empty-node": {withSeries(map[string]float64{"kube_node_labels,node=n2" + zone: 1, "kube_node_status_allocatable,node=n2,resource=cpu": 8}),
+			"", "14 spares, limit none, 8 cores"},
+		"other-pool": {withSeries(map[string]float64{"kube_node_labels,node=n2,label_pool=b" + zone: 1, "kube_node_status_allocatable,node=n2,resource=cpu": 8}),
+			"", "6 spares, limit none, 7 cores"},
+		"quota": {withSeries(map[string]float64{
+			"kube_resourcequota,resourcequota=a,resource=limits.cpu,type=hard": 4, "kube_resourcequota,resourcequota=a,resource=limits.cpu,type=used": 2,
+		}), "", "6 spares, limit 3, 7 cores"},
+		"anti-affinity": {withSeries(nil), formatStatefulSet("web",
+			"affinity: {podAntiAffinity: {requiredDuringSchedulingIgnoredDuringExecution: [{topologyKey: kubernetes.io/hostname}]}}"), "6 spares, limit 1, 7 cores"},
+		"equal-priority": {withPlaceholder, "", "5 spares, limit none, 6 cores"},
+		"placeholder":    {withPlaceholder, placeholder, "6 spares, limit none, 7 cores"},
+		"no-preemption": {withPlaceholder, placeholder + formatStatefulSet("web", "priorityClassName: polite") + formatClass("polite", "value: 5, preemptionPolicy: Never"),
+			"6 spares, limit 6, 6 cores"},
+		"priority-in-scheduler": {withSeries(map[string]float64{"kube_pod_info,pod=batch,node=n1": 1, "kube_pod_resource_request,pod=batch,resource=cpu,priority=-1": 6}),
+			"", "6 spares, limit none, 7 cores"},
+	}, func(fleet *snapshot.Snapshot) string {
+		web := fleet.Config.Imported["web"]
+		return fmt.Sprintf("%d spares, limit %s, %s cores", len(fleet.Spares), cmp.Or(web[spec.UnmodelledHostLimitKey], "none"), cmp.Or(web[spec.MaxCPURequestKey], "unknown"))
+	})
+}
+
+func TestLargestRequestLetsAllPodsFit(t *testing.T) {
+	withPods := func(kind string, podCount int) func(clusterScrape) {
+		return func(s clusterScrape) {
+			for index := range podCount {
+				s.addNode(fmt.Sprint("n", index%2), map[string]float64{"cpu": float64(8 + 4*(index%2)), "memory": 900})
+				s.addPod(newSteadyPod(fmt.Sprint("web-", index), kind+"/web", fmt.Sprint("n", index%2), 1))
+			}
+		}
+	}
+	checkSituations(t, map[string]situation{
+		"two": {withPods("StatefulSet", 2), "", "8 900"}, "five": {withPods("StatefulSet", 5), "", "4 300"}, "daemon": {withPods("DaemonSet", 2), "", "8 900"},
+	}, func(fleet *snapshot.Snapshot) string {
+		return fmt.Sprintf("%s %s", fleet.Config.Imported["web"][spec.MaxCPURequestKey], fleet.Config.Imported["web"][spec.MaxMemoryRequestKey])
+	})
+}
