@@ -27,6 +27,9 @@ func newApproveCommand() *cobra.Command {
 			return cluster.ApproveRehearsal(ctx, arguments[0], reason)
 		}, func(output io.Writer, approval api.Approval) {
 			fmt.Fprintf(output, "Approved one start until %s.\n", approval.ExpiresAt.Format(time.RFC3339))
+			if len(approval.UnmonitoredServices) > 0 {
+				fmt.Fprintf(output, "Its stages may pass without request signals of %s.\n", strings.Join(approval.UnmonitoredServices, ", "))
+			}
 			if len(approval.DriftedServices) > 0 {
 				fmt.Fprintf(output, "It may push over the drift of %s.\n", strings.Join(approval.DriftedServices, ", "))
 			}

@@ -103,6 +103,7 @@ func (a *startAttempt) listApprovalScope(view *ledger.View, recording *rollout.R
 	}
 	addLines("Harm to ", report.ListAcceptances(a.change.Accept, verdicts)...)
 	addLines("An unverified key of ", report.ListUnverified(unverified)...)
+	addLines("Stages without request signals of ", a.start.Definition.UnmonitoredServices...)
 	directory := a.newHostDirectory(view, recording)
 	for _, service := range slices.Sorted(maps.Keys(a.start.Drift)) {
 		var differences api.HostDifferences

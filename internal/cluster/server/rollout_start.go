@@ -203,6 +203,8 @@ func (a *startAttempt) resolveStart(ctx context.Context) (*rollout.Recording, er
 		return nil, api.Errorf(api.CodeGateRefused, "the config has changed since rehearsal %s: %v; rehearse the change again", a.request.Rehearsal, err)
 	}
 	a.start.CommittedRevision = pinned.revision
+	// signalPolicy stays nil while the ledger cannot store UnmonitoredServices.
+	var signalPolicy *decodedPolicy
 	err = a.readLedger(ctx, func(view *ledger.View) error {
 		for index := range edits {
 			if err := unsealEdit(view, &edits[index].Setting); err != nil {
@@ -221,8 +223,14 @@ func (a *startAttempt) resolveStart(ctx context.Context) (*rollout.Recording, er
 		if err = cmp.Or(err, a.checkNotRepeated(view), checkControllerZones(view, &pinned.Config, a.start.Edits)); err != nil {
 			return err
 		}
+		if view.HasVersion4() {
+			signalPolicy = policy
+		}
 		return supervisor.DefineRollout(&a.start, a.change, pinned.Snapshot, &policy.Policy)
 	})
+	if err == nil && signalPolicy != nil {
+		a.start.Definition.UnmonitoredServices = a.hub.ListUnmonitoredServices(ctx, &signalPolicy.Policy, a.start.Definition.Services)
+	}
 	return recording, err
 }
 
@@ -312,6 +320,7 @@ func (l *leaderState) approveRehearsal(r *http.Request) (api.Approval, error) {
 	approval := rollout.Approval{
 		Rehearsal: a.request.Rehearsal, Reason: request.Reason, ApprovedBy: getCaller(r).Name,
 		ExpiresAt: time.Now().Add(approvalLifetime).UTC(), DriftedServices: driftedServices,
+		UnmonitoredServices: a.start.Definition.UnmonitoredServices,
 	}
 	err = l.callLedger(r.Context(), func(ctx context.Context) (err error) {
 		approval, err = l.ledger.ApproveChange(ctx, getRequestID(r), a.start.ApprovalKey, approval)

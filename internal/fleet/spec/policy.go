@@ -3,6 +3,8 @@ package spec
 import (
 	"fmt"
 	"net/url"
+	"path"
+	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v4"
@@ -21,13 +23,25 @@ type Policy struct {
 	Scenarios         []Scenario `json:"scenarios,omitempty"` // empty: the built-in scenarios
 }
 
-// Signals names the PromQL queries that live stages read. Each query returns one series per host.
+// Signals names the PromQL queries that live stages read. ErrorRate and RequestsPerSecond return series of hosts.
 type Signals struct {
 	Prometheus        string `json:"prometheus"` // base URL
 	ErrorRate         string `json:"error_rate,omitempty"`
 	RequestsPerSecond string `json:"requests_per_second,omitempty"`
 	// HostLabel is the label that holds the host's name. If it is empty, the reader looks for one.
 	HostLabel string `json:"host_label,omitempty"`
+	// DesiredHosts returns the size that each autoscaler requests, with the service's name in the label `service`.
+	DesiredHosts string `json:"desired_hosts,omitempty"`
+	// ExemptServices holds the names of the services that need no series, or patterns in the syntax of path.Match.
+	ExemptServices []string `json:"exempt_services,omitempty"`
+}
+
+// RequiresSeries reports whether the stages of service need series of its requests. s may be nil.
+func (s *Signals) RequiresSeries(service string) bool {
+	return s != nil && s.ErrorRate+s.RequestsPerSecond != "" && !slices.ContainsFunc(s.ExemptServices, func(pattern string) bool {
+		isMatch, _ := path.Match(pattern, service) // parseServicePattern has checked the syntax.
+		return isMatch || pattern == service
+	})
 }
 
 // NewDefaultPolicy returns the policy of a cluster on which none was applied.
@@ -44,7 +58,7 @@ func (p *Policy) CountServiceBudget(serviceHostCount int) int {
 }
 
 // LoadPolicy reads a policy file.
-func LoadPolicy(path string) (Policy, error) { return loadDocument(path, ParsePolicy) }
+func LoadPolicy(file string) (Policy, error) { return loadDocument(file, ParsePolicy) }
 
 // ParsePolicy parses a policy in YAML or JSON. Omitted fields take their defaults.
 func ParsePolicy(file string, data []byte) (Policy, error) {
@@ -80,11 +94,26 @@ func (d *decoder) readSignals(name string, node *yaml.Node) *Signals {
 		"error_rate":          bindScalar(d, &signals.ErrorRate, parseText),
 		"requests_per_second": bindScalar(d, &signals.RequestsPerSecond, parseText),
 		"host_label":          bindScalar(d, &signals.HostLabel, parseName),
+		"desired_hosts":       bindScalar(d, &signals.DesiredHosts, parseText),
+		"exempt_services": func(name string, node *yaml.Node) {
+			signals.ExemptServices = readList(d, name, node, maxExemptServiceCount, func(item *yaml.Node) string {
+				return readScalar(d, name, item, parseServicePattern)
+			})
+		},
 	}, "prometheus")
-	if signals.ErrorRate == "" && signals.RequestsPerSecond == "" {
-		d.failf(node, "%s needs a query in error_rate or requests_per_second", name)
+	if signals.ErrorRate+signals.RequestsPerSecond+signals.DesiredHosts == "" {
+		d.failf(node, "%s needs a query in error_rate, requests_per_second or desired_hosts", name)
 	}
 	return signals
+}
+
+const maxExemptServiceCount = 10_000
+
+func parseServicePattern(text string) (string, error) {
+	if _, err := path.Match(text, ""); err != nil {
+		return "", fmt.Errorf("%q is neither a name nor a pattern such as \"batch-*\"", text)
+	}
+	return parseFleetName(text)
 }
 
 func parseHTTPURL(text string) (string, error) {

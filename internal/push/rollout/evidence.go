@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -16,6 +17,9 @@ const (
 	MinStartupMillis = 2000
 	minCPUMillicores = 20
 )
+
+// sampleTimeout is how long after its bake a stage waits for the next scrape of its hosts.
+const sampleTimeout = 2 * spec.Minute
 
 // Measurement is the worst result of one check of the current stage.
 type Measurement struct {
@@ -40,6 +44,8 @@ type assessment struct {
 	// isProven is true if at least half of the hosts that got the value are healthy with it, in the
 	// current stage and in all stages together.
 	isProven bool
+	// unmonitoredService is the first service for which health.SampleCoverage.IsMissing is true, or "".
+	unmonitoredService string
 	// knownHosts holds, by name, the hosts of a catch-up stage that are known to be healthy, failing or down.
 	knownHosts map[string]health.Host
 	// excessLosses is Absences.Excess of the next stage.
@@ -66,9 +72,12 @@ type evidenceBuilder struct {
 	latestTested stageEvidence
 	// latestRemaining is the same without the hosts that have shut down and left the recording.
 	latestRemaining stageEvidence
+	// unsampled holds the healthy hosts of the current stage that are no evidence, because their series lack current samples.
+	unsampled hostSet
 	// These become those of the assessment.
-	knownHosts   map[string]health.Host
-	excessLosses map[string]spec.Ratio
+	unmonitoredService string
+	knownHosts         map[string]health.Host
+	excessLosses       map[string]spec.Ratio
 }
 
 // stageEvidence counts the updated hosts of the stage with the given index.
@@ -143,6 +152,10 @@ func (b *evidenceBuilder) assessStage(watched []*serviceInventory, confirmedCoun
 	}
 	result := assessment{Judgment: health.JudgeStage(b.stage, evidence), stage: b.stage, knownHosts: b.knownHosts, watched: watched, evidence: evidence}
 	result.suspects, result.excessLosses = encodeSuspects(result.Suspects, watched), b.excessLosses
+	result.unmonitoredService = b.unmonitoredService
+	if result.Cause == health.CheckEvidence && result.Decision > health.DecisionPass && b.unsampled.count > 0 && b.stage.Elapsed < b.stage.Bake+sampleTimeout {
+		result.Decision = health.DecisionPause
+	}
 	if b.stage.IsRepeat && b.hasUnresolvedDoubt() {
 		b.scaledDownCount = 0
 	}
@@ -175,11 +188,6 @@ func (b *evidenceBuilder) assessStage(watched []*serviceInventory, confirmedCoun
 func (b *evidenceBuilder) addService(evidence *health.Evidence, service *serviceInventory) {
 	limits := b.Limits.Services[service.name]
 	evidence.Limits, evidence.IsCaller = limits.Limits, !service.hasListedHost
-	// A service of which no host has a series does not export the signals.
-	needsErrorRate := b.Signals != nil && (b.Signals.Err != nil || slices.ContainsFunc(service.hosts, func(host observedHost) bool {
-		_, hasSeries := b.Signals.ErrorRates[host.record.Name]
-		return hasSeries
-	}))
 	if evidence.IsCaller && b.Signals != nil {
 		for _, member := range b.Recording.ListMembers(service.name) {
 			if b.Agents.ByName[member.Name] == nil {
@@ -198,6 +206,7 @@ func (b *evidenceBuilder) addService(evidence *health.Evidence, service *service
 	}
 	b.deferSharedRestarts(service)
 	b.dropDisturbedControls(service)
+	b.requireSamples(service)
 	scaledDown := b.assessTurnover(evidence, service)
 	for index, entry := range b.entries {
 		host, member := &service.hosts[index], &b.turnover.Members[index]
@@ -215,9 +224,6 @@ func (b *evidenceBuilder) addService(evidence *health.Evidence, service *service
 		if evidence.IsCaller {
 			entry.Cohort = health.CohortEarlier
 		}
-		if entry.Cohort == health.CohortStage && entry.State == health.StateHealthy && needsErrorRate && !entry.ErrorRate.IsKnown {
-			entry.State = health.StateUnknown
-		}
 		isLost := entry.State == health.StateLost || entry.State == health.StateReimaged
 		if b.Rollout.HasEnded() && entry.Cohort == health.CohortStage && !isLost && entry.State != health.StateUnknown {
 			b.knownHosts[host.record.Name] = entry
@@ -231,6 +237,37 @@ func (b *evidenceBuilder) addService(evidence *health.Evidence, service *service
 		if !isLost || isRecentLoss && (!isScaledDown || entry.Cohort != health.CohortEarlier) {
 			evidence.AddHost(entry, b.stage.Bake)
 		}
+	}
+}
+
+// requireSamples takes the evidence from the stage's hosts that have no error rate, and sets unsampled and unmonitoredService.
+func (b *evidenceBuilder) requireSamples(service *serviceInventory) {
+	_, isApproved := slices.BinarySearch(b.Rollout.UnmonitoredServices, service.name)
+	if !b.Policy.Signals.RequiresSeries(service.name) || isApproved || !service.hasListedHost {
+		return
+	}
+	// A service without any series waits for them. That is no reason to reverse.
+	hasSeries := b.Signals.Err != nil || slices.ContainsFunc(service.hosts, func(host observedHost) bool {
+		_, found := b.Signals.ErrorRates[host.record.Name]
+		return found
+	})
+	var coverage health.SampleCoverage
+	for index := range b.entries {
+		entry, name := &b.entries[index], service.hosts[index].record.Name
+		if entry.State != health.StateHealthy {
+			continue
+		}
+		_, hasSamples := b.Signals.ErrorRates[name]
+		hasSamples = hasSamples && !b.Signals.IsMissing[name]
+		coverage.AddHost(entry.Cohort, hasSamples)
+		if entry.Cohort == health.CohortStage && hasSeries && !entry.ErrorRate.IsKnown {
+			if entry.State = health.StateUnknown; !hasSamples && b.Signals.Err == nil {
+				b.unsampled.addHost(name, "")
+			}
+		}
+	}
+	if coverage.IsMissing() {
+		b.unmonitoredService = cmp.Or(b.unmonitoredService, service.name)
 	}
 }
 
@@ -327,7 +364,8 @@ func (b *evidenceBuilder) describeHost(host *observedHost, limits *ServiceLimits
 		}
 		return entry
 	}
-	if report == nil || report.GetClockMillis() < b.answeredAt || entry.Cohort != health.CohortOther && !record.IsUpdated {
+	// A report from the future answers a survey from before a restore.
+	if report == nil || report.GetClockMillis() < b.answeredAt || report.GetClockMillis() > b.now || entry.Cohort != health.CohortOther && !record.IsUpdated {
 		return entry
 	}
 	entry.FailingFor, entry.RestartCount = spec.Duration(report.GetFailingMillis()), int(report.GetRestartCount())
@@ -405,6 +443,9 @@ func (b *evidenceBuilder) describeCause(check health.Check, measurement Measurem
 	}
 	if b.broken.count > 0 {
 		text += fmt.Sprintf("; the config file is unusable on %v", b.broken)
+	}
+	if b.unsampled.count > 0 {
+		text += fmt.Sprintf("; the policy's signals have no current sample of %v", b.unsampled)
 	}
 	if b.Signals != nil && b.Signals.Err != nil {
 		text += fmt.Sprintf("; the policy's signals are missing: %v", b.Signals.Err)

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -30,6 +31,8 @@ type testFleet struct {
 	// A frozen host stays connected and answers no survey. While isCutOff is true, no permit arrives.
 	isFrozen map[string]bool
 	isCutOff bool
+	// While isStoreHung is true, Signals is not read again.
+	isStoreHung bool
 	// isStopped becomes Agents.IsStopped.
 	isStopped map[string]bool
 	// onApply is called for each host that applies a forward stage.
@@ -79,6 +82,12 @@ func (f *testFleet) runFor(seconds int) string {
 		f.Agents.IsStopped = f.isStopped
 		for _, agent := range f.agents {
 			f.Agents.AddAgent(agent)
+		}
+		if f.Signals != nil {
+			f.Policy.Signals = cmp.Or(f.Policy.Signals, &spec.Signals{ErrorRate: "errors"})
+			if !f.isStoreHung {
+				f.Signals.ReadAt = f.planner.GetSignalWindow(&f.Observation).Now
+			}
 		}
 		f.Lifecycles, _ = f.Lifecycles.ObserveAgents(f.Agents, f.Recording.ID, 0)
 		// Every second has a new recording.

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/health"
 )
@@ -99,16 +100,25 @@ type ServiceLimits struct {
 	Callers []string
 }
 
-// Signals holds the results of the policy's queries.
+// Signals holds the results of the policy's queries. signals.Result describes its maps.
 type Signals struct {
-	// ErrorRates has an entry for each host with a series, before the rollout or now. A host that
-	// serves no request has one that is not known.
-	ErrorRates map[string]health.Reading
-	// DesiredSizes is keyed by service.
+	// ReadAt is SignalWindow.Now of the reading.
+	ReadAt       controller.Millis
+	ErrorRates   map[string]health.Reading
+	IsMissing    map[string]bool
 	DesiredSizes map[string]health.DesiredSize
-	// Err is set if the queries have no result.
+	// Err is set if a query has no complete result.
 	Err error
 }
+
+// SignalWindow holds the times, on the rollout's clock, that a reading of the signals depends on.
+type SignalWindow struct {
+	StageStartedAt, AppliedAt, Now controller.Millis
+	Bake                           spec.Duration
+}
+
+// IsBakeOver reports whether the reading can be the stage's last.
+func (w SignalWindow) IsBakeOver() bool { return spec.Duration(w.Now-w.AppliedAt) >= w.Bake }
 
 // ValidatePresence checks the names and the size of a presence that comes from an agent.
 func ValidatePresence(presence *twinv1.HostPresence) error {

@@ -13,7 +13,6 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/health"
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 // newFleetWithFailedCatchUp returns a complete rollout that 8 hosts have missed, and the host that has failed in its first catch-up stage.
@@ -90,13 +89,6 @@ func TestResumeOfACatchUpCoversOnlyItsFailedStage(t *testing.T) {
 	f.expectRun(30, "699s stage 1", "recovery")
 	f.Rollout.ResumedStageCount = f.Rollout.CountStages()
 	f.expectRun(600, "820s stage 1", "recovery")
-}
-
-func TestServiceWithoutSeriesGivesNoEvidence(t *testing.T) {
-	f := newTestFleet(t, 6)
-	f.Signals = &Signals{ErrorRates: map[string]health.Reading{"other0": {IsKnown: true}}}
-	transcript := f.runFor(1000)
-	knownbug.Expect(t, "service-without-series-has-no-error-check", f.Rollout.HasEnded() && !f.Rollout.IsReversing, transcript)
 }
 
 func TestErrorsOfACallerWithoutAgentsReverseTheRollout(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/health"
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 // disconnectStages disconnects the hosts of the stages before endStage.
@@ -199,14 +199,44 @@ func TestFixThatHealsNoHostReachesNoHealthyOne(t *testing.T) {
 	}
 }
 
+// setDesiredSizes gives the policy only a query for desired sizes. Each service's has fallen from 12 by its number in decreases.
+func (f *testFleet) setDesiredSizes(decreases map[string]int) {
+	f.Policy.Signals, f.Signals = &spec.Signals{DesiredHosts: "desired"}, &Signals{DesiredSizes: map[string]health.DesiredSize{}}
+	for _, service := range f.Rollout.Services {
+		f.Signals.DesiredSizes[service] = health.DesiredSize{IsKnown: true, Minimum: 12 - decreases[service], Decrease: decreases[service]}
+	}
+}
+
+// countRemovedHosts returns the numbers of listed hosts without an agent, by service.
+func (f *testFleet) countRemovedHosts() map[string]int {
+	counts := map[string]int{}
+	for name, record := range f.Records {
+		if f.agents[name] == nil {
+			counts[record.Service]++
+		}
+	}
+	return counts
+}
+
 func TestScaleDownOfTheLastStageReversesNothing(t *testing.T) {
-	f := newTestFleet(t, 6, 6, 6, 5, 1)
-	f.runFor(500)
-	outdatedRecording := f.Recording
-	f.removeHosts("scale-down", func(record HostRecord) bool { return record.Stage == 4 })
-	f.Recording = outdatedRecording
-	f.runFor(400)
-	knownbug.Expect(t, "scale-down-of-last-stage-reverses-rollout", f.Rollout.IsReversing, f.Rollout.Reason)
+	for _, cause := range []string{"scale-down", "hang"} {
+		for _, isScaleUpNext := range []bool{false, true} {
+			f := newTestFleet(t, 6, 6, 6, 5, 1)
+			f.runFor(500)
+			outdatedRecording := f.Recording
+			f.removeHosts(cause, func(record HostRecord) bool { return record.Stage == 4 })
+			f.Recording = outdatedRecording
+			f.setDesiredSizes(f.countRemovedHosts())
+			for service := range f.countRemovedHosts() {
+				if isScaleUpNext {
+					f.connectHost(service, 12)
+					f.failHost(service+"12", false)
+				}
+			}
+			f.runFor(400)
+			testsupport.AssertEqual(t, cause+": IsReversing and HasEnded", []bool{f.Rollout.IsReversing, f.Rollout.HasEnded()}, []bool{cause == "hang", true})
+		}
+	}
 }
 
 func TestScaleDownOfARepeatedStageExcusesOnlyAnotherScaleDown(t *testing.T) {
@@ -412,9 +442,13 @@ func TestEvictionOfAllEarlierHostsReversesTheLastStage(t *testing.T) {
 }
 
 func TestEvictionsInAllStagesReverseTheLastOne(t *testing.T) {
-	f := newTestFleet(t, 6)
-	f.runFor(400)
-	f.removeHosts("scale-down", func(record HostRecord) bool { return record.Zone != "0" })
-	f.runFor(400)
-	knownbug.Expect(t, "last-evictions-equal-scale-down", !f.Rollout.IsReversing, "16 of 24 hosts were evicted without replacements")
+	// Each service loses 8 hosts.
+	for decrease, expected := range map[int]bool{0: true, 1: true, 8: false} {
+		f := newTestFleet(t, 6)
+		f.runFor(400)
+		f.removeHosts("scale-down", func(record HostRecord) bool { return record.Zone != "0" })
+		f.setDesiredSizes(map[string]int{"api": decrease, "web": decrease})
+		f.runFor(400)
+		testsupport.AssertEqual(t, fmt.Sprint("IsReversing with a desired decrease of ", decrease), f.Rollout.IsReversing, expected)
+	}
 }

@@ -33,6 +33,8 @@ type Definition struct {
 	AcceptedServices []string `json:"accepted_services,omitempty"`
 	// IsUnmodelled is true if the change has only opaque and inert keys. It is false before ledger version 3.
 	IsUnmodelled bool `json:"unmodelled,omitempty"`
+	// UnmonitoredServices holds the sorted services whose stages an approval lets pass without the policy's signals. It is empty before ledger version 4.
+	UnmonitoredServices []string `json:"unmonitored_services,omitempty"`
 	// Services and Keys are sorted.
 	Services []string `json:"services"`
 	Keys     []string `json:"keys"`
@@ -143,6 +145,8 @@ type Approval struct {
 	ExpiresAt  time.Time `json:"expires_at"`
 	// DriftedServices holds the services whose drift the operator knew of, sorted.
 	DriftedServices []string `json:"drifted_services,omitempty"`
+	// UnmonitoredServices holds the services that the operator knew to have no series, sorted. It is empty before ledger version 4.
+	UnmonitoredServices []string `json:"unmonitored_services,omitempty"`
 }
 
 // StageFailure records that the next stage failed its rehearsal.

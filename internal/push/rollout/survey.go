@@ -40,7 +40,15 @@ func (p *Planner) TakeSurvey() *twinv1.Invitation {
 	return survey
 }
 
-// assessStage judges the current forward stage.
+// GetSignalWindow returns the times for a reading of the signals as of the last planning step, which had observation.
+func (p *Planner) GetSignalWindow(observation *Observation) SignalWindow {
+	return SignalWindow{
+		StageStartedAt: p.checkpoint.StageStartedAt, AppliedAt: p.checkpoint.AppliedAt, Now: p.checkpoint.Now,
+		Bake: max(observation.Rollout.GetCurrentBake(observation.Policy), spec.Millisecond),
+	}
+}
+
+// assessStage judges the current forward stage, as of the older of the last answered survey and the last reading of the signals.
 func (p *Planner) assessStage(hosts *hostInventory) assessment {
 	checkpoint, watched := &p.checkpoint, hosts.listWatchedServices()
 	bake := hosts.Rollout.GetCurrentBake(hosts.Policy)
@@ -48,8 +56,12 @@ func (p *Planner) assessStage(hosts *hostInventory) assessment {
 	p.scheduleSurvey(hosts.Rollout, watched, int64(bake))
 	builder := evidenceBuilder{hostInventory: hosts, now: checkpoint.Now, answeredAt: p.surveys.answeredAt, lifecycleClock: checkpoint.LifecycleClock}
 	builder.stageAge = checkpoint.Now - checkpoint.StageStartedAt
+	judgedAt := p.surveys.answeredAt
+	if hosts.Signals != nil {
+		judgedAt = min(judgedAt, hosts.Signals.ReadAt)
+	}
 	builder.stage = health.Stage{
-		Elapsed: spec.Duration(p.surveys.answeredAt - checkpoint.AppliedAt), Bake: max(bake, spec.Millisecond),
+		Elapsed: spec.Duration(judgedAt - checkpoint.AppliedAt), Bake: max(bake, spec.Millisecond),
 		IsRepeat: checkpoint.IsRepeat && hosts.stoppedCount == 0, Suspects: decodeSuspects(checkpoint.Suspects, watched),
 	}
 	result := builder.assessStage(watched, checkpoint.ConfirmedCount)

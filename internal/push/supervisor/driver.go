@@ -39,8 +39,10 @@ type driver struct {
 	limits         atomic.Pointer[loadedLimits]
 	signals        atomic.Pointer[rollout.Signals]
 	cpuCorrections atomic.Pointer[map[string]rollout.CPUCorrection]
-	// limitsRequests triggers loadLimits before its interval ends.
-	limitsRequests chan struct{}
+	// signalWindow is nil until the first step.
+	signalWindow atomic.Pointer[timedSignalWindow]
+	// limitsRequests and signalRequests trigger loadLimits and loadSignals before their intervals end.
+	limitsRequests, signalRequests chan struct{}
 
 	planner *rollout.Planner
 	// The times are monotonic readings.
@@ -58,7 +60,7 @@ type loadedLimits struct {
 func newDriver(supervisor *Supervisor, first *rollout.Observation) *driver {
 	now := time.Now()
 	d := &driver{supervisor: supervisor, observations: make(chan *rollout.Observation, 1), startedAt: now, steppedAt: now, savedAt: now}
-	d.limitsRequests = make(chan struct{}, 1)
+	d.limitsRequests, d.signalRequests = make(chan struct{}, 1), make(chan struct{}, 1)
 	d.limits.Store(&loadedLimits{})
 	d.signals.Store(&rollout.Signals{Err: errors.New("Prometheus has not answered yet")}) //nolint:staticcheck // A proper noun.
 	d.submitObservation(first)
@@ -80,7 +82,7 @@ func (d *driver) run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { repeatUntilDone(ctx, d.limitsRequests, d.loadLimits) })
-	background.Go(func() { repeatUntilDone(ctx, nil, d.loadSignals) })
+	background.Go(func() { repeatUntilDone(ctx, d.signalRequests, d.loadSignals) })
 	corrector := &cpuCorrector{loadRehearsal: d.supervisor.LoadRehearsal}
 	background.Go(func() {
 		repeatUntilDone(ctx, nil, func(ctx context.Context) time.Duration { return d.loadCPUCorrections(ctx, corrector) })
@@ -131,26 +133,6 @@ func (d *driver) loadLimits(ctx context.Context) time.Duration {
 	return limitsInterval
 }
 
-func (d *driver) loadSignals(ctx context.Context) time.Duration {
-	current := d.submitted.Load()
-	r, now := current.Rollout, time.Now()
-	bake := r.GetCurrentBake(current.Policy).Standard()
-	if current.Policy.Signals != nil && !r.IsReversing {
-		query := signalQuery{
-			Signals: current.Policy.Signals, recorded: current.Recording.Membership, agents: *current.Agents, records: current.Records,
-			isHost: func(name string) bool {
-				return current.Agents.ByName[name] != nil || current.Records[name].Status != ""
-			},
-			before: r.StartedAt, confirmedAt: now.Add(-bake / 4), now: now,
-		}
-		if r.HasEnded() {
-			query.before = d.startedAt
-		}
-		d.signals.Store(query.readSignals(ctx))
-	}
-	return min(max(bake/10, minSignalInterval), maxSignalInterval)
-}
-
 // loadCPUCorrections keeps the previous result after an error.
 func (d *driver) loadCPUCorrections(ctx context.Context, corrector *cpuCorrector) time.Duration {
 	current := d.submitted.Load()
@@ -189,6 +171,7 @@ func (d *driver) stepRollout(ctx context.Context, current rollout.Observation) e
 	}
 	d.inviteUnconfirmed(&current)
 	proposal := d.planner.PlanStep(elapsed.Milliseconds(), &current)
+	d.publishSignalWindow(&current)
 	// A step over a whole fleet takes tens of milliseconds. The pause keeps that to a fifth of a core.
 	pause := min(time.Second, observationPauseFactor*time.Since(d.steppedAt))
 	defer time.Sleep(pause)

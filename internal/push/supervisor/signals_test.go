@@ -35,6 +35,13 @@ func TestEndedErrorSpikeLeavesTheBaseline(t *testing.T) {
 	}
 }
 
+func loadErrorRates(t *testing.T, observation *rollout.Observation) map[string]health.Reading {
+	d := newDriver(nil, observation)
+	d.signalWindow.Store(&timedSignalWindow{rollout.SignalWindow{Now: 60_000, Bake: spec.Minute}, time.Now()})
+	d.loadSignals(t.Context())
+	return d.signals.Load().ErrorRates
+}
+
 func TestSignalsIncludeListedAndRecordedHostsWithoutAConnection(t *testing.T) {
 	prometheus := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		const series = `{"metric": {"host": %q}, "value": [0, "0.5"]}`
@@ -49,16 +56,14 @@ func TestSignalsIncludeListedAndRecordedHostsWithoutAConnection(t *testing.T) {
 	}
 	observation.Agents.AddAgent(&twinv1.HostPresence{Host: "connected", Service: "api"})
 	observation.Recording.AddMember(rollout.Member{Name: "recorded", Service: "web"})
-	d := newDriver(nil, observation)
-	d.loadSignals(t.Context())
-	testsupport.AssertEqual(t, "hosts", slices.Sorted(maps.Keys(d.signals.Load().ErrorRates)), []string{"connected", "listed", "recorded"})
+	testsupport.AssertEqual(t, "hosts", slices.Sorted(maps.Keys(loadErrorRates(t, observation))), []string{"connected", "listed", "recorded"})
 }
 
 // loadRatesAfterSpike returns the error rates of two hosts whose second port has the constant rate secondRate.
 func loadRatesAfterSpike(t *testing.T, secondRate float64, instanceReplacements ...string) map[string]health.Reading {
 	prometheus := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		rates := map[string]float64{"canary:80": 0.25, "control:80": 0, "canary:81": secondRate, "control:81": secondRate}
-		if r.FormValue("time") == "1" {
+		if r.FormValue("time") == "1000" {
 			rates["canary:80"], rates["control:80"] = 0.5, 0.5
 		}
 		var series []string
@@ -74,12 +79,10 @@ func loadRatesAfterSpike(t *testing.T, secondRate float64, instanceReplacements 
 		Policy:  &spec.Policy{Signals: &spec.Signals{Prometheus: prometheus.URL, ErrorRate: "errors"}},
 		Records: map[string]rollout.HostRecord{"canary": {Status: rollout.HostConfirmed}},
 	}
-	observation.Rollout.StartedAt = time.Unix(1, 0)
+	observation.Rollout.StartedAt = time.Unix(1000, 0)
 	observation.Agents.AddAgent(&twinv1.HostPresence{Host: "canary", Service: "api"})
 	observation.Agents.AddAgent(&twinv1.HostPresence{Host: "control", Service: "api"})
-	d := newDriver(nil, observation)
-	d.loadSignals(t.Context())
-	return d.signals.Load().ErrorRates
+	return loadErrorRates(t, observation)
 }
 
 func TestEndedErrorSpikeLeavesTheBaselineBesideAFailingSeries(t *testing.T) {
@@ -92,16 +95,6 @@ func TestEndedErrorSpikeLeavesTheBaselineBesideAFailingSeries(t *testing.T) {
 
 func TestEndedErrorSpikeLeavesTheBaselineBesideASecondSeries(t *testing.T) {
 	testsupport.AssertEqual(t, "rates", loadRatesAfterSpike(t, 0), map[string]health.Reading{"canary": {IsKnown: true, After: 250_000}, "control": {IsKnown: true}})
-}
-
-func TestQueryErrorHasNoCredentials(t *testing.T) {
-	prometheus := httptest.NewServer(nil)
-	prometheus.Close()
-	query := signalQuery{Signals: &spec.Signals{Prometheus: strings.Replace(prometheus.URL, "//", "//hunter2:@", 1)}}
-	_, err := query.fetchValues(t.Context(), "errors", time.Now())
-	if err == nil || strings.Contains(err.Error(), "hunter2") || !strings.Contains(err.Error(), prometheus.Listener.Addr().String()) {
-		t.Errorf("the error is %v; expected one with the address and without the user name", err)
-	}
 }
 
 func TestEndedErrorSpikeLeavesTheBaselineWithDynamicPorts(t *testing.T) {

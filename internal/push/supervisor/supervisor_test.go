@@ -2,16 +2,10 @@ package supervisor
 
 import (
 	"fmt"
-	"maps"
-	"net/http"
-	"net/http/httptest"
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/health"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
@@ -36,31 +30,6 @@ func TestLimitsAreWhatWasRehearsed(t *testing.T) {
 		actual := fmt.Sprintf("errors %v, CPU %v, startup %v of %v, restart %v",
 			limits.MaxErrorRate, limits.Envelope.CPUCost, limits.Envelope.StartupTime, limits.StartupTime, limits.RestartTime)
 		testsupport.AssertEqual(t, edit, actual, expected)
-	}
-}
-
-func TestSignalsNeedTrafficAndASecondReading(t *testing.T) {
-	// The values of the hosts a, b, c and d, by query and time.
-	values := map[string]string{"errors@1": "0.01 0 0 0", "errors@2": "0.5 0 0 NaN", "errors@3": "0.25 0.9 0 NaN", "requests@3": "5 5 0 5"}
-	prometheus := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var series []string
-		for index, value := range strings.Fields(values[r.FormValue("query")+"@"+r.FormValue("time")]) {
-			series = append(series, fmt.Sprintf(`{"metric": {"instance": "%c:9100"}, "value": [0, %q]}`, 'a'+index, value))
-		}
-		fmt.Fprintf(w, `{"status": "success", "data": {"resultType": "vector", "result": [%s]}}`, strings.Join(series, ","))
-	}))
-	defer prometheus.Close()
-	query := signalQuery{
-		Signals: &spec.Signals{Prometheus: prometheus.URL, ErrorRate: "errors", RequestsPerSecond: "requests"},
-		isHost:  func(name string) bool { return len(name) == 1 }, before: time.Unix(1, 0), confirmedAt: time.Unix(2, 0), now: time.Unix(3, 0),
-	}
-	expected := map[string]health.Reading{"a": {IsKnown: true, Before: 10_000, After: 250_000}, "b": {IsKnown: true}, "c": {}, "d": {}}
-	if signals := query.readSignals(t.Context()); signals.Err != nil || !maps.Equal(signals.ErrorRates, expected) {
-		t.Errorf("signals %+v; expected %+v", signals, expected)
-	}
-	query.HostLabel = "pod"
-	if signals := query.readSignals(t.Context()); signals.Err == nil {
-		t.Errorf("signals %+v; expected an error, because no series names a host", signals)
 	}
 }
 

@@ -63,6 +63,12 @@ func (v *View) checkApproval(start *RolloutStart, now time.Time, reasons ...stri
 				service, start.Drift[service], command)
 		}
 	}
+	for _, service := range start.Definition.UnmonitoredServices {
+		if !isValid || !slices.Contains(approval.UnmonitoredServices, service) {
+			return newRefusal(ErrGateRefused, "no host of service %s has a series of the policy's signals, so its stages would miss failed requests; "+
+				"add it to signals.exempt_services, or the start needs an operator's approval: %s", service, command)
+		}
+	}
 	reasons = slices.Concat(start.ApprovalReasons, reasons)
 	if isValid || len(reasons) == 0 {
 		return nil

@@ -1,0 +1,42 @@
+package health
+
+// LowerBaselines removes from the past error rate of each of one service's hosts the errors from which those of CohortOther
+// have since recovered. A spike at the start of a rollout would otherwise excuse as many errors of its value.
+func LowerBaselines(hosts []Host) {
+	var beforeSum, afterSum, controlCount int64
+	for index := range hosts {
+		if rate := hosts[index].ErrorRate; rate.IsKnown && hosts[index].Cohort == CohortOther {
+			beforeSum, afterSum, controlCount = beforeSum+rate.Before, afterSum+rate.After, controlCount+1
+		}
+	}
+	if afterSum >= beforeSum {
+		return
+	}
+	for index := range hosts {
+		// A host that had no part in the spike keeps its past rate, up to the current rate of the others.
+		rate := &hosts[index].ErrorRate
+		rate.Before = max(rate.Before-(beforeSum-afterSum)/controlCount, min(rate.Before, afterSum/controlCount))
+	}
+}
+
+// SampleCoverage counts the healthy hosts of one service, and those among them with current samples of the policy's signals.
+type SampleCoverage struct {
+	hostCounts, sampledCounts [cohortCount]int
+}
+
+// AddHost adds a healthy host.
+func (c *SampleCoverage) AddHost(cohort Cohort, hasSamples bool) {
+	c.hostCounts[cohort]++
+	if hasSamples {
+		c.sampledCounts[cohort]++
+	}
+}
+
+// IsMissing reports whether the stage has changed the service, and no samples show the effect. The hosts of other services
+// cannot make up for that. One host without samples among others that have them is ordinary, and the next stage tests a second.
+func (c *SampleCoverage) IsMissing() bool {
+	if c.hostCounts[CohortStage] == 0 || c.sampledCounts[CohortStage]+c.sampledCounts[CohortEarlier] > 0 {
+		return false
+	}
+	return c.hostCounts[CohortStage]+c.hostCounts[CohortEarlier] > 1 || c.sampledCounts[CohortOther] == 0
+}

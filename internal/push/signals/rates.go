@@ -1,0 +1,74 @@
+package signals
+
+import (
+	"math"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// hostSamples holds one host's results of the two queries at one time, such as a series for each port.
+type hostSamples struct{ errorRates, requestRates model.Vector }
+
+// hostRate is the error rate of all requests of one host.
+type hostRate struct {
+	// errorRate is in millionths. It is 0 unless isKnown.
+	errorRate int64
+	isKnown   bool
+	// isIdle is true if the samples show that the host has no requests.
+	isIdle bool
+	// coveredShare is the share of the host's requests that have an error rate.
+	coveredShare float64
+}
+
+// getValue returns 0 for a sample that is negative or not a number.
+func getValue(sample *model.Sample) float64 {
+	if value := float64(sample.Value); value > 0 {
+		return min(value, math.MaxFloat32)
+	}
+	return 0
+}
+
+// sumRequests returns the request rate of the series that have all labels of labels, apart from its name.
+func (s *hostSamples) sumRequests(labels model.Metric) (sum float64, hasSeries bool) {
+	for _, sample := range s.requestRates {
+		isMatch := true
+		for name, value := range labels {
+			isMatch = isMatch && (name == model.MetricNameLabel || sample.Metric[name] == value)
+		}
+		if isMatch {
+			sum, hasSeries = sum+getValue(sample), true
+		}
+	}
+	return sum, hasSeries
+}
+
+// computeRate weighs each error rate by its requests. If those of one are unknown, it adds the rates, which understates no increase.
+func (s *hostSamples) computeRate(queries *spec.Signals) hostRate {
+	totalRequests, _ := s.sumRequests(nil)
+	if queries.RequestsPerSecond != "" && totalRequests == 0 {
+		return hostRate{isIdle: len(s.requestRates) > 0}
+	}
+	var rateSum, failedRequests, coveredRequests float64
+	rateCount, hasWeights := 0, true
+	for _, sample := range s.errorRates {
+		if math.IsNaN(float64(sample.Value)) {
+			continue
+		}
+		rate := min(1, getValue(sample))
+		requests, hasSeries := s.sumRequests(sample.Metric)
+		rateSum, failedRequests, coveredRequests = rateSum+rate, failedRequests+rate*requests, coveredRequests+requests
+		rateCount, hasWeights = rateCount+1, hasWeights && hasSeries
+	}
+	switch {
+	case rateCount == 0 && queries.ErrorRate != "":
+		// A rate of no requests is not a number.
+		return hostRate{isIdle: len(s.errorRates) > 0 && totalRequests == 0}
+	case hasWeights && coveredRequests > 0:
+		return hostRate{errorRate: convertRate(failedRequests / coveredRequests), isKnown: true, coveredShare: coveredRequests / totalRequests}
+	}
+	return hostRate{errorRate: convertRate(rateSum), isKnown: true, coveredShare: 1}
+}
+
+func convertRate(rate float64) int64 { return int64(math.Round(rate * float64(spec.One))) }
