@@ -33,7 +33,7 @@ func (tx *transaction) recordHalt(input rollout.HaltRecord, cause string) (rollo
 	halt := rollout.HaltRecord{ID: input.ID, Rollout: input.Rollout, CreatedBy: input.CreatedBy, CreatedAt: tx.now}
 	if r, found := tx.GetRollout(halt.Rollout); halt.Rollout != "" {
 		halt.IsCleared = !found || r.Outcome == rollout.OutcomeReverted || r.Outcome == rollout.OutcomeAborted
-		if tx.HasVersion3() && r.IsCatchingUp {
+		if tx.HasVersion3() && r.IsCatchingUp || tx.isHaltable(halt.Rollout) {
 			halt.IsCleared = false
 		}
 	}

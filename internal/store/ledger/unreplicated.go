@@ -1,0 +1,32 @@
+package ledger
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/kobaltline/twin/internal/store/ledger/storage"
+)
+
+// ApplyCommand applies the command of kind to a store that no replica uses, as every replica would, and returns its encoded output
+// or its refusal. It lets a seeded simulation run the state machine without Raft, goroutines or a clock.
+func ApplyCommand(store *storage.Store, kind string, now time.Time, input any) (json.RawMessage, error) {
+	untyped := command[any, json.RawMessage]{kind: kind}
+	entry, err := untyped.encodeEntry(supportedVersion, "", now, input)
+	if err != nil {
+		return nil, err
+	}
+	var encoded []byte
+	err = store.Apply(store.Applied(), &storage.TableSet{}, func(batch *storage.Batch) (err error) {
+		encoded, err = applyEntry(batch, entry)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return untyped.decodeOutcome(encoded)
+}
+
+// ReadStore calls read with a view of a store that no replica uses.
+func ReadStore(store *storage.Store, read func(*View) error) error {
+	return store.Read(func(reader *storage.Reader) error { return read(&View{reader: reader}) })
+}
