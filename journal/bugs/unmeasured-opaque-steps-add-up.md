@@ -8,4 +8,14 @@
   and all later ones needed an approval, under `steady-state` alone. The ledger has the same records for those as for costly ones, so no rule can pass only the harmless series.
 - Rejected: holding each stage until it has a reading. That is what a `min_bake` of a minute does, so it would override the policy that an operator has lowered on purpose.
   It would also expose those fleets to sustained-machine-load-reverses-rollout. Inferring the cost from the next recording misses every step that precedes that recording.
+- Failed attempt, offline: Without a comparison group, divide the service's CPU in the minute after the rollout by that in the minute before it, and call a ratio above 1.1 a cost.
+  I applied that to every window of recorded telemetry, as it is and times 1.17:
+
+  | Telemetry | Minutes between the readings | No cost, read as one | A cost of 17%, missed |
+  |---|---|---|---|
+  | The testbed's 73 real services | 2 | 3.9% | 14% |
+  | 60 generated services, `busy` | 2; 10; 60 | 0; 1.9%; 27% | 0; 6%; 31% |
+
+  Demand moves as much as an envelope within an hour, so a later recording cannot supply the reading. A reading at once would work on large services, but is a
+  further minute of bake with the whole machine's CPU, which the rejected option above already is.
 - Expected failure: `TestUnmeasuredStepsOfAnOpaqueKeyAddUp`.

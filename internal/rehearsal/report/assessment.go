@@ -9,6 +9,8 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
+const approvalNotice = "A rollout needs an operator's approval."
+
 // groupByService returns one line for each distinct text, with all services that have it.
 func groupByService[T any](items []T, describe func(T) (service, text string)) (lines []string) {
 	var texts []string
@@ -42,7 +44,7 @@ func DescribeEvidence(assessment verdict.Assessment) (lines []string) {
 			"The live stages reverse the rollout if they measure more, or if hosts fail. They cannot see wrong output.")
 	}
 	if unverified := ListUnverified(assessment.Unverified); len(unverified) > 0 {
-		lines = append(append(lines, unverified...), "A rollout needs an operator's approval.")
+		lines = append(append(lines, unverified...), approvalNotice)
 	}
 	return lines
 }

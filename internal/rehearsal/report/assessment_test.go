@@ -35,3 +35,15 @@ func TestReportsShowEditsAssumptionsAndRemedies(t *testing.T) {
 		t.Errorf("the Markdown report lacks the edit, or has its value as markup:\n%s", markdown)
 	}
 }
+
+func TestOnlyAChangeWithoutFailuresAsksForAnApproval(t *testing.T) {
+	for _, result := range []verdict.Result{verdict.Pass, verdict.Fail} {
+		text := string(RenderText(api.Rehearsal{
+			Assessment: verdict.Assessment{Evidence: verdict.EvidenceUnverified, Unverified: []verdict.UnverifiedKey{{Service: "db", Key: "reload", Reason: "unknown"}}},
+			Verdicts:   []api.Verdict{{Verdict: verdict.Verdict{Result: result}}},
+		}))
+		if !strings.Contains(text, "db: reload: unknown") || strings.Contains(text, "approval") != (result == verdict.Pass) {
+			t.Errorf("the report of the result %s is:\n%s", result, text)
+		}
+	}
+}

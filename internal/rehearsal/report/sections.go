@@ -50,7 +50,11 @@ func listSections(rehearsal api.Rehearsal, failures []api.Verdict) []api.Summary
 	}
 	addSection(api.SectionFailure, "Also failed", formatNames(otherFailures))
 	sections = append(sections, listRemedies(rehearsal)...)
-	addSection(api.SectionEvidence, "Evidence: "+string(rehearsal.Evidence), DescribeEvidence(rehearsal.Assessment)...)
+	evidence := DescribeEvidence(rehearsal.Assessment)
+	if len(failures) > 0 { // No approval opens the gate of a failed change.
+		evidence = slices.DeleteFunc(evidence, func(line string) bool { return line == approvalNotice })
+	}
+	addSection(api.SectionEvidence, "Evidence: "+string(rehearsal.Evidence), evidence...)
 	addSection(api.SectionEvidence, "The passed scenarios that are closest to a margin", listClosestPasses(rehearsal)...)
 	for _, judged := range rehearsal.Verdicts {
 		if len(fidelity) > 0 {
