@@ -21,7 +21,7 @@ const reconnectingPercent = 30
 type condition func(*testbed, context.Context) (repair func() error, err error)
 
 // ConditionNames lists the conditions of MeasureHalts.
-var ConditionNames = []string{"quiet", "leader-killed", "no-majority", "relay-dead", "relay-paused", "reconnecting", "saturated"}
+var ConditionNames = []string{"quiet", "leader-killed", "no-majority", "relay-dead", "relay-paused", "site-lost", "reconnecting", "saturated"}
 
 var conditions = map[string]condition{
 	"quiet":         func(*testbed, context.Context) (func() error, error) { return nil, nil },
@@ -29,6 +29,7 @@ var conditions = map[string]condition{
 	"no-majority":   func(t *testbed, ctx context.Context) (func() error, error) { return t.killServers(ctx, 2) },
 	"relay-dead":    (*testbed).killRelay,
 	"relay-paused":  (*testbed).pauseRelay,
+	"site-lost":     (*testbed).pauseSite,
 	"reconnecting":  (*testbed).restartAgents,
 	"saturated":     (*testbed).saturateWorkers,
 }
@@ -124,11 +125,27 @@ func (t *testbed) killRelay(ctx context.Context) (func() error, error) {
 
 func (t *testbed) pauseRelay(ctx context.Context) (func() error, error) {
 	relay, err := t.findBusiestRelay(ctx)
-	relay.Signal(syscall.SIGSTOP)
+	return pauseProcesses(relay), err
+}
+
+// pauseSite silences the leader and a third of the relays, rounded up.
+func (t *testbed) pauseSite(ctx context.Context) (func() error, error) {
+	status, err := t.Client.GetStatus(ctx)
+	relays := t.ListProcesses(pki.RoleRelay)
+	return pauseProcesses(append(relays[:(len(relays)+2)/3], t.listProcessesFrom(pki.RoleServer, status.Leader)[0])...), err
+}
+
+// pauseProcesses returns the function that continues the processes.
+func pauseProcesses(processes ...*localcluster.Process) (resume func() error) {
+	for _, process := range processes {
+		process.Signal(syscall.SIGSTOP)
+	}
 	return func() error {
-		relay.Signal(syscall.SIGCONT)
+		for _, process := range processes {
+			process.Signal(syscall.SIGCONT)
+		}
 		return nil
-	}, err
+	}
 }
 
 // restartAgents returns while the new processes are still loading their state.
