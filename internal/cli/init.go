@@ -70,7 +70,7 @@ func newCertificateCommand() *cobra.Command {
 				return err
 			}
 			if request.Role == pki.RoleAgent && len(request.Services) == 0 && !slices.Contains(request.Hosts, pki.AllHosts) {
-				fmt.Fprintln(command.ErrOrStderr(), "Without --services, a new agent of a service with secret values gets no config until a recording lists its host there.")
+				fmt.Fprintln(command.ErrOrStderr(), "Without --services, the agent gets no config until a recording lists its host in its service, unless the host is new and the service has no secret value.")
 			}
 			return printResult(command, map[string]string{"credentials": outputDirectory}, func(output io.Writer) {
 				fmt.Fprintf(output, "Wrote %s credentials to %s\n", request.Role, outputDirectory)

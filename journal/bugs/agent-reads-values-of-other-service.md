@@ -1,16 +1,19 @@
-# agent-reads-values-of-other-service (open)
+# agent-reads-values-of-other-service
 
-Found by a reviewer (a model). An agent that names another service than the recording gets that service's values, except the
-[secret ones](agent-reads-secret-of-other-service.md).
+Found by a reviewer (a model). An agent whose certificate lacks `--services` named another service than the recording, and got that service's values, except the
+[secret ones](agent-reads-secret-of-other-service.md). By naming one after the other it could read them all.
 
-Failed attempt: `isSettingWithheld` withheld every value from such a host. An honestly moved host then stayed without any of its new service's config
-(`TestHostOfAnotherServiceGetsNoSecretAndNoExemption` failed). On real processes, a machine of that other service still read the values with `--controller`,
-because that agent may run anywhere.
+Fix: such an agent gets no config if a recording lists its machine elsewhere, also with `--controller`; if its name is an unlisted `MACHINE/NAME`, of which
+one certificate covers any number; or if it has named another service before.
 
-Fixed for certificates with `--services`: a relay refuses any other service (`TestAgentNamesOnlyTheServicesOfItsCertificate`).
-Also fixed for [services with a secret value](unrecorded-agent-reads-any-secret.md).
+| Option | Result |
+|---|---|
+| Withhold only from hosts that are listed elsewhere | A machine still read the values with `--controller`. |
+| Withhold from every unverified host | Every new host with an existing certificate would wait for a recording, without its config. |
+| Require `--services` in `twin certificate issue` | Breaks provisioning, and leaves the issued certificates. |
+| **Trust an unlisted machine's first claim** | A certificate reads one service, as its honest holder would. |
 
-With a certificate without `--services`, a new or moved host and a lying one send equal requests. Refusing both would break the promise that a new host gets its config at once,
-for every existing certificate and service. The rest breaks no promise: only secret values are confined to their hosts, and every viewer can read the others.
+An honestly moved host now waits for a recording or a new certificate. An unlisted machine that lies in its first request sends the same request
+as an honest one, so only `--services` can stop it.
 
-Test: `TestAgentWithoutCertifiedServicesGetsOnlyTheValuesOfItsOwn`, an expected failure.
+Test: `TestAgentWithoutCertifiedServicesGetsOnlyTheValuesOfItsOwn`.

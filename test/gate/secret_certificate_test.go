@@ -7,7 +7,6 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 // startCertifiedAgent starts an agent of service, or restarts it, with a certificate that names its machine and certifiedServices.
@@ -79,12 +78,27 @@ func TestMovedHostGetsAllOfItsNewConfigOrNone(t *testing.T) {
 }
 
 func TestAgentWithoutCertifiedServicesGetsOnlyTheValuesOfItsOwn(t *testing.T) {
-	const host = "web-0000"
-	c := startCluster(t, localcluster.Options{}, "api")
+	c := startCluster(t, localcluster.Options{}, services...)
 	c.completeChange("set: {mode: fast}")
-	c.startCertifiedAgent(host, "api", "")
-	c.waitUntil("the host has the value or is excluded", func() bool {
-		return c.readValue(host, "mode") != "" || strings.Contains(c.runCommand("status"), rollout.ExclusionError)
-	})
-	knownbug.Expect(t, "agent-reads-values-of-other-service", c.readValue(host, "mode") != "", "the agent names api, and gets mode")
+	c.startCertifiedAgent("new", "api", "")
+	c.waitForValue("mode", `"fast"`, "new")
+	for _, host := range []string{"moved", "moved-twice"} {
+		c.startCertifiedAgent(host, "web", "")
+	}
+	c.runCommand("rollout", "wait", c.startRollout(c.rehearseChange("services: [web], set: {threads: 14}", fastPlan).ID))
+	c.waitForValue("threads", "14", "moved", "moved-twice")
+	c.startCertifiedAgent("moved-twice", "other", "")
+	c.waitUntil("the host is excluded", func() bool { return strings.Contains(c.runCommand("status"), rollout.ExclusionError) })
+
+	excluded := []string{"web-0000", "web-0001/api", "unlisted/api", "moved", "moved-twice"}
+	for _, host := range excluded {
+		c.startCertifiedAgent(host, "api", "")
+	}
+	c.startCertifiedAgent("web-0002", "api", "", "--controller")
+	excluded = append(excluded, "web-0002")
+	c.waitForExcludedCount(len(excluded))
+	c.completeChange("set: {banner: new}")
+	for _, host := range excluded {
+		testsupport.AssertEqual(t, "values of api on "+host, c.readValue(host, "mode")+c.readValue(host, "banner"), "")
+	}
 }

@@ -8,10 +8,16 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
-// ExclusionError is the HostConfig.Error of an excluded host: one with IsServiceUnverified whose service has a secret value.
-// It gets no value of that service, because the others were not rehearsed without the secret.
-const ExclusionError = "its service is unverified and has secret values, so it gets no config; " +
+// ExclusionError is the HostConfig.Error of an excluded host: one with IsServiceUnverified whose service has a secret value,
+// or that may belong to another service. It gets no value of that service, because no part of a config was rehearsed alone.
+const ExclusionError = "its service is unverified, so it gets no config; " +
 	"store a recording that lists it in that service, or restart its agent with a certificate whose --services name it"
+
+// otherServiceError replaces ExclusionError for a host that may belong to another service. Only a verification ends it.
+const otherServiceError = "it may belong to another service, and " + ExclusionError
+
+// IsExcluded reports whether the host got no config at its last request because its service is unverified.
+func (c *HostConfig) IsExcluded() bool { return strings.HasSuffix(c.Error, ExclusionError) }
 
 // verifyService updates HostConfig.IsServiceUnverified. A host that recordings no longer list stays verified, unlike a spare.
 func (h *reconciler) verifyService() {
@@ -59,16 +65,28 @@ func (h *reconciler) isServiceCertified() bool {
 	return h.request.GetCertificateScope() == twinv1.CertificateScope_CERTIFICATE_SCOPE_SERVICE
 }
 
+// mayClaimOtherService reports whether an agent whose certificate names only its machine could otherwise read the values of a
+// second service: a recording lists the machine, the name is one of many that the certificate covers, or it has named another service.
+func (h *reconciler) mayClaimOtherService(previous *HostConfig) bool {
+	_, isRecorded := h.recording.findMachine(h.host.Name)
+	hasNamedOtherService := previous.Service != "" && previous.Service != h.host.Service || previous.Error == otherServiceError
+	return h.request.GetCertificateScope() == twinv1.CertificateScope_CERTIFICATE_SCOPE_HOST &&
+		(isRecorded || strings.Contains(h.host.Name, "/") || hasNamedOtherService)
+}
+
 // updateExclusion sets h.isExcluded. A host that has been excluded ever since it named its service joins afterwards,
 // but only in catch-up stages if the service has got a value since, because one recording can verify many such hosts.
-func (h *reconciler) updateExclusion(isJoining, needsSecret bool) {
-	h.isExcluded = h.host.IsServiceUnverified && (needsSecret || h.config.hasSecretValue(&h.recording.Config, h.host.IsController))
+func (h *reconciler) updateExclusion(previous *HostConfig, isJoining, needsSecret bool) {
+	isDoubtful := h.mayClaimOtherService(previous)
+	h.isExcluded = h.host.IsServiceUnverified && (isDoubtful || needsSecret || h.config.hasSecretValue(&h.recording.Config, h.host.IsController))
 	followsArrival := func(setting Setting) bool { return setting.CommitRevision >= h.host.JoinRevision }
 	if h.host.IsJoinDeferred && !h.isExcluded && slices.ContainsFunc(h.config.Committed, followsArrival) {
 		h.host.JoinRevision = emptyJoinRevision
 	}
 	h.host.IsJoinDeferred = h.isExcluded && (isJoining || h.host.IsJoinDeferred)
-	if h.isExcluded {
+	if h.isExcluded && isDoubtful {
+		h.host.Error = otherServiceError
+	} else if h.isExcluded {
 		h.host.Error = ExclusionError
 	}
 }
@@ -111,7 +129,7 @@ func (o *Observation) FindExcludedHosts(view View) map[string]bool {
 				if config == nil {
 					config = new(view.GetServiceConfig(service))
 				}
-				isExcluded[host.Name] = host.Error == ExclusionError || config.hasSecretValue(&o.Recording.Config, false)
+				isExcluded[host.Name] = host.IsExcluded() || config.hasSecretValue(&o.Recording.Config, false)
 			}
 		}
 	}

@@ -138,7 +138,7 @@ func (b *grantBuilder) newReconciler(request *twinv1.PermitRequest, previous Hos
 	}
 	h.desired = b.getResolver(service).ResolveAgent(&h.host)
 	h.verifyService()
-	h.updateExclusion(isJoining, needsSecret)
+	h.updateExclusion(&previous, isJoining, needsSecret)
 	return h
 }
 

@@ -146,7 +146,7 @@ func (h *Hub) addHostProblems(
 		}
 		problem := api.HostProblem{Host: name, Service: service, Problem: classifyHost(r, agent, lacksValues(members[name])), Error: agent.GetError()}
 		if agent != nil && !recording.IsMemberOf(name, service) && lacksValues(members[name]) {
-			if host, _ := view.GetHostConfig(name); host.Error == rollout.ExclusionError {
+			if host, _ := view.GetHostConfig(name); host.IsExcluded() {
 				problem.Problem, problem.Error = api.HostConfigError, host.Error
 			}
 		}
