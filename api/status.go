@@ -76,7 +76,8 @@ type Worker struct {
 	Slowdown float64 `json:"slowdown"`
 }
 
-// Alarm records that two executions of one verdict differed. It closes the gate for the change.
+// Alarm records that two executions of one verdict differed, which closes the gate for the change.
+// Without Change, it records that the ledger has lost committed commands, which halts all rollouts.
 type Alarm struct {
 	Change         string    `json:"change"`
 	Snapshot       string    `json:"snapshot"`

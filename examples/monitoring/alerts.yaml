@@ -20,6 +20,10 @@ groups:
         expr: max(delta(twin_determinism_alarms[1h])) > 0
         labels: {severity: critical}
         annotations: {summary: "A result differed from a saved verdict. `twin status` names the change and the worker."}
+      - alert: TwinLedgerLostCommands
+        expr: max(twin_ledger_loss_alarms) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A majority of the servers has started from old disks. All rollouts are halted; see `twin status`."}
       - alert: TwinControllerQuarantined
         expr: max(delta(twin_quarantined_controllers[1h])) > 0
         labels: {severity: critical}

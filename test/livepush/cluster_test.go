@@ -55,11 +55,15 @@ func describeFleet(apiHostCount int) snapshottest.Fleet {
 // startCluster returns a cluster with a snapshot, a policy and two relays. The stand-in hosts
 // are dealt to agentCount processes.
 func startCluster(t *testing.T, serverCount, agentCount int) *testCluster {
+	return startClusterWithRelays(t, serverCount, agentCount, 2)
+}
+
+func startClusterWithRelays(t *testing.T, serverCount, agentCount, relayCount int) *testCluster {
 	t.Parallel()
 	c := &testCluster{T: t, fleetDirectory: t.TempDir()}
 	fleet := snapshottest.New(t, describeFleet(apiHostCount))
 	c.requireNoError(fleet.WriteHosts(c.fleetDirectory))
-	options := localcluster.Options{ServerCount: serverCount, WorkerCount: 1, RelayCount: 2, AgentCount: agentCount}
+	options := localcluster.Options{ServerCount: serverCount, WorkerCount: 1, RelayCount: relayCount, AgentCount: agentCount}
 	if agentCount > 0 {
 		options.AgentFleetDirectory = c.fleetDirectory
 	}

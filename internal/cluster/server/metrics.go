@@ -86,6 +86,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		sink.addGauge("twin_determinism_alarms", "Results that differed from a saved verdict.", float64(len(alarms)))
 		sink.addGauge("twin_quarantined_controllers", "Controller executables that were found nondeterministic.", float64(len(quarantines)))
 	}
+	sink.addGauge("twin_ledger_loss_alarms", "Halts in force because the ledger has lost committed commands.", float64(len(c.server.listLossAlarms())))
 	sink.addPushMetrics(c.server)
 	if leading := c.server.leaderState.Load(); leading != nil {
 		sink.addSchedulerMetrics(leading)

@@ -126,6 +126,7 @@ func (s *Server) listClientRoutes() []route {
 func (s *Server) listNodeRoutes() []route {
 	return []route{
 		{"GET " + workerlink.SessionPath, workerAccess, http.HandlerFunc(s.serveWorker)},
+		{"GET " + workerlink.ForwardedSessionPath, serverAccess, http.HandlerFunc(s.serveWorker)},
 		{"GET " + workerlink.ChunkPath, workerAccess, http.HandlerFunc(s.serveWorkerChunks)},
 		{"GET " + pushlink.WatchPath, relayAccess, s.serveRelayLink(s.hub.ServeWatch)},
 		{"GET " + pushlink.LeaderWatchPath, relayAccess, s.serveRelayLink(s.forwardWatch)},

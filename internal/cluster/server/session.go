@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/kobaltline/twin/api"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
 	"github.com/kobaltline/twin/internal/rpc/link"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/rpc/workerlink"
 )
 
@@ -24,6 +26,8 @@ type workerSession struct {
 	conn *link.Conn
 	// flushedAt is the time of the last step that caused a write.
 	flushedAt time.Time
+	// hasComparedPositions is true once the worker may replace the ledger positions that it has seen.
+	hasComparedPositions bool
 }
 
 // serveWorkerChunks answers a worker's calls for chunks.
@@ -45,10 +49,12 @@ func (s *Server) serveWorkerChunks(w http.ResponseWriter, r *http.Request) {
 	})
 }
 
-// serveWorker serves a worker's session if this server leads, and otherwise redirects the worker.
+// serveWorker serves a worker's session if this server leads. Otherwise it redirects the worker, or
+// forwards the session if the worker cannot reach the leader.
 func (s *Server) serveWorker(w http.ResponseWriter, r *http.Request) {
 	// The wait for an election precedes the upgrade, after which the worker's timeout is shorter.
-	l, leader := s.findLeaderExcept(r.Context(), r.URL.Query().Get(workerlink.UnreachableParameter))
+	unreachableAddress := r.URL.Query().Get(workerlink.UnreachableParameter)
+	l, leader := s.findLeaderExcept(r.Context(), unreachableAddress)
 	conn, err := link.AcceptHTTP(w, r, workerlink.LeaderSessionConfig)
 	if err != nil {
 		writeError(w, api.Errorf(api.CodeInvalidInput, "%v", err))
@@ -58,14 +64,30 @@ func (s *Server) serveWorker(w http.ResponseWriter, r *http.Request) {
 		go l.serveSession(conn) // Returning frees the request and the write buffers of net/http.
 		return
 	}
+	leader = cmp.Or(leader, s.ledger.GetStatus().Leader)
+	if leader != "" && leader == unreachableAddress && leader != s.config.Address && s.forwardSession(conn, leader) {
+		return
+	}
 	// The worker treats a lost Redirect as one without an address.
-	redirect := &twinv1.Redirect{LeaderAddress: cmp.Or(leader, s.ledger.GetStatus().Leader)}
+	redirect := &twinv1.Redirect{LeaderAddress: leader}
 	conn.SendMessage(&twinv1.SessionResponse{Message: &twinv1.SessionResponse_Redirect{Redirect: redirect}})
 	// Closing a socket with unread data would reset the connection, and could discard the Redirect.
 	defer time.AfterFunc(workerlink.LeaderSessionConfig.Timeout, conn.Close).Stop()
 	for err == nil {
 		_, err = conn.Receive()
 	}
+}
+
+// forwardSession connects a worker's link to the leader, which closes it when its term ends. It reports whether the leader accepted.
+func (s *Server) forwardSession(conn *link.Conn, leader string) bool {
+	tlsConfig := s.config.Identity.ClientTLS(pki.RoleServer)
+	forwarded, err := link.DialHTTP(conn.Context(), leader, workerlink.ForwardedSessionPath, tlsConfig, workerlink.WorkerSessionConfig)
+	if err != nil {
+		s.logger.Debug("cannot forward a worker's session", "leader", leader, "cause", err)
+		return false
+	}
+	go link.Splice(conn, forwarded)
+	return true
 }
 
 // serveSession returns when the session or the term has ended.
@@ -96,6 +118,7 @@ func (l *leaderState) receiveRequests(id scheduler.SessionID, conn *link.Conn) (
 				return "", errors.New("the first message of a session must be a heartbeat with an address")
 			}
 			l.logger.Info("worker connected", "worker", address, "cores", request.GetHeartbeat().GetCores())
+			go l.comparePositions(id, address, request.GetHeartbeat().GetPositions())
 		}
 		switch message := request.GetMessage().(type) {
 		case *twinv1.SessionRequest_Heartbeat:
@@ -111,6 +134,17 @@ func (l *leaderState) receiveRequests(id scheduler.SessionID, conn *link.Conn) (
 	}
 }
 
+func (l *leaderState) comparePositions(id scheduler.SessionID, address string, positions []*twinv1.LedgerPosition) {
+	if l.retryLedger(func(ctx context.Context) error { return l.hub.ComparePositions(ctx, address, positions) }) != nil {
+		return
+	}
+	l.enqueueInput(func(time.Time) {
+		if session := l.sessions[id]; session != nil {
+			session.hasComparedPositions = true
+		}
+	})
+}
+
 // canDelay reports whether response may wait for the next write. A ResultAck only frees memory.
 func (s *workerSession) canDelay(now time.Time, response *twinv1.SessionResponse) bool {
 	return response.GetResultAck() != nil || response.GetHeartbeatAck() != nil && now.Sub(s.flushedAt) < recentWriteAge
@@ -119,10 +153,17 @@ func (s *workerSession) canDelay(now time.Time, response *twinv1.SessionResponse
 // sendMessages gives each worker its messages of one step in at most one write. It needs c.mutex.
 func (l *leaderState) sendMessages(now time.Time, messages []scheduler.Message) {
 	var dueSessions []*workerSession
+	buildAck := sync.OnceValue(func() *twinv1.SessionResponse {
+		ack := &twinv1.HeartbeatAck{Position: l.ledger.GetPosition()}
+		return &twinv1.SessionResponse{Message: &twinv1.SessionResponse_HeartbeatAck{HeartbeatAck: ack}}
+	})
 	for _, message := range messages {
 		session := l.sessions[message.Session]
 		if session == nil {
 			continue
+		}
+		if session.hasComparedPositions && message.Response.GetHeartbeatAck() != nil {
+			message.Response = buildAck()
 		}
 		session.conn.QueueMessage(message.Response)
 		if !session.canDelay(now, message.Response) {

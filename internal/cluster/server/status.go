@@ -59,6 +59,7 @@ func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
 	if status.Alarms, status.Quarantines, err = s.listNondeterminism(); err != nil && status.Error == nil {
 		status.Error = api.ConvertError(err)
 	}
+	status.Alarms = append(status.Alarms, s.listLossAlarms()...)
 	status.Warnings = status.ListWarnings()
 	writeJSON(w, http.StatusOK, status)
 }
@@ -90,6 +91,19 @@ func (s *Server) listDisconnections(status *api.Status) api.Disconnections {
 		Workers: s.seenWorkers.ListDisconnected(now, isConnected), Relays: s.hub.Presence.LostRelays.ListDisconnected(now, isConnected),
 		Hosts: hosts[:min(len(hosts), maxNamedHostCount)], HostCount: len(hosts),
 	}
+}
+
+// listLossAlarms returns an alarm for each halt in the local replica that lost commands have caused.
+func (s *Server) listLossAlarms() (alarms []api.Alarm) {
+	// A recovering replica knows of no commit.
+	_ = s.ledger.ReadLocal(func(view *ledger.View) error {
+		for _, halt := range view.ListLosses() {
+			message := "a majority of the servers has started from old disks, so later verdicts, halts and revocations are lost. All rollouts are halted by " + halt.CreatedBy
+			alarms = append(alarms, api.Alarm{RaisedAt: halt.CreatedAt, Message: message})
+		}
+		return nil
+	})
+	return alarms
 }
 
 // listNondeterminism returns the alarms and quarantines in the local replica.

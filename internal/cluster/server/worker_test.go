@@ -34,10 +34,14 @@ type fakeWorker struct {
 	startedCount int
 }
 
+func newFakeWorker(evaluate evaluateFunc) *fakeWorker {
+	return &fakeWorker{address: rand.Text() + ".invalid:1", evaluate: evaluate, tasks: map[string]*twinv1.Assignment{}}
+}
+
 func (c *testCluster) startWorker(evaluate evaluateFunc) *fakeWorker {
 	ctx, cancel := context.WithCancel(c.Context())
 	var running sync.WaitGroup
-	w := &fakeWorker{address: rand.Text() + ".invalid:1", evaluate: evaluate, tasks: map[string]*twinv1.Assignment{}}
+	w := newFakeWorker(evaluate)
 	identity := c.issueIdentity(c.TempDir(), pki.Request{Role: pki.RoleWorker, Name: "worker"})
 	running.Go(func() {
 		for index := 0; ctx.Err() == nil; index = (index + 1) % len(c.servers) {

@@ -28,6 +28,7 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/internal/rpc/witness"
 	"github.com/kobaltline/twin/internal/rpc/workerlink"
 	"github.com/kobaltline/twin/internal/store/chunkcache"
 )
@@ -133,9 +134,11 @@ func Start(config Config) (*Worker, error) {
 	w.chunks.node, w.engine.Node = w.node, w.node
 	w.controlIDs, _ = lru.New[uint64, rehearsal.RunID](maxReportedControls) // Fails only for a size below 1.
 	w.client = workerlink.NewClient(w, config.Servers, config.Identity, config.Logger)
+	w.client.Positions = witness.Load(config.DataDirectory, config.Logger)
 	w.metrics = newMetrics(w)
 	w.node.Start()
 	w.goroutines.Go(func() { w.client.Run(w.ctx) })
+	w.goroutines.Go(func() { w.client.Positions.SaveUntilDone(w.ctx, config.DataDirectory, config.Logger) })
 	w.goroutines.Go(w.enforceMemoryLimit)
 	w.goroutines.Go(w.evictDamagedData)
 	return w, nil

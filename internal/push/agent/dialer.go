@@ -28,6 +28,12 @@ type dialer struct {
 	slots     chan struct{}
 }
 
+// dialedRelay is an open connection without streams.
+type dialedRelay struct {
+	conn    *link.Conn
+	address string
+}
+
 // dialerPair holds the dialers of one process. A host that has a link uses background, so that it
 // never delays one that a halt cannot reach yet.
 type dialerPair struct{ urgent, background *dialer }
@@ -51,33 +57,35 @@ func (d *dialer) acquireSlot(ctx context.Context) (releaseSlot func()) {
 	return releaseSlot
 }
 
-// dialFirst dials address, and also fallback after redialDelay. It returns the link that opens first.
-func (d *dialer) dialFirst(ctx context.Context, address, fallback string) (*link.Conn, error) {
+// dialRelay sends a connection to opened, or closes it if ctx ends first.
+func (d *dialer) dialRelay(ctx context.Context, address string, config link.Config, opened chan<- dialedRelay) error {
+	conn, err := link.Dial(ctx, address, d.tlsConfig, config)
+	if err != nil {
+		return err
+	}
+	select {
+	case opened <- dialedRelay{conn, address}:
+	case <-ctx.Done():
+		conn.Close()
+	}
+	return nil
+}
+
+// dialFirst dials address, and also nextAddress after redialDelay. It returns the connection that opens first.
+func (d *dialer) dialFirst(ctx context.Context, address, nextAddress string) (dialedRelay, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	opened := make(chan *link.Conn)
-	dial := func(address string) error {
-		conn, err := link.Dial(ctx, address, d.tlsConfig, pushlink.AgentConfig)
-		if err != nil {
-			return err
-		}
-		select {
-		case opened <- conn:
-		case <-ctx.Done():
-			conn.Close()
-		}
-		return nil
-	}
-	go func() { cancel(dial(address)) }()
+	opened := make(chan dialedRelay)
+	go func() { cancel(d.dialRelay(ctx, address, pushlink.AgentConfig, opened)) }()
 	redial := time.AfterFunc(redialDelay, func() {
 		defer d.acquireSlot(ctx)()
-		_ = dial(fallback) // The first attempt decides the error.
+		_ = d.dialRelay(ctx, nextAddress, pushlink.AgentConfig, opened) // The first attempt decides the error.
 	})
 	defer redial.Stop()
 	select {
 	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	case conn := <-opened:
-		return conn, nil
+		return dialedRelay{}, context.Cause(ctx)
+	case relay := <-opened:
+		return relay, nil
 	}
 }

@@ -145,6 +145,7 @@ func (h *host) pollRequest(now time.Duration) *twinv1.PermitRequest {
 	}
 	if request != nil {
 		request.Controller, request.Unavailable = h.agent.config.IsController, !h.isHealthy(now)
+		request.Positions = h.agent.positions.List()
 		h.nextPollAt = now + minPollInterval + rand.N(rollout.MaxPollInterval-minPollInterval)
 	}
 	return request
@@ -191,6 +192,7 @@ func (h *host) handleMessage(message *twinv1.RelayMessage) {
 
 // handleReply needs h.mutex. The connection's reader must stay free for halts, so an apply gets a goroutine.
 func (h *host) handleReply(reply *twinv1.PermitReply) {
+	h.agent.positions.Record(reply.GetPosition())
 	if reply.GetDuplicate() && !h.isDuplicate {
 		h.agent.duplicateWarnings.Do(func() {
 			h.agent.config.Logger.Error("another connected agent has this host name, so this one gets no permit: "+

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -14,12 +13,12 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/wakeup"
 	"github.com/kobaltline/twin/internal/rpc/link"
-	"github.com/kobaltline/twin/internal/rpc/pushlink"
 )
 
 const (
-	// linkCount is the number of relays to which each host holds a stream.
+	// linkCount is the number of regular links, on each of which a host holds a stream. The fallback link follows them.
 	linkCount         = 2
+	fallbackIndex     = linkCount
 	maxReconnectDelay = time.Second
 	// The second link opens secondLinkDelay after the first answers, which halves the handshakes that
 	// compete when many agents start together. With its jitter that stays below the 5 s, in case the
@@ -34,22 +33,35 @@ type relayLink interface {
 	Flush()
 }
 
+// linkState is the zero value for a link that is down.
+type linkState struct {
+	conn    relayLink
+	address string
+	// isolation is the relay's last report, or the highest value once it has missed an answer.
+	isolation   twinv1.Isolation
+	isAnswerDue bool
+}
+
 // hostGroup is the hosts whose streams share connections. A host's index is its stream number.
 type hostGroup struct {
 	agent *Agent
 	hosts []*host
 	// linkEnded signals a failed link, and linkAnswered a message from a relay.
 	linkEnded, linkAnswered chan struct{}
+	// isolationMeasured signals that the isolation of a link may have changed.
+	isolationMeasured chan struct{}
 
 	mutex sync.Mutex
 	// presences holds the latest presence of each host, with which a new connection starts.
 	presences []*twinv1.HostPresence
-	// links holds nil for a link that is down.
-	links [linkCount]relayLink
+	links     [linkCount + 1]linkState
 }
 
 func newHostGroup(a *Agent, hosts []*host) *hostGroup {
-	group := &hostGroup{agent: a, hosts: hosts, linkEnded: make(chan struct{}, 1), linkAnswered: make(chan struct{}, 1)}
+	group := &hostGroup{
+		agent: a, hosts: hosts,
+		linkEnded: make(chan struct{}, 1), linkAnswered: make(chan struct{}, 1), isolationMeasured: make(chan struct{}, 1),
+	}
 	for _, h := range hosts {
 		presence, _ := h.takePresence(readBootClock())
 		group.presences = append(group.presences, presence)
@@ -57,12 +69,19 @@ func newHostGroup(a *Agent, hosts []*host) *hostGroup {
 	return group
 }
 
-// splitRelays deals the relays, in random order, into one disjoint list for each link.
-func splitRelays(relays []string) [][]string {
+// shuffleRelays returns the distinct relays in random order.
+func shuffleRelays(relays []string) []string {
 	relays = slices.Compact(slices.Sorted(slices.Values(relays)))
+	rand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
+	return relays
+}
+
+// splitRelays deals the relays, in random order, into one disjoint list for each regular link.
+func splitRelays(relays []string) [][]string {
+	relays = shuffleRelays(relays)
 	lists := make([][]string, min(linkCount, len(relays)))
-	for position, index := range rand.Perm(len(relays)) {
-		lists[position%linkCount] = append(lists[position%linkCount], relays[index])
+	for index, address := range relays {
+		lists[index%linkCount] = append(lists[index%linkCount], address)
 	}
 	return lists
 }
@@ -77,7 +96,8 @@ func (g *hostGroup) sendMessages(messages []hostMessage, isUrgent bool) {
 			g.presences[message.GetStream()] = message.GetPresence()
 		}
 	}
-	for _, conn := range g.links {
+	for _, state := range g.links {
+		conn := state.conn
 		if conn == nil {
 			continue
 		}
@@ -90,31 +110,12 @@ func (g *hostGroup) sendMessages(messages []hostMessage, isUrgent bool) {
 	}
 }
 
-// sendHeartbeats alternates between the links that are up, until ctx ends. The random phase
-// spreads the heartbeats of agents that started together.
-func (g *hostGroup) sendHeartbeats(ctx context.Context) {
-	timer := time.NewTimer(rand.N(pushlink.AgentHeartbeatInterval))
-	for linkIndex := rand.N(linkCount); ; linkIndex = (linkIndex + 1) % linkCount {
-		select {
-		case <-ctx.Done():
-			return
-		case <-timer.C:
-		}
-		timer.Reset(pushlink.AgentHeartbeatInterval)
-		g.mutex.Lock()
-		if conn := cmp.Or(g.links[linkIndex], cmp.Or(g.links[:]...)); conn != nil {
-			conn.QueueMessage(&twinv1.AgentMessage{})
-			conn.Flush()
-		}
-		g.mutex.Unlock()
-	}
-}
-
 // maintainLinks keeps the group's links open until ctx ends.
 func (g *hostGroup) maintainLinks(ctx context.Context, dialers dialerPair) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { g.sendHeartbeats(ctx) })
+	running.Go(func() { g.maintainFallbackLink(ctx, dialers) })
 	for index, addresses := range splitRelays(g.agent.config.Relays) {
 		// The delay of the second link counts from the first dial, not from the wait for its slot.
 		var releaseSlot func()
@@ -127,10 +128,15 @@ func (g *hostGroup) maintainLinks(ctx context.Context, dialers dialerPair) {
 	}
 }
 
+// hasLink needs g.mutex.
+func (g *hostGroup) hasLink() bool {
+	return slices.ContainsFunc(g.links[:], func(state linkState) bool { return state.conn != nil })
+}
+
 func (g *hostGroup) selectDialer(dialers dialerPair) *dialer {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.links == [linkCount]relayLink{} {
+	if !g.hasLink() {
 		return dialers.urgent
 	}
 	return dialers.background
@@ -141,20 +147,18 @@ func (g *hostGroup) selectDialer(dialers dialerPair) *dialer {
 func (g *hostGroup) maintainLink(ctx context.Context, linkIndex int, addresses []string, dialers dialerPair, releaseSlot func()) {
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		address := addresses[attempt%len(addresses)]
-		conn, err := g.selectDialer(dialers).dialFirst(ctx, address, addresses[(attempt+1)%len(addresses)])
+		relay, err := g.selectDialer(dialers).dialFirst(ctx, address, addresses[(attempt+1)%len(addresses)])
 		releaseSlot()
 		if err == nil {
-			err = g.runLink(ctx, linkIndex, conn)
+			g.openStreams(linkIndex, relay.address, relay.conn)
+			err = g.receiveMessages(ctx, linkIndex, relay.conn)
 		}
 		if ctx.Err() == nil {
 			g.agent.warnings.Do(func() { g.agent.config.Logger.Warn("no connection to a relay", "relay", address, "error", err) })
 		}
 		wakeup.Send(g.linkEnded)
-		if conn != nil || attempt+1 >= len(addresses) {
-			select {
-			case <-ctx.Done():
-			case <-time.After(rand.N(maxReconnectDelay)):
-			}
+		if relay.conn != nil || attempt+1 >= len(addresses) {
+			sleep(ctx, rand.N(maxReconnectDelay))
 		}
 		releaseSlot = g.selectDialer(dialers).acquireSlot(ctx)
 	}
@@ -181,34 +185,34 @@ func (g *hostGroup) acquireSecondSlot(ctx context.Context, dialers dialerPair) (
 	return g.selectDialer(dialers).acquireSlot(ctx)
 }
 
-func (g *hostGroup) runLink(ctx context.Context, linkIndex int, conn *link.Conn) error {
+// receiveMessages follows openStreams, and returns when the link has ended.
+func (g *hostGroup) receiveMessages(ctx context.Context, linkIndex int, conn *link.Conn) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.FlushAndClose)()
-	g.openStreams(linkIndex, conn)
 	defer g.closeStreams(linkIndex)
 	for {
 		var message twinv1.RelayMessage
 		if err := conn.ReceiveMessage(&message); err != nil {
 			return err
 		}
-		if err := g.handleMessage(&message); err != nil {
+		if err := g.handleMessage(linkIndex, &message); err != nil {
 			return err
 		}
 	}
 }
 
-func (g *hostGroup) openStreams(linkIndex int, conn relayLink) {
+func (g *hostGroup) openStreams(linkIndex int, address string, conn relayLink) {
 	g.mutex.Lock()
 	for stream, presence := range g.presences {
 		conn.QueueMessage(&twinv1.AgentMessage{Stream: uint32(stream), Presence: presence, Secondary: linkIndex > 0})
 	}
 	conn.Flush()
-	wasCutOff := g.links == [linkCount]relayLink{}
-	g.links[linkIndex] = conn
+	wasCutOff := !g.hasLink()
+	g.links[linkIndex] = linkState{conn: conn, address: address}
 	g.mutex.Unlock()
 	g.agent.connectionCount.Add(1)
 	g.resetClearedHalts() // The other link's relay may be cut off.
-	if wasCutOff {
+	if wasCutOff || linkIndex == fallbackIndex {
 		for _, h := range g.hosts {
 			h.schedulePoll()
 		}
@@ -226,15 +230,20 @@ func (g *hostGroup) closeStreams(linkIndex int) {
 	g.agent.connectionCount.Add(-1)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.links[linkIndex] = nil
+	g.links[linkIndex] = linkState{}
 }
 
-func (g *hostGroup) handleMessage(message *twinv1.RelayMessage) error {
+func (g *hostGroup) handleMessage(linkIndex int, message *twinv1.RelayMessage) error {
 	wakeup.Send(g.linkAnswered)
 	if message.GetResetClearedHalts() {
 		g.resetClearedHalts()
+		for _, h := range g.hosts {
+			h.schedulePoll() // The servers may have restarted, and compare the agent's ledger position.
+		}
+		return nil
 	}
 	if message.GetNotice() == nil && message.GetInvitation() == nil && message.GetReply() == nil {
+		g.recordIsolation(linkIndex, message.GetIsolation())
 		return nil
 	}
 	if int(message.GetStream()) >= len(g.hosts) {

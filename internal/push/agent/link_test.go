@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -26,14 +27,38 @@ func (l *countingLink) Flush() { l.sentCount.Add(l.queuedCount.Swap(0)) }
 // newConnectedGroup also returns a function that takes the number of messages sent on each link.
 func newConnectedGroup() (*hostGroup, func() [linkCount]int64) {
 	first, second := &countingLink{}, &countingLink{}
-	group := &hostGroup{agent: &Agent{}, presences: make([]*twinv1.HostPresence, 1), links: [linkCount]relayLink{first, second}}
+	group := &hostGroup{agent: &Agent{}, presences: make([]*twinv1.HostPresence, 1), links: [linkCount + 1]linkState{{conn: first}, {conn: second}}}
 	return group, func() [linkCount]int64 { return [linkCount]int64{first.sentCount.Swap(0), second.sentCount.Swap(0)} }
+}
+
+// answerHeartbeats answers on the given links until ctx ends.
+func answerHeartbeats(ctx context.Context, group *hostGroup, linkIndexes ...int) {
+	for ; ctx.Err() == nil; sleep(ctx, answerTimeout/2) {
+		for _, index := range linkIndexes {
+			group.recordIsolation(index, twinv1.Isolation_ISOLATION_NONE)
+		}
+	}
+}
+
+func TestOtherLinkIsProbedWhileOneIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group, takeCounts := newConnectedGroup()
+		go group.sendHeartbeats(t.Context())
+		go answerHeartbeats(t.Context(), group, 1)
+		time.Sleep(2 * pushlink.AgentHeartbeatInterval)
+		takeCounts()
+		time.Sleep(2 * pushlink.AgentHeartbeatInterval)
+		testsupport.AssertEqual(t, "heartbeats", takeCounts(), [linkCount]int64{1, 2})
+		testsupport.AssertEqual(t, "isolation of the first link", group.getLeastIsolation(1), twinv1.Isolation_ISOLATION_FROM_SERVERS)
+		testsupport.AssertEqual(t, "isolation of both links", group.getLeastIsolation(2), twinv1.Isolation_ISOLATION_NONE)
+	})
 }
 
 func TestHeartbeatsAlternateBetweenTheLinksThatAreUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		group, takeCounts := newConnectedGroup()
 		go group.sendHeartbeats(t.Context())
+		go answerHeartbeats(t.Context(), group, 0, 1)
 		time.Sleep(2 * pushlink.AgentHeartbeatInterval)
 		testsupport.AssertEqual(t, "heartbeats with both links", takeCounts(), [linkCount]int64{1, 1})
 		group.closeStreams(0)
@@ -90,7 +115,7 @@ func TestHostThatConnectsWhileItWaitsForASlotLeavesItToOthers(t *testing.T) {
 			dialers.urgent.slots <- struct{}{}
 		}
 		time.AfterFunc(2*hedgeDelay, func() {
-			group.openStreams(0, &countingLink{})
+			group.openStreams(0, "first", &countingLink{})
 			wakeup.Send(group.linkAnswered)
 			<-dialers.urgent.slots
 		})
@@ -104,12 +129,12 @@ func TestClearedHaltIsHeldAgainAfterARestoreMayHaveBeenMissed(t *testing.T) {
 	a := testsupport.RequireValue(Open(newConfig(t)))
 	defer a.Close()
 	group := newHostGroup(a, a.hosts)
-	group.openStreams(0, &countingLink{})
+	group.openStreams(0, "first", &countingLink{})
 	for id, reconnect := range map[string]func(){
 		"relay-reconnects": func() {
-			testsupport.RequireNoError(t, group.handleMessage(&twinv1.RelayMessage{ResetClearedHalts: true}))
+			testsupport.RequireNoError(t, group.handleMessage(0, &twinv1.RelayMessage{ResetClearedHalts: true}))
 		},
-		"second-link-opens": func() { group.openStreams(1, &countingLink{}) },
+		"second-link-opens": func() { group.openStreams(1, "second", &countingLink{}) },
 	} {
 		halt := &twinv1.Halt{Id: id}
 		a.hosts[0].machine.ReceiveNotice(&twinv1.HaltNotice{Halt: halt, Cleared: true})

@@ -46,7 +46,8 @@ type Relay struct {
 	config   Config
 	metrics  *metrics
 	requests *queue[*stream]
-	leader   leaderContact
+	// These record any message of a server, one of a server that knows a leader, and one of the leader on a direct link.
+	serverContact, majorityContact, leaderContact contact
 	// watchCount counts the servers to which the relay has a direct link.
 	watchCount                    atomic.Int64
 	agentWarnings, serverWarnings rate.Sometimes
@@ -67,7 +68,9 @@ func New(config Config) *Relay {
 		agentWarnings: rate.Sometimes{Interval: warningInterval}, serverWarnings: rate.Sometimes{Interval: warningInterval},
 	}
 	r.metrics = newMetrics(r)
-	r.leader.recordAnnouncement()
+	r.serverContact.recordMessage()
+	r.majorityContact.recordMessage()
+	r.leaderContact.recordMessage()
 	return r
 }
 
@@ -82,8 +85,8 @@ func (r *Relay) Serve(ctx context.Context, listener net.Listener) {
 	}
 	running.Go(func() { r.maintainLeaderWatch(ctx) })
 	running.Go(func() { r.forwardRequests(ctx) })
-	tlsConfig := r.config.Identity.ServerTLS(pki.RoleAgent)
-	tlsConfig.NextProtos = []string{pushlink.AgentConfig.Protocol}
+	running.Go(func() { r.reportIsolation(ctx) })
+	tlsConfig := r.newTLSConfig()
 	r.config.Logger.Info("relay started", "address", r.config.Address, "servers", r.config.Servers)
 	handshakeSlots := make(chan struct{}, handshakesPerCore*runtime.GOMAXPROCS(0))
 	for {

@@ -3,7 +3,6 @@ package relay
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -39,18 +38,11 @@ func (r *Relay) maintainWatch(ctx context.Context, address string) {
 	}
 }
 
-// leaderContact records when the leader last announced itself on a direct link.
-type leaderContact struct{ announcedAt atomic.Pointer[time.Time] }
-
-func (c *leaderContact) recordAnnouncement() { c.announcedAt.Store(new(time.Now())) }
-
-func (c *leaderContact) isCurrent() bool { return time.Since(*c.announcedAt.Load()) < leaderTimeout }
-
 // maintainLeaderWatch reaches the leader through a follower for as long as no direct link does. Only
 // the leader plans stages, and it cannot stage or revert hosts whose presence it lacks.
 func (r *Relay) maintainLeaderWatch(ctx context.Context) {
 	for attempt := 0; ctx.Err() == nil; time.Sleep(retryDelay) {
-		if !r.leader.isCurrent() {
+		if !r.leaderContact.isWithin(leaderTimeout) {
 			// maintainWatch reports unreachable servers, and a server without a leader is no fault of the link.
 			_ = r.runWatch(ctx, r.config.Servers[attempt%len(r.config.Servers)], pushlink.LeaderWatchPath)
 			attempt++
@@ -81,7 +73,7 @@ func (r *Relay) runWatch(ctx context.Context, address, path string) error {
 		r.haltMutex.Unlock()
 		defer r.watchCount.Add(-1)
 	}
-	for isDirect || !r.leader.isCurrent() {
+	for isDirect || !r.leaderContact.isWithin(leaderTimeout) {
 		var response twinv1.WatchResponse
 		if err := conn.ReceiveMessage(&response); err != nil {
 			return err
@@ -93,8 +85,12 @@ func (r *Relay) runWatch(ctx context.Context, address, path string) error {
 		for _, invitation := range response.GetInvitations() {
 			r.presence.forwardInvitation(invitation)
 		}
+		r.serverContact.recordMessage()
+		if response.GetHasLeader() || response.GetLeader() {
+			r.majorityContact.recordMessage()
+		}
 		if isDirect && response.GetLeader() {
-			r.leader.recordAnnouncement()
+			r.leaderContact.recordMessage()
 		}
 	}
 	return nil

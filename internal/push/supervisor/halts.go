@@ -15,14 +15,15 @@ import (
 const haltRetryInterval = 250 * time.Millisecond
 
 // HoldHalt broadcasts a valid halt at once and refuses the permits that it stops. Run
-// proposes it until it commits.
-func (h *Hub) HoldHalt(halt rollout.HaltRecord) {
+// proposes it until it commits. It reports whether the halt is new to this server.
+func (h *Hub) HoldHalt(halt rollout.HaltRecord) (isNew bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.broadcastNotice(&twinv1.HaltNotice{Halt: halt.GetHalt()}) {
+	if isNew = h.broadcastNotice(&twinv1.HaltNotice{Halt: halt.GetHalt()}); isNew {
 		h.uncommitted[halt.ID] = halt
 		wakeup.Send(h.haltArrivals)
 	}
+	return isNew
 }
 
 // broadcastNotice needs h.mutex. It reports whether the notice changed the held halts.

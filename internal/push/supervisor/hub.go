@@ -95,6 +95,11 @@ func (h *Hub) grantPermits(ctx context.Context, batch *twinv1.GrantPermitsReques
 	var refusal error
 	var deferredHosts []string
 	err := h.ledger.Read(ctx, func(view *ledger.View) error {
+		for _, request := range batch.GetRequests() {
+			if h.haltIfLost(view, request.GetHost(), request.GetPositions()) {
+				return errLossUncommitted
+			}
+		}
 		recording := h.GetRecording()
 		if refusal = h.checkMayReconcile(view, recording, batch); refusal != nil {
 			for _, request := range batch.GetRequests() {
@@ -129,7 +134,9 @@ func (h *Hub) grantPermits(ctx context.Context, batch *twinv1.GrantPermitsReques
 		grant.VoidReplies(refusedHosts)
 	}
 	grant.VoidReplies(deferredHosts)
+	position := h.ledger.GetPosition()
 	for _, reply := range grant.Response.GetReplies() {
+		reply.Position = position
 		if permit := reply.GetPermit(); permit != nil {
 			permit.IssuedUnixMs = time.Now().UnixMilli()
 		}

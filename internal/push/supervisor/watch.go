@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"context"
 	"crypto/tls"
 	"time"
 
@@ -24,7 +23,8 @@ func (h *Hub) ServeWatch(conn *link.Conn) {
 	h.addSession(session)
 	defer h.removeSession(session)
 	go repeatWhileOpen(conn, func() {
-		conn.SendMessage(&twinv1.WatchResponse{Leader: h.ledger.GetStatus().IsLeader()})
+		status := h.ledger.GetStatus()
+		conn.SendMessage(&twinv1.WatchResponse{Leader: status.IsLeader(), HasLeader: status.Leader != ""})
 	})
 	for {
 		var request twinv1.WatchRequest
@@ -72,18 +72,10 @@ func (h *Hub) ForwardWatch(conn *link.Conn, tlsConfig *tls.Config) {
 		return
 	}
 	defer leader.Close()
-	defer context.AfterFunc(leader.Context(), conn.Close)()
 	go repeatWhileOpen(conn, func() {
 		if h.ledger.GetStatus().Leader != status.Leader {
 			conn.Close()
 		}
 	})
-	go copyFrames(conn, leader)
-	copyFrames(leader, conn)
-}
-
-func copyFrames(destination, source *link.Conn) {
-	for frame, err := source.Receive(); err == nil; frame, err = source.Receive() {
-		destination.Send(frame)
-	}
+	link.Splice(conn, leader)
 }

@@ -59,7 +59,7 @@ func dialSocket(ctx context.Context, address string, tlsConfig *tls.Config, alpn
 	host, _, _ := net.SplitHostPort(address) // The dial has parsed address.
 	tlsConfig = tlsConfig.Clone()
 	tlsConfig.ServerName = cmp.Or(tlsConfig.ServerName, host)
-	tlsConfig.NextProtos = []string{alpnName}
+	tlsConfig.NextProtos = append([]string{alpnName}, config.HelloNames...)
 	return pki.NewClientConn(&coalescingSocket{Conn: socket}, tlsConfig), nil
 }
 

@@ -39,6 +39,8 @@ var ErrClosed = errors.New("link is closed")
 type Config struct {
 	// Protocol names the frames' format and its version. Both sides must agree on it.
 	Protocol string
+	// HelloNames are further ALPN names, which the listener can read before the key exchange.
+	HelloNames []string
 	// Timeout fails the link when Receive gets no data for this long, or a write is blocked for eight times as
 	// long. It also bounds connecting.
 	Timeout time.Duration

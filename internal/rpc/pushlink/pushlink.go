@@ -5,6 +5,7 @@ package pushlink
 import (
 	"time"
 
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/rpc/link"
 )
 
@@ -33,3 +34,17 @@ var (
 	// RelayConfig configures both sides of the links from a relay to a server.
 	RelayConfig = link.Config{Protocol: "twin-relay/1", Timeout: 3 * time.Second, SendsHeartbeats: true, MaxFrameBytes: 64 << 20}
 )
+
+// FormatRefusedIsolation returns the ALPN name by which an agent tells a relay with isolation to refuse its handshake.
+func FormatRefusedIsolation(isolation twinv1.Isolation) string {
+	return "twin-refuse/" + isolation.String()
+}
+
+// NewSearchConfig returns AgentConfig for a link that only a relay with less than isolation accepts.
+func NewSearchConfig(isolation twinv1.Isolation) link.Config {
+	config := AgentConfig
+	for ; isolation <= twinv1.Isolation_ISOLATION_FROM_SERVERS; isolation++ {
+		config.HelloNames = append(config.HelloNames, FormatRefusedIsolation(isolation))
+	}
+	return config
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/kobaltline/twin/internal/base/wakeup"
 	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/internal/rpc/witness"
 )
 
 // Worker is the process that a Client connects to the leader. No method may block.
@@ -28,6 +29,9 @@ type Worker interface {
 
 // Client keeps a session with the current leader. Its tasks and their results outlive sessions.
 type Client struct {
+	// Positions may be replaced before Run.
+	Positions *witness.Positions
+
 	worker   Worker
 	servers  []string
 	identity *pki.Identity
@@ -45,7 +49,7 @@ type Client struct {
 // NewClient returns a Client that connects once Run is called.
 func NewClient(worker Worker, servers []string, identity *pki.Identity, logger *slog.Logger) *Client {
 	return &Client{
-		worker: worker, servers: servers, identity: identity, logger: logger,
+		Positions: &witness.Positions{}, worker: worker, servers: servers, identity: identity, logger: logger,
 		sendRequests: make(chan struct{}, 1), tasks: map[string]*Task{},
 	}
 }
@@ -88,7 +92,7 @@ type session struct {
 // runSession returns the cause of the session's end.
 func (c *Client) runSession(ctx context.Context, address, unreachableAddress string) error {
 	path := SessionPath + "?" + url.Values{UnreachableParameter: {unreachableAddress}}.Encode()
-	conn, err := link.DialHTTP(ctx, address, path, c.identity.ClientTLS(pki.RoleServer), workerSessionConfig)
+	conn, err := link.DialHTTP(ctx, address, path, c.identity.ClientTLS(pki.RoleServer), WorkerSessionConfig)
 	if err != nil {
 		return err
 	}
@@ -109,8 +113,12 @@ func (s *session) sendMessages() {
 	var heartbeatTime time.Time
 	for {
 		if s.isHeartbeatRequested.Swap(false) || time.Since(heartbeatTime) >= HeartbeatInterval*3/4 {
+			heartbeat := s.buildHeartbeat()
+			if heartbeatTime.IsZero() {
+				heartbeat.GetHeartbeat().Positions = s.Positions.List()
+			}
 			heartbeatTime = time.Now()
-			s.conn.QueueMessage(s.buildHeartbeat())
+			s.conn.QueueMessage(heartbeat)
 		}
 		messages, isBusy := s.takeDueMessages(startTime)
 		for _, message := range messages {
@@ -146,6 +154,7 @@ func (s *session) receiveMessages() error {
 		}
 		switch message := response.GetMessage().(type) {
 		case *twinv1.SessionResponse_HeartbeatAck:
+			s.Positions.Record(message.HeartbeatAck.GetPosition())
 			if !s.hasSession.Swap(true) {
 				s.logger.Info("connected to the leader", "server", s.address)
 			}

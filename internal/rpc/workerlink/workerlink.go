@@ -15,8 +15,10 @@ import (
 const (
 	// SessionPath is the URL path at which a server accepts sessions.
 	SessionPath = "/worker/v1/session"
+	// ForwardedSessionPath is the URL path at which the leader accepts a session from a follower.
+	ForwardedSessionPath = "/peer/worker-session"
 	// UnreachableParameter is a query parameter of SessionPath that names the server that the worker last failed to
-	// reach. A follower of that server delays its Redirect, so that workers do not repeat handshakes during an election.
+	// reach. A follower of that server waits for an election, and forwards the session if none comes.
 	UnreachableParameter = "unreachable"
 	// ChunkPath is the URL path at which a server accepts calls. A request is a chunk's digest in hexadecimal, and
 	// the response is the chunk.
@@ -42,8 +44,8 @@ var (
 	// LeaderSessionConfig configures the leader's side of a session. The scheduler reacts to a silent worker much
 	// sooner than this timeout.
 	LeaderSessionConfig = link.Config{Protocol: sessionProtocol, Timeout: 1600 * time.Millisecond}
-	// workerSessionConfig gives up a frozen leader in about the time in which its followers elect another.
-	workerSessionConfig = link.Config{
+	// WorkerSessionConfig gives up a frozen leader in about the time in which its followers elect another.
+	WorkerSessionConfig = link.Config{
 		Protocol: sessionProtocol, Timeout: 3 * HeartbeatInterval, HandshakeTimeout: 1600 * time.Millisecond, MaxFrameBytes: maxAssignmentBytes,
 	}
 	// ChunkConfig configures both sides of the link at ChunkPath.

@@ -191,6 +191,7 @@ func ensureRequestID(requestID string) string {
 // returns the encoded outcome. An unknown command is an error, because skipping it would make this
 // replica diverge from replicas that run a newer release.
 func applyEntry(batch *storage.Batch, data []byte) ([]byte, error) {
+	defer recordPosition(batch, data)
 	if compressed, isBatch := bytes.CutPrefix(data, []byte{verdictBatchVersion}); isBatch {
 		return applyVerdictBatch(batch, compressed)
 	}

@@ -98,8 +98,10 @@ func (r *Reader) scanRaw(bounds *pebble.IterOptions) iter.Seq2[[]byte, []byte] {
 // Batch is the atomic update of one command. Its reads observe its writes.
 type Batch struct {
 	Reader
-	writes  *pebble.Batch
-	changed *TableSet
+	// Position is that of the log entry which the batch applies.
+	Position Position
+	writes   *pebble.Batch
+	changed  *TableSet
 	// retained is the encoding of the writes before the rollback point, or nil.
 	retained []byte
 	// writeHashSum is the contribution of this batch to the state hash.

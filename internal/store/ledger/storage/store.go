@@ -164,7 +164,7 @@ func (s *Store) FreeBytes() (uint64, error) {
 func (s *Store) Apply(position Position, changed *TableSet, update func(*Batch) error) error {
 	writes := s.db.NewIndexedBatch()
 	defer writes.Close()
-	batch := &Batch{Reader: Reader{source: writes, absentKeys: s.absentKeys}, writes: writes, changed: changed}
+	batch := &Batch{Reader: Reader{source: writes, absentKeys: s.absentKeys}, Position: position, writes: writes, changed: changed}
 	batch.Fail(update(batch))
 	s.storeClusterID(batch)
 	stateHash := batch.storeStateHash(s.stateHash)
