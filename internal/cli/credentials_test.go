@@ -77,7 +77,9 @@ func TestFleetImportEveryReloadsTheClientConfig(t *testing.T) {
 	var cycleCount atomic.Int64
 	prometheus := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var data any = []string{"web-1"}
-		if strings.HasSuffix(request.URL.Path, "query_range") {
+		if query := request.FormValue("query"); query != "" && !strings.Contains(query, "idle") {
+			data = map[string]any{"resultType": "matrix", "result": []any{}}
+		} else if query != "" {
 			switch cycleCount.Add(1) {
 			case 1:
 				_ = testsupport.RequireValue(client.LoadConfig(second.ClientConfigPath)).Save(first.ClientConfigPath)

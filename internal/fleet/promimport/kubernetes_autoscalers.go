@@ -241,6 +241,9 @@ func (r *recording) addMetricSettings(w *workload, settings spec.Settings) {
 
 // addBehaviorSettings imports the tolerance, and reports the rules that the model lacks. No metric shows the policies.
 func (r *recording) addBehaviorSettings(w *workload, settings spec.Settings) error {
+	if w.scalesOnlyByMemory() {
+		return nil
+	}
 	var up, down autoscalingv2.HPAScalingRules
 	if w.statedAutoscaler == nil {
 		r.addUnmodelled(w.service, spec.UnmodelledScaleUpKey, "--manifests lacks the autoscaler, whose policies no metric shows")

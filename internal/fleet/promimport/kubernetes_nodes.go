@@ -62,6 +62,8 @@ type taint struct{ key, value, effect model.LabelValue }
 type scheduledPod struct {
 	node, priorityClass model.LabelValue
 	priority            *int
+	// nodeSelector has the names of kube_node_labels. It is empty unless the exporter is configured to report it.
+	nodeSelector model.Metric
 	// containers holds the requests of all but the init containers.
 	containers     resources
 	initContainers map[model.LabelValue]resources
@@ -181,7 +183,19 @@ func (c *cluster) listScheduledPodQueries(offset scrapeOffset) (queries []invent
 			p.priority = &priority
 		}
 	})
-	return queries
+	return append(queries, inventoryQuery{"pod", offset.applyTo("kube_pod_nodeselectors{$selector}"), c.addNodeSelector})
+}
+
+func (c *cluster) addNodeSelector(labels model.Metric, _ float64) {
+	target, selector := c.scheduledPods[getObjectID(labels, "pod")], model.Metric{}
+	for label, value := range labels {
+		if name, isSelector := strings.CutPrefix(string(label), "nodeselector_"); isSelector {
+			selector[formatNodeLabel(name)] = value
+		}
+	}
+	if target != nil {
+		target.nodeSelector = selector
+	}
 }
 
 // newQuotaQuery returns the query that fills c.freeQuotas.

@@ -112,36 +112,32 @@ var builtInKinds = []model.LabelValue{"Deployment", "StatefulSet", "DaemonSet", 
 
 // mergeRevisions makes one workload of those that have one origin, and indexes the workloads. It needs the pods' readiness.
 func (c *cluster) mergeRevisions() {
-	revisions, isKnative := map[workloadID][]*workload{}, map[workloadID]bool{}
-	for _, source := range c.listWorkloads() {
-		origin, isKnativeRevision := c.findOrigin(source)
-		revisions[origin], isKnative[origin] = append(revisions[origin], source), isKnative[origin] || isKnativeRevision
+	members, permanentCounts := c.listWorkloads(), map[workloadID]int{}
+	for _, member := range members {
+		if member.findLastSample() == c.server.window.SampleCount-1 && slices.ContainsFunc(member.pods, func(p *pod) bool { return p.isReady[0] == 1 }) {
+			origin, _ := c.findOrigin(member)
+			permanentCounts[origin]++
+		}
 	}
-	c.revisions, c.workloads = c.workloads, map[workloadID]*workload{}
-	for origin, members := range revisions {
-		// Workloads that run side by side throughout are shards, unless Knative splits traffic among them.
-		permanent := slices.DeleteFunc(slices.Clone(members), func(w *workload) bool {
-			return w.findLastSample() < c.server.window.SampleCount-1 || !slices.ContainsFunc(w.pods, func(p *pod) bool { return p.isReady[0] == 1 })
-		})
-		if len(permanent) > 1 && !isKnative[origin] && usualOwnerKinds[members[0].id.kind] != origin.kind {
-			for _, member := range members {
-				c.workloads[member.id] = member
-			}
+	c.revisions, c.workloads = map[workloadID]*workload{}, map[workloadID]*workload{}
+	for _, member := range members {
+		id := member.id
+		origin, isKnative := c.findOrigin(member)
+		// Workloads that run side by side throughout are shards, unless they are known to be revisions.
+		if isKnown := isKnative || origin.kind != id.kind; isKnown || permanentCounts[origin] < 2 {
+			member.id, member.isKnative, member.hasReplicaSets = origin, isKnative, member.hasReplicaSets || isKnown
+		}
+		merged := cmp.Or(c.workloads[member.id], member)
+		c.workloads[member.id], c.revisions[id] = merged, merged
+		if merged == member {
+			c.workloadsByName[member.id.objectID] = append(c.workloadsByName[member.id.objectID], member)
 			continue
 		}
-		merged := members[0]
-		for _, member := range members[1:] {
-			for _, moved := range member.pods {
-				moved.workload = merged
-			}
-			maps.Copy(merged.clusters, member.clusters)
-			merged.pods, c.revisions[member.id] = append(merged.pods, member.pods...), merged
+		for _, moved := range member.pods {
+			moved.workload = merged
 		}
-		merged.hasReplicaSets = merged.hasReplicaSets || merged.id.kind != origin.kind
-		merged.id, merged.isKnative, c.workloads[origin] = origin, isKnative[origin], merged
-	}
-	for _, source := range c.listWorkloads() {
-		c.workloadsByName[source.id.objectID] = append(c.workloadsByName[source.id.objectID], source)
+		maps.Copy(merged.clusters, member.clusters)
+		merged.pods = append(merged.pods, member.pods...)
 	}
 }
 

@@ -7,13 +7,11 @@ import (
 	"math"
 	"regexp"
 	"slices"
-	"sort"
 
 	"github.com/prometheus/common/model"
 	corev1 "k8s.io/api/core/v1"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 const zoneLabel = "label_topology_kubernetes_io_zone"
@@ -43,7 +41,8 @@ type usableNode struct {
 
 // demand describes one more pod of a workload.
 type demand struct {
-	request resources
+	request      resources
+	nodeSelector model.Metric
 	// Pods below preemptionPriority yield to it.
 	priority, preemptionPriority int
 	// podCounts holds the workload's pods on each node.
@@ -72,6 +71,7 @@ func newScheduler(c *cluster, fleet *snapshot.Fleet) *scheduler {
 		if newest != nil && newest == newest.workload.size.newest {
 			target := s.demands[newest.workload]
 			target.request, target.priority, target.preemptionPriority = scheduled.total, *scheduled.priority, *scheduled.priority
+			target.nodeSelector = scheduled.nodeSelector
 			if class.PreemptionPolicy != nil && *class.PreemptionPolicy == corev1.PreemptNever {
 				target.preemptionPriority = math.MinInt
 			}
@@ -206,124 +206,4 @@ func (s *scheduler) addSpares(fleet *snapshot.Fleet) {
 	for zone, count := range spareCounts {
 		addZoneSpares(fleet, zone, min(count, len(s.pods)*maxSparePercent/100/len(spareCounts)), "free-capacity")
 	}
-}
-
-// listEligibleNodes returns the nodes that may take a pod of the workload. The exporter omits most labels of a node, so a
-// workload that selects nodes gets those of the pools in which it has run.
-func (s *scheduler) listEligibleNodes(w *workload) []*usableNode {
-	stated, isTolerated, isOwnPool := w.getStatedPod(), s.listToleratedTaints(w), map[string]bool{}
-	selectsNodes := len(stated.NodeSelector) > 0 ||
-		stated.Affinity != nil && stated.Affinity.NodeAffinity != nil && stated.Affinity.NodeAffinity.RequiredDuringSchedulingIgnoredDuringExecution != nil
-	for host := range s.demands[w].podCounts {
-		isOwnPool[host.describePool()] = true
-	}
-	return slices.DeleteFunc(slices.Clone(s.usableNodes), func(candidate *usableNode) bool {
-		contradictsLabel := false
-		for name, value := range stated.NodeSelector {
-			actual := candidate.labels["label_"+model.LabelName(formatResourceName(model.LabelValue(name)))]
-			contradictsLabel = contradictsLabel || actual != "" && string(actual) != value
-		}
-		return contradictsLabel || selectsNodes && !isOwnPool[candidate.pool] ||
-			slices.ContainsFunc(candidate.taints, func(current taint) bool { return !isTolerated[current] })
-	})
-}
-
-// listExclusiveTopologies returns the topology keys of which each value has at most one pod of the workload.
-func (w *workload) listExclusiveTopologies() (keys []string) {
-	stated := w.getStatedPod()
-	for _, container := range stated.Containers {
-		if slices.ContainsFunc(container.Ports, func(port corev1.ContainerPort) bool { return port.HostPort > 0 || stated.HostNetwork }) {
-			keys = append(keys, corev1.LabelHostname)
-		}
-	}
-	if stated.Affinity != nil && stated.Affinity.PodAntiAffinity != nil {
-		for _, term := range stated.Affinity.PodAntiAffinity.RequiredDuringSchedulingIgnoredDuringExecution {
-			keys = append(keys, term.TopologyKey)
-		}
-	}
-	return keys
-}
-
-// countFurtherPods returns how many more pods of the workload nodes can hold.
-func (s *scheduler) countFurtherPods(w *workload, nodes []*usableNode) (count int64) {
-	own, exclusiveKeys := s.demands[w], w.listExclusiveTopologies()
-	// A term is about other workloads if this one has several pods in one of its domains.
-	podsByZone := map[model.LabelValue]int64{}
-	for host, podCount := range own.podCounts {
-		podsByZone[host.labels[zoneLabel]] += podCount
-	}
-	hasSeveral := func(podCount int64) bool { return podCount > 1 }
-	isOnePerZone := slices.Contains(exclusiveKeys, corev1.LabelTopologyZone) && !slices.ContainsFunc(slices.Collect(maps.Values(podsByZone)), hasSeveral)
-	isOnePerNode := len(exclusiveKeys) > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(own.podCounts)), hasSeveral)
-	for _, candidate := range nodes {
-		fitting := countFitting(candidate.computeFree(own.preemptionPriority), own.request, 1, isBasicResource)
-		if isOnePerNode {
-			fitting = min(fitting, 1-own.podCounts[candidate.node])
-		}
-		if zone := candidate.labels[zoneLabel]; isOnePerZone {
-			fitting = min(fitting, 1-podsByZone[zone])
-			podsByZone[zone] += fitting
-		}
-		count += fitting
-	}
-	return count
-}
-
-// addPlacementSettings reports the limits of a workload's own pods, which may differ from the mean pod of a spare.
-func (s *scheduler) addPlacementSettings(w *workload, settings spec.Settings, spareCount int) {
-	own, nodes := s.demands[w], s.listEligibleNodes(w)
-	charge := maps.Clone(own.request)
-	for _, resource := range []model.LabelValue{"cpu", "memory"} {
-		charge["limits_"+resource] = convertToUnits(resource, w.size.newest.getLimit(resource))
-	}
-	furtherCount := countFitting(s.freeQuotas[w.id.Namespace], charge, 1, func(model.LabelValue) bool { return true })
-	canAddNodes := s.server.options.SparePercent > 0
-	if !canAddNodes {
-		furtherCount = min(furtherCount, s.countFurtherPods(w, nodes))
-	}
-	if w.id.kind != "DaemonSet" && furtherCount < int64(spareCount) {
-		settings[spec.UnmodelledHostLimitKey] = spec.EncodeValue(int64(len(w.currentPods)) + furtherCount)
-	}
-	if cpu := s.computeMaxRequest(w, nodes, "cpu", canAddNodes); cpu > 0 {
-		cores := (float64(cpu) - 1000*w.sumInjectedRequests()) / 1000
-		settings[spec.MaxCPURequestKey] = formatRatio(cores)
-	}
-	if bytes := s.computeMaxRequest(w, nodes, "memory", canAddNodes); bytes > 0 {
-		settings[spec.MaxMemoryRequestKey] = spec.EncodeValue(bytes)
-	}
-}
-
-// computeMaxRequest returns the highest request of a resource at which all current pods of a workload fit, or 0 if that is unknown.
-func (s *scheduler) computeMaxRequest(w *workload, nodes []*usableNode, resource model.LabelValue, canAddNodes bool) int64 {
-	own, podCount := s.demands[w], int64(len(w.currentPods))
-	var rooms []int64
-	for _, candidate := range nodes {
-		free, isKnown := candidate.computeFree(own.preemptionPriority)[resource]
-		if canAddNodes {
-			free, isKnown = candidate.computeFree(math.MaxInt)[resource] // A new node has only DaemonSets.
-		}
-		if !canAddNodes || w.id.kind == "DaemonSet" {
-			free += own.podCounts[candidate.node] * own.request[resource]
-		}
-		if isKnown && (w.id.kind != "DaemonSet" || own.podCounts[candidate.node] > 0) {
-			rooms = append(rooms, max(free, 0))
-		}
-	}
-	if len(rooms) == 0 {
-		return 0
-	}
-	slices.Sort(rooms)
-	switch rooms = rooms[max(len(rooms)-int(podCount), 0):]; {
-	case w.id.kind == "DaemonSet":
-		return max(rooms[0], own.request[resource])
-	case canAddNodes:
-		return max(rooms[len(rooms)-1], own.request[resource])
-	}
-	return max(own.request[resource], int64(sort.Search(int(rooms[len(rooms)-1]), func(index int) bool {
-		var count int64
-		for _, room := range rooms {
-			count += room / int64(index+1)
-		}
-		return count < podCount
-	})))
 }

@@ -23,6 +23,14 @@ func TestSparesRespectEveryLimitOfANode(t *testing.T) {
 	}
 	const allocatable, request = "kube_node_status_allocatable,node=n1,resource=", "kube_pod_container_resource_requests,node=n1,container=app,resource="
 	const zone = ",label_topology_kubernetes_io_zone=a"
+	withFullZone := func(series map[string]float64) func(clusterScrape) {
+		return func(s clusterScrape) {
+			withSeries(series)(s)
+			s.addPod(newSteadyPod("web-1", "StatefulSet/web", "full", 1))
+			s.addSeries("kube_node_labels,node=full,label_topology_kubernetes_io_zone=b", 1)
+			s.addSeries("kube_node_status_allocatable,node=full,resource=cpu", 1)
+		}
+	}
 	withPlaceholder := func(s clusterScrape) {
 		withSeries(nil)(s)
 		s.addPod(testPod{"", "pause-0", "StatefulSet/pause", "n1", 0.0001, 1, -10, 999, -1})
@@ -49,6 +57,10 @@ func TestSparesRespectEveryLimitOfANode(t *testing.T) {
 		}), "", "6 spares, limit 3, 7 cores"},
 		"anti-affinity": {withSeries(nil), formatStatefulSet("web",
 			"affinity: {podAntiAffinity: {requiredDuringSchedulingIgnoredDuringExecution: [{topologyKey: kubernetes.io/hostname}]}}"), "6 spares, limit 1, 7 cores"},
+		"spread": {withFullZone(nil), formatStatefulSet("web", "topologySpreadConstraints: [{topologyKey: topology.kubernetes.io/zone, maxSkew: 2}]"),
+			"6 spares, limit 4, 3.5 cores"},
+		"node-selector": {withFullZone(map[string]float64{"kube_pod_nodeselectors,pod=web-1,nodeselector_topology_kubernetes_io_zone=b": 1,
+			"kube_pod_nodeselectors,pod=web-0,nodeselector_topology_kubernetes_io_zone=b": 1}), "", "6 spares, limit 2, 1 cores"},
 		"equal-priority": {withPlaceholder, "", "5 spares, limit none, 6 cores"},
 		"placeholder":    {withPlaceholder, placeholder, "6 spares, limit none, 7 cores"},
 		"no-preemption": {withPlaceholder, placeholder + formatStatefulSet("web", "priorityClassName: polite") + formatClass("polite", "value: 5, preemptionPolicy: Never"),

@@ -1,6 +1,7 @@
 package promimport
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -11,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	promv1 "github.com/prometheus/client_golang/api/prometheus/v1"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -73,5 +76,13 @@ func TestMachineCPUIsWhatItsProcessesUse(t *testing.T) {
 	for _, service := range fleet.Services {
 		testsupport.AssertEqual(t, "CPU of "+service.Name, service.CPURow(359), []uint16{2000})
 		testsupport.AssertEqual(t, "steal of "+service.Name, fleet.Config.GetUnmodelled(service.Name, spec.UnmodelledCPUKey) != "", service.Name == "virtual")
+	}
+}
+
+func TestCauseAfterARepeatedQueryClassifiesTheError(t *testing.T) {
+	prefix := fmt.Sprintf("error when executing query=%q for (time=1): cannot evaluate %[1]q: ", strings.Repeat(`resource_limits{a="b"} + `, 100))
+	for cause, isTooLarge := range map[string]bool{"duplicate time series on the right side": false, "the number of matching timeseries exceeds 300000": true} {
+		_, err := classifyError("query", &promv1.Error{Type: "422", Msg: prefix + cause})
+		testsupport.AssertEqual(t, cause, errors.Is(err, errQueryTooLarge), isTooLarge)
 	}
 }

@@ -49,6 +49,9 @@ var syntaxMessagePattern = regexp.MustCompile(`parse error|cannot parse|unparsed
 // quotedSeriesPattern matches the labels of the series that a message quotes, also escaped or truncated ones.
 var quotedSeriesPattern = regexp.MustCompile(`\{\w+=[^}]*`)
 
+// quotedQueryPattern matches the queries that VictoriaMetrics repeats before the cause of an error.
+var quotedQueryPattern = regexp.MustCompile(`(query=|cannot evaluate )"(?:[^"\\]|\\.)*"`)
+
 // server sends requests to one Prometheus. It is safe for concurrent use.
 type server struct {
 	options    *Options
@@ -184,7 +187,7 @@ func classifyError(subject string, err error) (isTransient bool, classified erro
 	}
 	// The client library exposes an HTTP status only in its message.
 	hasStatus := func(status int) bool { return strings.HasSuffix(response.Msg, fmt.Sprint(" error: ", status)) }
-	message := strings.TrimSpace(fmt.Sprintf("%.500s %.300s", response.Msg, response.Detail))
+	message := strings.TrimSpace(fmt.Sprintf("%.500s %.300s", quotedQueryPattern.ReplaceAllString(response.Msg, "${1}..."), response.Detail))
 	switch {
 	case hasStatus(http.StatusUnauthorized) || hasStatus(http.StatusForbidden):
 		return false, spec.Errorf("", 0, "%s: authentication failed (%s); give credentials with --bearer-token-file or --http-config",
