@@ -18,6 +18,7 @@ import (
 	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/push/supervisor"
+	"github.com/kobaltline/twin/internal/rehearsal/report"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -255,8 +256,7 @@ func unsealEdit(view *ledger.View, setting *rollout.Setting) error {
 func (a *startAttempt) listApprovalReasons(view *ledger.View, recording *rollout.Recording) error {
 	a.start.ApprovalReasons, a.start.Drift = nil, map[string]string{}
 	if len(a.change.Accept) > 0 {
-		first := a.change.Accept[0]
-		a.start.ApprovalReasons = []string{fmt.Sprintf("the change has an `accept`, for %s of %s", first.Check, first.Service)}
+		a.start.ApprovalReasons = []string{report.DescribeAcceptanceRisk(a.change.Accept[0])}
 	}
 	directory := a.newHostDirectory(view, recording)
 	for _, service := range a.start.Definition.Services {
@@ -287,7 +287,7 @@ func (a *startAttempt) listApprovalReasons(view *ledger.View, recording *rollout
 	}
 	if len(unverified) > 0 {
 		first := unverified[0]
-		a.start.ApprovalReasons = append(a.start.ApprovalReasons, fmt.Sprintf("key %s of %s is unverified: %s", first.Key, first.Service, first.Reason))
+		a.start.ApprovalReasons = append(a.start.ApprovalReasons, fmt.Sprintf("key %s of %s is unverified: %s", first.Key, first.Service, strings.TrimSuffix(first.Reason, ".")))
 	}
 	return err
 }

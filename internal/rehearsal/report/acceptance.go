@@ -23,6 +23,13 @@ func ListAcceptances(acceptances []spec.Acceptance, verdicts []verdict.Verdict) 
 	return lines
 }
 
+// DescribeAcceptanceRisk returns the reason for which an entry of a change's `accept` needs an approval.
+func DescribeAcceptanceRisk(acceptance spec.Acceptance) string {
+	return fmt.Sprintf("the change has an `accept`, for %s of %s. Risk: that check may reach %s in each event like %s. Remedy: make a change that passes without it",
+		acceptance.Check, cmp.Or(acceptance.Service, "the fleet"), FormatMeasure(verdict.Check(acceptance.Check), acceptance.UpTo),
+		cmp.Or(strings.Join(acceptance.Scenarios, " or "), "any scenario"))
+}
+
 func describeAcceptedHarm(acceptance spec.Acceptance, verdicts []verdict.Verdict) string {
 	description, highest := "no verdict records the harm", spec.Ratio(0)
 	for index := range verdicts {

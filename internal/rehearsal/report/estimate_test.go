@@ -32,3 +32,10 @@ func TestReportsShowTheEstimatesOfFailuresAndPasses(t *testing.T) {
 		}
 	}
 }
+
+func TestTheReasonOfAnAcceptStatesItsLimitAndItsScenarios(t *testing.T) {
+	reason := DescribeAcceptanceRisk(spec.Acceptance{Service: "db", Check: "failed_requests", UpTo: spec.One / 80, Scenarios: []string{"rack-loss"}})
+	if !strings.Contains(reason, "failed_requests of db. Risk: that check may reach 1.25% in each event like rack-loss. Remedy: ") {
+		t.Errorf("reason is %q", reason)
+	}
+}
