@@ -142,7 +142,7 @@ func TestLoadedWorkloadHasItsContext(t *testing.T) {
 }
 
 func TestDirectoriesAreComparedAsSets(t *testing.T) {
-	store, nodePool := strings.ReplaceAll(testDeployment, "cart", "store"), "{apiVersion: karpenter.sh/v1, kind: NodePool, metadata: {name: all}, spec: {weight: 1}}"
+	store, nodePool := strings.ReplaceAll(testDeployment, "cart", "store"), "{apiVersion: karpenter.sh/v1, kind: NodePool, metadata: {name: all, namespace: other}, spec: {weight: 1}}"
 	original := writeDirectory(t, testDeployment, store, nodePool)
 	moved := testsupport.RequireValue(DiffFiles(original, writeDirectory(t, nodePool+"\n---"+store+"---"+testDeployment), "", nil))
 	testsupport.AssertEqual(t, "change of moved objects", moved, nil)

@@ -161,7 +161,7 @@ func listNamedWorkloads(before, after Workloads) []WorkloadID {
 }
 
 // assignObjects adds each object to the only workload, or to those that use it in either version. Any other goes to the
-// zero ID if hasService is set, and otherwise to the workloads of its namespace.
+// zero ID if hasService is set, and otherwise to the workloads of its namespace, or to all.
 func assignObjects(before, after Workloads, oldObjects, newObjects []object, hasService bool) (err error) {
 	ids, prefixes := listNamedWorkloads(before, after), nameObjects(slices.Concat(oldObjects, newObjects))
 	ownersByObject := map[objectID][]WorkloadID{}
@@ -176,7 +176,9 @@ func assignObjects(before, after Workloads, oldObjects, newObjects []object, has
 		for _, other := range objects {
 			owners := ownersByObject[other.objectID]
 			if len(owners) == 0 && !hasService {
-				owners = slices.DeleteFunc(slices.Clone(ids), func(id WorkloadID) bool { return !mayShareNamespace(id, other.WorkloadID) })
+				if owners = slices.DeleteFunc(slices.Clone(ids), func(id WorkloadID) bool { return !mayShareNamespace(id, other.WorkloadID) }); len(owners) == 0 {
+					owners = ids
+				}
 			}
 			if len(owners) == 0 {
 				owners = []WorkloadID{{}}
