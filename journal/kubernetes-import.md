@@ -11,8 +11,33 @@ About 35 settings per service had to be typed, and 10 of 19 changes that passed 
 - Without a limit, the true capacity depends on the node's other tenants, which the model lacks. The request or twice the highest use is an assumption, and the import names the services that it applies to.
 - Settings go to `imported.yaml`, so an import never rewrites `fleet.yaml` and each value keeps its origin. What no metric shows stays a default.
 
+## What the model lacks
+
+Eleven reports showed ordinary clusters that were misread. Six needed only other queries. The rest were behavior that the model has no key for, such as a scale-up policy.
+
+| Option | Result |
+|---|---|
+| A key of the model for each | Not built. Policies change the controller contract and its wire format, and the list has no end. |
+| A marker and a verdict function for each, as before | Each covered one case. |
+| Add an init container's time to `startup_time` | Rejected by reasoning: probes do not run during it, so a shorter liveness deadline would fail falsely. |
+| Make every edit of such a service unverified | Rejected by reasoning: each image of a service with a policy would need an approval. |
+| Eight `unmodelled.*` keys, named for the behavior instead of the cause, and one table of dependent edits (chosen) | A new cause is one call in the importer. |
+
+No metric shows an autoscaler's policies. Assuming the defaults would pass the reported cut of `minReplicas` whenever `--manifests` is omitted, so unknown policies count as slow ones.
+
+A spare stays one pod of the mean request, because the model has one pool. Sizing it by the largest request would fail every small service's scale-up,
+and a mean of GPUs would leave other nodes no spares. A workload whose own pods have less room than the pool gets `unmodelled.host_limit`.
+
+kube-scheduler's `kube_pod_resource_limit` sums the containers' limits even if some have none. It counts as a pod's own limit only if no such sum explains it.
+
+## Identity
+
+Owners are known for ReplicaSets, ReplicationControllers and Deployments. Merging by owner alone would join an operator's different components, so only names that differ in a revision suffix merge.
+The name does not depend on which revisions a window has, except for numbered shards. No metric has a StatefulSet's owner, and Deployments without one are named by their users, so those never merge.
+
 ## Metric names
 
-The 17 `kube_*` metrics and their labels were compared with kube-state-metrics' `docs/metrics`, and the two `istio_*` ones with Istio's
-"Standard Metrics" page. Tables of the service graph metrics list the latency histogram both with and without `_seconds`, so the import reads both.
+The `kube_*` metrics and their labels were compared with kube-state-metrics' `docs/metrics`, and the two `istio_*` ones with Istio's
+"Standard Metrics" page. kube-scheduler's two metrics and cAdvisor's `container_spec_*` were compared with their exporters' source. A vertical autoscaler's custom-resource series has no standard name; the import reads a common one.
+Tables of the service graph metrics list the latency histogram both with and without `_seconds`, so the import reads both.
 The series in all tests are synthetic, in a real Prometheus. No real Kubernetes cluster was imported.

@@ -31,9 +31,21 @@ decides which values count.
 A warning can mean that part of a federated store did not answer. Missing hosts understate demand and make a harmful
 change look safer, so warnings fail the import. `--allow-partial` is for warnings known to be harmless.
 
+## iowait and steal time
+
+Neither is use by a process, and the agent's meter omits both. Stolen time is not free either: a host at 50% user and 50% steal time is saturated.
+Dividing by the unstolen time would make the hypervisor's noise look like demand, so the import reports `unmodelled.cpu` instead.
+
+## Other stores
+
+MetricsQL's parser reads selectors and finds a query's metric names. It accepts PromQL, and adds four modules. Google's document on PromQL compatibility requires exact metric names; a proxy in the tests enforces that.
+
+39 reproductions of import faults ran against Debian's VictoriaMetrics in place of Prometheus, and 38 passed. It repeats the query before an error's cause, so a metric called `..._limits`
+looked like a limit, and a long query would have hidden a real one. The query is now removed from the message first.
+
 ## What is not tested against a real server
 
-Warnings, replicas, redirects and HTTP 429 and 503 are tested against a stub. No Thanos or Mimir was run.
+Warnings, replicas, redirects and HTTP 429 and 503 are tested against a stub. No Thanos, Mimir or Google's service was run.
 Staleness, NaN and counter resets were tested on the real server later; see [library-assumptions.md](library-assumptions.md).
 
 `--every` queries all six hours in each cycle. Querying only the new part would be cheaper, but would
