@@ -28,11 +28,20 @@ type originalEntry struct {
 	Path []string `json:"path"`
 	// Successors holds, for each name of Path, the names that followed it in its mapping.
 	Successors [][]string `json:"successors"`
+	// ParentComments holds the comments of the entries that contain this one. Removing their last member removes those too.
+	ParentComments []entryComments `json:"parent_comments,omitempty"`
 	// MergedDepth is the length of the shortest prefix of Path that came from a merge key, or 0.
 	MergedDepth int `json:"merged_depth,omitempty"`
 	// Text is a document with only this entry. It is YAML unless IsJSON is true.
 	Text   string `json:"text"`
 	IsJSON bool   `json:"json,omitempty"`
+}
+
+// entryComments holds the comments before an entry, on its line, and after it.
+type entryComments struct {
+	Head string `json:"head,omitempty"`
+	Line string `json:"line,omitempty"`
+	Foot string `json:"foot,omitempty"`
 }
 
 // AddOriginal adds the current spelling of key to originals, which all belong to that key. Beyond
@@ -70,7 +79,9 @@ func (d *Document) describeEntry(path []string) (originalEntry, error) {
 		} else if entry.MergedDepth == 0 {
 			entry.MergedDepth = depth + 1
 		}
-		node = findMember(node, name)
+		if node = findMember(node, name); depth < len(path)-1 {
+			entry.ParentComments = append(entry.ParentComments, entryComments{key.HeadComment, cmp.Or(key.LineComment, node.LineComment), key.FootComment})
+		}
 	}
 	formatDocument := formatYAML
 	if entry.IsJSON = !d.isYAML(); entry.IsJSON {
@@ -190,6 +201,15 @@ func (d *Document) restoreEntry(entry originalEntry) error {
 	if err := d.setMember(d.root.Content[0], entry.Path, value); err != nil {
 		return err
 	}
+	for depth := existingDepth; depth < len(entry.Path); depth++ {
+		mapping := d.findNode(entry.Path[:depth])
+		if added := &mapping.Content[len(mapping.Content)-2]; depth == len(entry.Path)-1 {
+			*added = key
+		} else if depth < len(entry.ParentComments) {
+			comments := entry.ParentComments[depth]
+			(*added).HeadComment, (*added).LineComment, (*added).FootComment = comments.Head, comments.Line, comments.Foot
+		}
+	}
 	for depth, name := range entry.Path {
 		mapping := d.findNode(entry.Path[:depth])
 		merged := findMergedMember(mapping, name)
@@ -199,9 +219,6 @@ func (d *Document) restoreEntry(entry originalEntry) error {
 		}
 		if depth < existingDepth {
 			continue
-		}
-		if depth == len(entry.Path)-1 {
-			mapping.Content[len(mapping.Content)-2] = key
 		}
 		moveLastEntry(mapping, entry.Successors[depth])
 	}
@@ -215,13 +232,27 @@ func moveLastEntry(mapping *yaml.Node, successors []string) {
 	for index < lastIndex && !slices.Contains(successors, mapping.Content[index].Value) {
 		index += 2
 	}
-	key := mapping.Content[lastIndex]
-	if comment := joinComments(key.HeadComment, mapping.Content[lastIndex+1].FootComment, key.FootComment); comment != "" && index < lastIndex {
-		next := mapping.Content[index]
-		next.HeadComment = strings.TrimSuffix(strings.TrimPrefix(next.HeadComment+"\n", comment+"\n"), "\n")
-	} else if comment != "" && index > 0 {
-		previous := mapping.Content[index-2]
-		previous.FootComment = strings.TrimPrefix(strings.TrimSuffix("\n"+previous.FootComment, "\n"+comment), "\n")
+	for _, comment := range listOrphanedComments(mapping.Content[lastIndex], mapping.Content[lastIndex+1]) {
+		if comment != "" && index < lastIndex {
+			next := mapping.Content[index]
+			next.HeadComment = strings.TrimSuffix(strings.TrimPrefix(next.HeadComment+"\n", comment+"\n"), "\n")
+		} else if comment != "" && index > 0 {
+			previous := mapping.Content[index-2]
+			previous.FootComment = strings.TrimPrefix(strings.TrimSuffix("\n"+previous.FootComment, "\n"+comment), "\n")
+		}
 	}
 	mapping.Content = slices.Concat(mapping.Content[:index], mapping.Content[lastIndex:], mapping.Content[index:lastIndex])
+}
+
+// listOrphanedComments returns the texts that the removal of an entry can leave on a neighbour, the longest first: that after
+// the removal of its only member, and that after its own.
+func listOrphanedComments(key, value *yaml.Node) (comments []string) {
+	var innerComments []string
+	if value.Kind == yaml.MappingNode && len(value.Content) == 2 {
+		innerComments = listOrphanedComments(value.Content[0], value.Content[1])
+	}
+	for _, inner := range append(innerComments, "") {
+		comments = append(comments, joinComments(key.HeadComment, inner, value.FootComment, key.FootComment))
+	}
+	return slices.Compact(comments)
 }

@@ -78,6 +78,14 @@ const commentedJSON = `// Header
   "Empty": {
     // "Size": 1
   },
+  // Logs
+  "Logging": {
+    // Levels
+    "Level": {
+      // The only member
+      "Default": "warn" // or error
+    }
+  }, // End of Logging
   // Last
   "Level": "info"
 }
@@ -87,7 +95,7 @@ const commentedJSON = `// Header
 func TestJSONKeepsItsComments(t *testing.T) {
 	pushed, _ := pushAndRevert(t, "a.json", commentedJSON, map[string]string{"Pool.Size": "20", "Level": `"debug"`})
 	testsupport.AssertEqual(t, "content", pushed, strings.NewReplacer("10", "20", "info", "debug").Replace(commentedJSON))
-	for _, key := range []string{"Pool", "Pool.Size", "Pool.Timeout", "Pool.New", "Url", "Hosts", "Empty", "Level", "New.Member"} {
+	for _, key := range []string{"Pool", "Pool.Size", "Pool.Timeout", "Pool.New", "Url", "Hosts", "Empty", "Logging", "Logging.Level", "Logging.Level.Default", "Level", "New.Member"} {
 		for _, value := range []string{"", "1", `["a","d"]`, `{"k":true}`} {
 			if _, reverted := pushAndRevert(t, "a.json", commentedJSON, map[string]string{key: value}); reverted != commentedJSON {
 				t.Errorf("the revert of %s = %q gives:\n%s", key, value, reverted)
