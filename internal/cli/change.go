@@ -28,7 +28,7 @@ func newChangeDiffCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&service, "service", "", "service that the file configures; the default is each workload's name")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		change, err := manifest.DiffFiles(arguments[0], arguments[1], service, configfile.CheckEdit)
+		change, err := diffFiles(arguments[0], arguments[1], service)
 		switch {
 		case err != nil:
 			return err
@@ -41,4 +41,17 @@ func newChangeDiffCommand() *cobra.Command {
 		return spec.WriteYAML(command.OutOrStdout(), change)
 	}
 	return command
+}
+
+// diffFiles is manifest.DiffFiles, with the positions of an application file's new names.
+func diffFiles(oldPath, newPath, service string) (*spec.Change, error) {
+	var order map[string][]string
+	change, err := manifest.DiffFiles(oldPath, newPath, service, func(oldContent, newContent []byte, values map[string]string) error {
+		order = configfile.ListOrder(oldContent, newContent)
+		return configfile.CheckEdit(oldContent, newContent, values)
+	})
+	if change != nil {
+		change.Order = order
+	}
+	return change, err
 }

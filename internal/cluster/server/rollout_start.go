@@ -221,7 +221,7 @@ func (a *startAttempt) resolveStart(ctx context.Context) (*rollout.Recording, er
 			a.start.Definition.AcceptedServices = mix.ListAcceptedServices(&pinned.Fleet, a.change.Accept, a.start.Edits)
 		}
 		policy, err := a.readPolicy(view)
-		if err = cmp.Or(err, a.checkNotRepeated(view), checkControllerZones(view, &pinned.Config, a.start.Edits)); err != nil {
+		if err = cmp.Or(err, a.defineLayout(view, &pinned.Config), a.checkNotRepeated(view), checkControllerZones(view, &pinned.Config, a.start.Edits)); err != nil {
 			return err
 		}
 		if view.HasVersion4() {

@@ -14,6 +14,8 @@ type Change struct {
 	// Edits is read with GetEdit. Where two have a key for one host, the narrower one holds. A change
 	// without edits is an inert push to Services.
 	Edits []ScopedEdit
+	// Order holds the names of mappings in the hosts' files, by JSON pointer. It decides the position of the names that a push adds.
+	Order map[string][]string
 	// Controllers replaces controllers of the whole fleet.
 	Controllers map[ControllerName]ControllerProcess
 	// Envelope is the assumed effect of the change's opaque keys. FleetConfig.PinEnvelope completes it.
@@ -134,7 +136,7 @@ func (c *Change) computeContentDigest() string {
 		}
 	}
 	return computeDigest("twin change 1", Change{
-		Services: c.Services.normalize(), Edits: c.listCanonicalEdits(), Controllers: controllers,
+		Services: c.Services.normalize(), Edits: c.listCanonicalEdits(), Order: c.Order, Controllers: controllers,
 		Envelope: c.Envelope, Accept: normalizeAcceptances(c.Accept), Rollout: c.GetStages(),
 	})
 }
@@ -147,12 +149,13 @@ func (c Change) MarshalJSON() ([]byte, error) {
 		Services *ServiceSet `json:"services,omitempty"`
 		Edit
 		Edits       []ScopedEdit                         `json:"edits,omitempty"`
+		Order       map[string][]string                  `json:"order,omitempty"`
 		Controllers map[ControllerName]ControllerProcess `json:"controllers,omitempty"`
 		Envelope    Envelope                             `json:"envelope,omitzero"`
 		Accept      []Acceptance                         `json:"accept,omitempty"`
 		Rollout     []Stage                              `json:"rollout,omitempty"`
 		Previous    map[string]Settings                  `json:"previous,omitempty"`
-	}{Name: c.Name, Controllers: c.Controllers, Envelope: c.Envelope, Accept: c.Accept, Rollout: c.Rollout, Previous: c.Previous}
+	}{Name: c.Name, Order: c.Order, Controllers: c.Controllers, Envelope: c.Envelope, Accept: c.Accept, Rollout: c.Rollout, Previous: c.Previous}
 	switch edits := c.listExplicitEdits(); {
 	case len(edits) == 0:
 		document.Services = &c.Services

@@ -16,6 +16,8 @@ const (
 	maxZoneCount = 100
 	// maxExpandedBytes bounds the edits written out for each named service and zone, and so the work of Digest.
 	maxExpandedBytes = 64 << 20
+	// maxOrderBytes bounds Change.Order, which the rollout's record and each of its permits hold.
+	maxOrderBytes = 256 << 10
 )
 
 // changeSource locates a parsed change's keys and services for error messages.
@@ -94,6 +96,7 @@ func (d *decoder) readChangeFields(node *yaml.Node) Change {
 		"rollout": func(name string, node *yaml.Node) {
 			change.Rollout = readList(d, name, node, maxStageCount, d.readStage)
 		},
+		"order":    func(name string, node *yaml.Node) { change.Order = d.readOrder(name, node) },
 		"previous": func(name string, node *yaml.Node) { change.Previous = d.readPreviousValues(name, node) },
 	}
 	maps.Copy(readers, editFields)
@@ -117,6 +120,22 @@ func (d *decoder) readChangeFields(node *yaml.Node) Change {
 		change.Services = uniteServices(change.Edits)
 	}
 	return change
+}
+
+func (d *decoder) readOrder(name string, node *yaml.Node) map[string][]string {
+	order, byteCount := map[string][]string{}, 0
+	d.visitMapping(name, node, func(key, value *yaml.Node) {
+		if key.Value != "" && key.Value[0] != '/' {
+			d.failf(key, "%.80q in %s is not a JSON pointer, such as /db/pool, or \"\" for the top level", key.Value, name)
+		}
+		var names []string
+		bindList(d, &names, func(text string) (string, error) { return text, nil })(name, value)
+		order[key.Value], byteCount = names, byteCount+len(key.Value)+len(strings.Join(names, ", "))
+	})
+	if byteCount > maxOrderBytes {
+		d.failf(node, "%s has %d bytes; the limit is %d", name, byteCount, maxOrderBytes)
+	}
+	return order
 }
 
 func (d *decoder) readPreviousValues(name string, node *yaml.Node) map[string]Settings {

@@ -134,6 +134,10 @@ func (t *fileTarget) prepareWrite(permit *twinv1.Permit) error {
 		return err
 	}
 	t.document, t.originals = document, nil
+	document.NestedKeys, document.Order = permit.GetNestedKeys(), map[string][]string{}
+	for pointer, names := range permit.GetOrders() {
+		document.Order[pointer] = names.GetNames()
+	}
 	for key := range permit.GetValues() {
 		originals, err := t.saveOriginal(document, key)
 		if err != nil {

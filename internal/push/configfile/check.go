@@ -12,7 +12,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
-// CheckEdit returns an error unless writing values, as WriteValues does, to a file with oldContent gives it the names
+// CheckEdit returns an error unless writing values, as WriteValues does with the result of ListOrder, to a file with oldContent gives it the names
 // and values of newContent. It ignores built-in keys, which have a position and a spelling of their own, and content
 // that Read refuses, which no agent edits.
 func CheckEdit(oldContent, newContent []byte, values map[string]string) error {
@@ -23,7 +23,7 @@ func CheckEdit(oldContent, newContent []byte, values map[string]string) error {
 	}
 	values = maps.Clone(values)
 	maps.DeleteFunc(values, func(key, _ string) bool { return spec.IsBuiltInKey(key) })
-	previous := copyNode(document.root.Content[0])
+	document.Order = listOrder(document.root.Content[0], expected.root.Content[0])
 	written, err := document.applyValues(values, nil)
 	if err == nil {
 		document, err = parseContent(document.path, written)
@@ -51,7 +51,7 @@ func CheckEdit(oldContent, newContent []byte, values map[string]string) error {
 	if len(actualLeaves) > 0 {
 		return fmt.Errorf("a change cannot hold this edit, because hosts would keep the key %q", slices.Min(slices.Collect(maps.Keys(actualLeaves))))
 	}
-	return checkOrder(previous, document.root.Content[0], expected.root.Content[0])
+	return checkOrder(document.root.Content[0], expected.root.Content[0])
 }
 
 func guessFileName(content []byte) string {

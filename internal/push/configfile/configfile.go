@@ -22,6 +22,11 @@ import (
 
 // Document is the parsed content of a config file.
 type Document struct {
+	// Order is the spec.Change.Order of the next write.
+	Order map[string][]string
+	// NestedKeys holds the built-in keys that a write adds as it does application keys.
+	NestedKeys []string
+
 	path string
 	// content is that of the file at the last read or write.
 	content []byte
@@ -170,6 +175,7 @@ func (d *Document) applyValues(values map[string]string, originals []Original) (
 			return nil, fmt.Errorf("set key %q of %s: %w", key, d.path, err)
 		}
 	}
+	d.applyOrder(previous.root.Content[0])
 	data, err := d.encodeContent()
 	if err != nil {
 		return nil, fmt.Errorf("encode %s: %w", d.path, err)

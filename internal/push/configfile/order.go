@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"go.yaml.in/yaml/v4"
 )
@@ -147,63 +146,26 @@ func listOwnNames(content []*yaml.Node) (names []string) {
 	return names
 }
 
-// hasSortKeys reports whether a mapping has the form of the columns of an index.
-func hasSortKeys(members []member) bool {
-	hasDescendingKey := false
-	for _, entry := range members {
-		switch strings.ToLower(entry.value.Value) {
-		case "-1", "desc":
-			hasDescendingKey = true
-		case "1", "asc":
-		default:
-			return false
-		}
-	}
-	return hasDescendingKey
-}
-
-// mayShadow reports whether name may be a pattern that also matches what other does.
-func mayShadow(name, other string) bool {
-	end := strings.IndexAny(name, "*^")
-	if strings.HasPrefix(name, "/") {
-		end = strings.IndexAny(name+"*", "*.{:<([")
-	}
-	return end >= 0 && strings.HasPrefix(other, strings.TrimSuffix(name[:end], "."))
-}
-
-// checkOrder returns an error if names of expected have another order in actual, and are sort keys, overlapping patterns,
-// or names that the edit from previous has moved.
-func checkOrder(previous, actual, expected *yaml.Node) (err error) {
-	actual, expected = resolveAlias(actual), resolveAlias(expected)
-	switch previous = selectSameKind(previous, expected); {
+// checkOrder returns an error if a mapping of actual has names of expected in another order. Names from a merge key have no position.
+func checkOrder(actual, expected *yaml.Node) (err error) {
+	switch actual, expected = resolveAlias(actual), resolveAlias(expected); {
 	case actual.Kind != expected.Kind:
 	case expected.Kind == yaml.SequenceNode:
-		previousItems := matchItems(previous.Content, expected.Content)
 		for index := range min(len(actual.Content), len(expected.Content)) {
-			err = cmp.Or(err, checkOrder(previousItems[index], actual.Content[index], expected.Content[index]))
+			err = cmp.Or(err, checkOrder(actual.Content[index], expected.Content[index]))
 		}
 	case expected.Kind == yaml.MappingNode:
-		remaining := listMembers(actual)
-		isIndex := hasSortKeys(remaining)
-		// Members from a merge key have no position of their own.
-		hadPosition := func(name string) bool { return findOwnIndex(previous, name) >= 0 && findOwnIndex(expected, name) >= 0 }
-		for _, entry := range listMembers(expected) {
-			index := slices.IndexFunc(remaining, func(other member) bool { return other.name == entry.name })
-			if index < 0 {
+		lastIndex := -1
+		for pair := range slices.Chunk(expected.Content, 2) {
+			index := findOwnIndex(actual, pair[0].Value)
+			if index < 0 || pair[0].Value == "<<" {
 				continue
 			}
-			mayHaveMoved := index > 0 && hadPosition(entry.name)
-			for _, earlier := range remaining[:index] {
-				if isIndex || mayHaveMoved && hadPosition(earlier.name) || mayShadow(earlier.name, entry.name) || mayShadow(entry.name, earlier.name) {
-					return fmt.Errorf("hosts would have %q before %q, because a push keeps the order of a mapping and appends new names in sorted order; "+
-						"give the new version that order", earlier.name, entry.name)
-				}
+			if index < lastIndex {
+				return fmt.Errorf("hosts would have %q before %q, because a push moves no existing name; give the new version that order",
+					pair[0].Value, actual.Content[lastIndex].Value)
 			}
-			if len(entry.value.Content) > 0 {
-				err = cmp.Or(err, checkOrder(findMember(previous, entry.name), remaining[index].value, entry.value))
-			}
-			copy(remaining[1:], remaining[:index])
-			remaining = remaining[1:]
+			lastIndex, err = index, cmp.Or(err, checkOrder(actual.Content[index+1], pair[1]))
 		}
 	}
 	return err

@@ -118,7 +118,7 @@ func (d *Document) resolvePath(key string) (path []string) {
 		name, rest = splitKey(mapping, rest)
 		child := findMember(mapping, name)
 		// A built-in key is one member of the file, unless the file has a mapping for its section.
-		if len(path) == 0 && child == nil && spec.IsBuiltInKey(key) {
+		if len(path) == 0 && child == nil && spec.IsBuiltInKey(key) && !slices.Contains(d.NestedKeys, key) {
 			return []string{key}
 		}
 		if child == nil || child.Kind != yaml.MappingNode {

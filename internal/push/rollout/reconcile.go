@@ -80,6 +80,7 @@ func (b *grantBuilder) reconcileHost(request *twinv1.PermitRequest, reply *twinv
 		}
 		h.confirmLostReverts(&previous)
 		h.completePermit()
+		h.addLayout()
 		h.removeUnusedStates()
 		h.markSecretStates()
 		reply.Permit, reply.Behind = h.permit, h.isBehind

@@ -41,6 +41,10 @@ type Definition struct {
 	// Zones holds the target zones of each service that the change does not target in all zones.
 	Zones  map[string][]string `json:"zones,omitempty"`
 	Stages []spec.Stage        `json:"stages"`
+	// Order is that of the change. NestedKeys holds those of Keys that are built in, but are a controller's own setting.
+	// Both are empty before ledger version 4.
+	Order      map[string][]string `json:"order,omitempty"`
+	NestedKeys []string            `json:"nested_keys,omitempty"`
 	// Snapshot is the one whose verdicts opened the gate at the start.
 	Snapshot string `json:"snapshot"`
 	// Pusher holds the strictest pusher.* values of any target service before the change.

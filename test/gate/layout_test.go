@@ -1,0 +1,82 @@
+package gate
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
+)
+
+// completeDiff pushes the difference between two versions of api's file, as a pipeline does.
+func (c *testCluster) completeDiff(oldContent, newContent string) string {
+	c.Helper()
+	change := c.runCommand("change", "diff", c.writeFile("old.yaml", oldContent), c.writeFile("new.yaml", newContent), "--service", "api")
+	id := clustertest.RunJSON[api.Rehearsal](c, c.Cluster, 0, "rehearse", c.writeFile("change.yaml", change+fastPlan)).ID
+	c.runCommand("approve", id, "--reason", "test")
+	return c.waitForStatus(c.startRollout(id), api.RolloutComplete).ID
+}
+
+func TestEveryHostGetsTheOrderOfTheNewFile(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	versions := []string{
+		"steps:\n  parse: 1\n  emit: 3\nthreads: 16\n",
+		"jobs:\n  - \"name\": 1\n    \"host\": 2\nsteps:\n  parse: 1\n  lint: 4\n  check: 2\n  emit: 3\nthreads: 16\n",
+		"jobs:\n  - \"name\": 1\n    \"host\": 2\nsteps:\n  parse: 1\n  lint: 4\n  check: 2\n  emit: 3\nthreads: 16\nzone: 5\n",
+		"jobs:\n  - \"name\": 1\n    \"host\": 2\nsteps:\n  parse: 1\n  lint: 6\n  check: 7\n  emit: 3\nthreads: 16\nzone: 5\nmode: 8\n",
+	}
+	hosts := listHosts("api")
+	c.startAgentsWithFile("config.yaml", versions[0], hosts...)
+	assertFiles := func(expected string) {
+		t.Helper()
+		for _, host := range hosts {
+			testsupport.AssertEqual(t, "file of "+host, c.readHostFile(host, "config.yaml"), expected)
+		}
+	}
+	var ids []string
+	for index, version := range versions[1:] {
+		ids = append(ids, c.completeDiff(versions[index], version))
+		assertFiles(version)
+	}
+	c.startAgentsWithFile("config.yaml", versions[0], "api-new")
+	c.waitUntil("the new host has joined", func() bool { return c.readHostFile("api-new", "config.yaml") != versions[0] })
+	hosts = append(hosts, "api-new")
+	assertFiles(versions[3])
+	for index := len(ids) - 1; index >= 0; index-- {
+		c.revertRollout(ids[index])
+		assertFiles(versions[index])
+	}
+}
+
+func TestNewImageGetsTheRepairTimeoutOfAControllerNested(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	c.startAgentsWithFile("config.json", `{"repair": {"startup_timeout": "5m"}}`, listHosts("api")...)
+	controller := "{executable: " + clustertest.BuildExecutable(t) + ", args: [controller, serve, repair], settings: {repair.startup_timeout: 5m}}"
+	upgrade := c.writeFile("upgrade.yaml", "{services: all, controllers: {repair: "+controller+"}, "+fastPlan+"}")
+	id := clustertest.RunJSON[api.Rehearsal](c, c.Cluster, 0, "rehearse", upgrade).ID
+	c.runCommand("approve", id, "--reason", "test")
+	c.waitForStatus(c.startRollout(id), api.RolloutComplete)
+	c.completeChange("set: {repair.startup_timeout: 10m}")
+	c.startAgentsWithFile("config.json", "{}", "api-new")
+	c.waitUntil("the new host has joined", func() bool { return strings.Contains(c.readHostFile("api-new", "config.json"), "10m") })
+	for _, host := range append(listHosts("api"), "api-new") {
+		testsupport.AssertEqual(t, "repair of "+host, c.readValue(host, "repair"), `{"startup_timeout":"10m"}`)
+	}
+}
+
+func TestNewImageGetsARepairTimeoutFromBeforeTheUpgradeNested(t *testing.T) {
+	u := startVersion2Cluster(t)
+	executable := testsupport.RequireValue(filepath.Abs(*releasedExecutable))
+	u.writeFile("fleet/fleet.yaml", "defaults: {threads: 16}\ncontrollers: {repair: {executable: "+executable+", args: [controller, serve, repair], settings: {repair.startup_timeout: 5m}}}")
+	testsupport.RequireNoError(t, u.runReleased("snapshot", "create", u.Directory.Join("fleet")))
+	u.waitForStatus(u.pushToWeb("set: {repair.startup_timeout: 10m}", fastPlan), api.RolloutComplete)
+	u.upgradeAll()
+	u.startAgent("web-new", "web")
+	u.waitUntil("the new host has joined", func() bool { return strings.Contains(u.readHostFile("web-new", "config.json"), "10m") })
+	for _, host := range []string{u.hosts["web"][0], "web-new"} {
+		testsupport.AssertEqual(t, "repair of "+host, u.readValue(host, "repair"), `{"startup_timeout":"10m"}`)
+	}
+}
