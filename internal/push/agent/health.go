@@ -6,11 +6,16 @@ import (
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/base/wakeup"
 	"github.com/kobaltline/twin/internal/push/rollout"
 )
 
-// reportRetention is how long a presence repeats the answer to a survey.
-const reportRetention = time.Minute
+const (
+	// reportRetention is how long a presence repeats the answer to a survey.
+	reportRetention = time.Minute
+	// A passed health check answers surveys for half of the stage's age, and for at least minCheckLifetime.
+	minCheckLifetime = 10 * time.Second
+)
 
 // hostCondition is the part of a presence that the host sends as soon as it changes.
 type hostCondition struct {
@@ -25,6 +30,12 @@ type timedReport struct {
 }
 
 func (a *Agent) monitorHealth(ctx context.Context) {
+	requests := make(chan struct{}, 1)
+	for _, h := range a.hosts {
+		h.mutex.Lock()
+		h.checkRequests = requests
+		h.mutex.Unlock()
+	}
 	for {
 		if a.rules != nil {
 			a.rules.reloadFile()
@@ -38,6 +49,7 @@ func (a *Agent) monitorHealth(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
+		case <-requests:
 		case <-time.After(a.config.HealthInterval):
 		}
 	}
@@ -87,6 +99,14 @@ func (h *host) answerSurvey(invitation *twinv1.Invitation) {
 	// A survey arrives through both relays.
 	if index := slices.IndexFunc(h.reports, isSameRollout); index >= 0 &&
 		h.reports[index].GetStage() == report.GetStage() && h.reports[index].GetClockMillis() == report.GetClockMillis() {
+		return
+	}
+	// A check that passed long ago is no evidence, whether the cause is the interval or a suspended machine.
+	checkAge, maxCheckAge := now-h.history.checkedAt, max(minCheckLifetime, time.Duration(invitation.GetSurvey().GetStageAgeMillis())*time.Millisecond/2)
+	if checkAge > maxCheckAge/2 {
+		wakeup.Send(h.checkRequests)
+	}
+	if checkAge > maxCheckAge && h.isHealthy(now) {
 		return
 	}
 	isActive := h.machine.IsConfigActive()

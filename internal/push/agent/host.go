@@ -60,6 +60,8 @@ type host struct {
 	history                   history
 	reports                   []timedReport
 	hasNewReport, isDuplicate bool
+	// checkRequests starts the next health check before its interval ends. It is nil until monitorHealth runs.
+	checkRequests chan struct{}
 	// nextReloadAt is zero unless a failed reload waits for its retry.
 	nextReloadAt, reloadRetryDelay time.Duration
 	// These describe the latest presence.
