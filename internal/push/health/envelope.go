@@ -11,6 +11,8 @@ const (
 	maxStartupSurprise = 7 * bit
 	// minLastSurprise replaces the usual threshold if no further stage can confirm an excess.
 	minLastSurprise = 6 * bit
+	// minSecondSampleSurprise exceeds what one host can give.
+	minSecondSampleSurprise = 11 * bit
 	// From minDoubtSurprise on, the next stage is no larger than this one.
 	minDoubtSurprise = 4 * bit
 )
@@ -24,13 +26,16 @@ type Suspect struct {
 
 // checkEnvelope divides the CPU factor of the stage's hosts by that of the others, which cancels a change of demand.
 func (j *judge) checkEnvelope(group *comparison) {
-	envelope, cpuBaseSurprise := group.limits.Envelope, int64(3*bit)
-	if group.service != AllServices && group.family.serviceCount > 1 {
-		// Among many services are some so noisy that a small excess is the rule.
-		cpuBaseSurprise = 0
+	envelope := group.limits.Envelope
+	cpu := factorCheck{Check: CheckCPU, updated: group.updated.CPU, control: group.control.CPU, allowed: envelope.CPUCost, maxHostSurprise: maxCPUSurprise}
+	// Among many services are some so noisy that a small excess is the rule.
+	if cpu.needsSecondSample = group.service != AllServices && group.family.serviceCount > 1; !cpu.needsSecondSample {
+		cpu.baseSurprise = 3 * bit
 	}
-	j.checkFactor(group, factorCheck{CheckCPU, group.updated.CPU, group.control.CPU, envelope.CPUCost, cpuBaseSurprise, maxCPUSurprise})
-	j.checkFactor(group, factorCheck{CheckStartupTime, group.updated.StartupTime, Sample{}, envelope.StartupTime, bit, maxStartupSurprise})
+	j.checkFactor(group, cpu)
+	j.checkFactor(group, factorCheck{
+		Check: CheckStartupTime, updated: group.updated.StartupTime, allowed: envelope.StartupTime, baseSurprise: bit, maxHostSurprise: maxStartupSurprise,
+	})
 }
 
 type factorCheck struct {
@@ -39,6 +44,8 @@ type factorCheck struct {
 	allowed          spec.Ratio
 	// baseSurprise is that of any excess, however small.
 	baseSurprise, maxHostSurprise int64
+	// needsSecondSample is true for the CPU of one among several services, in which one host's excess is to be expected.
+	needsSecondSample bool
 }
 
 func (j *judge) checkFactor(group *comparison, check factorCheck) {
@@ -47,18 +54,24 @@ func (j *judge) checkFactor(group *comparison, check factorCheck) {
 		j.addSuspect(suspect, j.stage.Suspects[suspect])
 		return
 	}
-	factor := check.updated.getMean() - check.control.getMean()
+	factor, earlier, threshold := check.updated.getMean()-check.control.getMean(), &j.all.Cohorts[CohortEarlier], group.getServiceThreshold()
+	if check.needsSecondSample {
+		// A decrease on other hosts is no evidence. One host's spike would otherwise count twice: first as its own
+		// excess, and at its end as that of the next host. Two independent excesses are rare enough for a lower threshold.
+		factor, earlier = min(factor, check.updated.getMean()), &j.services[group.service].Cohorts[CohortEarlier]
+		threshold = min(threshold, minSecondSampleSurprise+computeLog2(group.family.serviceCount)/2)
+	}
 	result := Measurement{Service: group.service, Allowed: check.allowed}
 	if excess := factor - convertFactorToLog(check.allowed); excess > 0 {
 		// Earlier stages count for at most twice this one, or a noisy service would add up many small excesses.
 		surprise := check.computeSurprise(excess)
 		surprise += min(j.stage.Suspects[suspect], 2*surprise)
-		if check.updated.Count == 1 && j.stage.Suspects[suspect] == 0 && j.all.Cohorts[CohortEarlier].HealthyCount > 0 {
+		if check.updated.Count == 1 && j.stage.Suspects[suspect] == 0 && earlier.HealthyCount > 0 {
 			// One host does not outweigh the earlier ones, which stayed within the limit.
 			surprise = min(surprise, minLastSurprise)
 		}
 		j.addSuspect(suspect, surprise)
-		result.Decision = j.decideFactor(group, surprise)
+		result.Decision = j.decideFactor(group, surprise, threshold)
 	}
 	if result.Decision != DecisionBake || !j.Measurements[check.Check].IsMeasured {
 		result.Measured = convertLogToFactor(factor)
@@ -88,10 +101,10 @@ func (c *factorCheck) computeSurprise(excess int64) int64 {
 }
 
 // decideFactor takes the sum of the surprise over the consecutive stages that exceeded the limit.
-func (j *judge) decideFactor(group *comparison, surprise int64) Decision {
+func (j *judge) decideFactor(group *comparison, surprise, threshold int64) Decision {
 	isLastStage := group.control.HostCount == 0 && group.family.serviceCount == 1
 	switch {
-	case surprise >= group.getServiceThreshold() || isLastStage && surprise >= minLastSurprise:
+	case surprise >= threshold || isLastStage && surprise >= minLastSurprise:
 		return j.decideExcess()
 	case surprise < minDoubtSurprise || group.service != AllServices:
 		return DecisionBake

@@ -15,6 +15,7 @@ const testBake = 10 * spec.Minute
 var testHosts = map[rune]Host{
 	'.': {State: StateHealthy, CPU: Reading{true, 100, 100}, ErrorRate: Reading{true, 0, 0}},
 	'C': {State: StateHealthy, CPU: Reading{true, 100, 200}},
+	'c': {State: StateHealthy, CPU: Reading{true, 200, 100}},
 	'E': {State: StateHealthy, ErrorRate: Reading{true, 0, one / 5}},
 	'r': {State: StateHealthy, RestartCount: 1},
 	'R': {State: StateHealthy, RestartCount: 2},
@@ -80,6 +81,28 @@ func TestOneFailingServiceIsFoundAmongThousands(t *testing.T) {
 	judgment := JudgeStage(Stage{Bake: testBake}, services)
 	if judgment.Decision != DecisionReverse || judgment.Measurements[judgment.Cause].Service != 9 {
 		t.Errorf("judgment %+v; expected a reversal for service 9", judgment)
+	}
+}
+
+func TestSecondSampleDecidesOnTheCPUOfOneServiceAmongThousands(t *testing.T) {
+	// Each sample lists the hosts of the stage, of earlier stages, and the others. One host's CPU doubles in most stages of a large fleet.
+	for name, test := range map[string]struct {
+		first, second [3]string
+		expected      Decision
+	}{
+		"doubled CPU":                  {[3]string{"C", "", "......."}, [3]string{"C", ".", "......"}, DecisionReverse},
+		"doubled CPU of two hosts":     {[3]string{"C", "", "."}, [3]string{"C", ".", ""}, DecisionReverse},
+		"spike on the first host":      {[3]string{"C", "", "."}, [3]string{".", "c", ""}, DecisionPass},
+		"dip on the second host":       {[3]string{".", "", "c"}, [3]string{"C", ".", ""}, DecisionPass},
+		"excess after a healthy stage": {[3]string{"C", ".", "."}, [3]string{"C", "..", ""}, DecisionPass},
+	} {
+		stage, services := Stage{Elapsed: 2 * testBake, Bake: testBake}, newFleetEvidence()
+		services[7] = newEvidence(test.first[0], test.first[1], test.first[2])
+		first := JudgeStage(stage, services)
+		stage.Suspects, services[7] = first.Suspects, newEvidence(test.second[0], test.second[1], test.second[2])
+		if second := JudgeStage(stage, services); first.Decision != DecisionPass || second.Decision != test.expected {
+			t.Errorf("%s: decisions %v and %v; expected pass and %v", name, first.Decision, second.Decision, test.expected)
+		}
 	}
 }
 

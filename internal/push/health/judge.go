@@ -91,6 +91,12 @@ func (j *Judgment) GetErrorIncrease(maxErrorRate int64) int64 {
 	return max(maxErrorRate+1, min(one, int64(j.Measurements[j.Cause].Measured)))
 }
 
+// IsUnproven reports whether updated hosts of the service with the given index have failed or vanished, and none is healthy.
+// The rollout must then not complete before a second host has tested the value, or a failing one has recovered.
+func (j *Judgment) IsUnproven(index int, service *Evidence) bool {
+	return j.Suspects[Suspect{index, CheckEvidence}] > 0 && service.Cohorts[CohortEarlier].HealthyCount+service.Cohorts[CohortStage].HealthyCount == 0
+}
+
 // JudgeStage judges the current stage from the changed services and their hard callers. Its
 // cost is linear in the number of services. A service without a listed host may be left out.
 func JudgeStage(stage Stage, services []Evidence) Judgment {
@@ -118,7 +124,8 @@ func JudgeStage(stage Stage, services []Evidence) Judgment {
 // judge holds what the checks of one call of JudgeStage share.
 type judge struct {
 	Judgment
-	stage Stage
+	stage    Stage
+	services []Evidence
 	// all sums the changed services, and has the widest of their limits.
 	all Evidence
 	// Every group is one more chance of a false alarm, so thresholds rise with these sizes. Callers
@@ -136,7 +143,7 @@ func (f *familySize) addService(service *Evidence) {
 }
 
 func newJudge(stage Stage, services []Evidence) judge {
-	j := judge{stage: stage}
+	j := judge{stage: stage, services: services}
 	for index := range services {
 		service := &services[index]
 		if service.IsCaller {

@@ -135,7 +135,7 @@ func (b *evidenceBuilder) assessStage(watched []*serviceInventory, confirmedCoun
 	b.knownHosts, b.excessLosses = map[string]health.Host{}, map[string]spec.Ratio{}
 	var stagedCount, updatedCount, healthyCount, stagedUpCount, stagedHealthyCount int64
 	for index, service := range watched {
-		b.addService(&evidence[index], service)
+		b.addService(&evidence[index], service, b.stage.Suspects[health.Suspect{Service: index, Check: health.CheckEvidence}] > 0)
 		if cohorts := &evidence[index].Cohorts; service.hasListedHost {
 			staged := &cohorts[health.CohortStage]
 			stagedCount += staged.HostCount
@@ -185,7 +185,8 @@ func (b *evidenceBuilder) assessStage(watched []*serviceInventory, confirmedCoun
 	return result
 }
 
-func (b *evidenceBuilder) addService(evidence *health.Evidence, service *serviceInventory) {
+// addService needs to know whether no host of the service's previous stage has survived it.
+func (b *evidenceBuilder) addService(evidence *health.Evidence, service *serviceInventory, hasFailedBefore bool) {
 	limits := b.Limits.Services[service.name]
 	evidence.Limits, evidence.IsCaller = limits.Limits, !service.hasListedHost
 	if evidence.IsCaller && b.Signals != nil {
@@ -204,7 +205,9 @@ func (b *evidenceBuilder) addService(evidence *health.Evidence, service *service
 		}
 		b.entries = append(b.entries, entry)
 	}
-	b.deferSharedRestarts(service)
+	if !hasFailedBefore {
+		b.deferSharedRestarts(service)
+	}
 	b.dropDisturbedControls(service)
 	b.requireSamples(service)
 	scaledDown := b.assessTurnover(evidence, service)

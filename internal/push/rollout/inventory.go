@@ -20,6 +20,8 @@ type serviceInventory struct {
 	// The same counts for the hosts outside the target zones.
 	otherZonesSize, otherZonesUnavailableCount int
 	hasListedHost                              bool
+	// isSuspect is true if the rollout needs a further host of the service as a second sample.
+	isSuspect bool
 	// candidates holds the hosts that the next stage may list.
 	candidates []*observedHost
 }
@@ -194,7 +196,7 @@ func (c *hostInventory) canRepeatStageOnNewHosts(stageSize int) bool {
 // isRequired is false for new and reimaged hosts in the forward direction: a large fleet always has some, and they catch up.
 // So does a host that has failed to write a stage of the rollout's direction.
 func (c *hostInventory) isRequired(host *observedHost) bool {
-	return c.Rollout.HasEnded() || c.getWriteFailureRank(host) == 0 && (c.Rollout.IsReversing || host.isOriginal && !host.record.HasLostValue)
+	return c.Rollout.HasEnded() || c.getWriteFailureRank(host) == 0 && (c.Rollout.IsReversing || host.service.isSuspect || host.isOriginal && !host.record.HasLostValue)
 }
 
 // getWriteFailureRank rises with the last stage of the rollout's direction that host failed to write. It is 0 if there is none.

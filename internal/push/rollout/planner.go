@@ -239,6 +239,22 @@ func (p *Planner) planForward(hosts *hostInventory, result *assessment, proposal
 		p.planForwardStage(hosts, result.Decision == health.DecisionRepeat, proposal)
 	case isUnproven || r.HasEnded() && result.Decision != health.DecisionPass && int64(result.stage.Elapsed) < lostHostTimeout:
 		proposal.WaitingFor = "health reports: " + result.reason
+	case r.HasEnded():
+		p.planFinish(hosts, proposal)
+	default:
+		p.planCompletion(hosts, result, proposal)
+	}
+}
+
+// planCompletion follows the last required stage. A service in which no host has survived the value first gets one further stage.
+func (p *Planner) planCompletion(hosts *hostInventory, result *assessment, proposal *Proposal) {
+	switch hasCandidate, failingService := result.markSuspects(); {
+	case hasCandidate && !p.checkpoint.IsRepeat:
+		proposal.Checkpoint.Suspects = result.suspects
+		p.planForwardStage(hosts, true, proposal)
+	case failingService != "":
+		proposal.WaitingFor = fmt.Sprintf("confirmation or recovery: all updated hosts of service %q fail; "+
+			"revert the rollout, or if the value is not the cause, repair them or stop their agents", failingService)
 	default:
 		p.planFinish(hosts, proposal)
 	}

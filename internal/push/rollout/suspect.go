@@ -41,3 +41,18 @@ func encodeSuspects(surprises map[health.Suspect]int64, watched []*serviceInvent
 	})
 	return suspects
 }
+
+// markSuspects sets isSuspect of each service for which health.Judgment.IsUnproven is true. It reports whether
+// one of them has a host for a second sample, and returns the name of one whose updated hosts still fail, or "".
+func (a *assessment) markSuspects() (hasCandidate bool, failingService string) {
+	for index, service := range a.watched {
+		if service.isSuspect = a.IsUnproven(index, &a.evidence[index]); !service.isSuspect {
+			continue
+		}
+		hasCandidate = hasCandidate || slices.ContainsFunc(service.candidates, func(host *observedHost) bool { return !host.agent.GetUnavailable() })
+		if cohorts := &a.evidence[index].Cohorts; cohorts[health.CohortEarlier].ConfirmedCount+cohorts[health.CohortStage].ConfirmedCount > 0 {
+			failingService = cmp.Or(failingService, service.name)
+		}
+	}
+	return hasCandidate, failingService
+}
