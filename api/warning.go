@@ -19,8 +19,10 @@ type Warning struct {
 	Kind string `json:"kind"`
 	// IsError is true if data is lost or rehearsals cannot open the gate.
 	IsError bool `json:"error,omitempty"`
-	// Message has commands in backticks.
+	// Message is the line of `twin status`, which scripts match. It has commands in backticks.
 	Message string `json:"message"`
+	// Detail is a further sentence for the web console.
+	Detail string `json:"detail,omitempty"`
 }
 
 // CanVote reports whether the replica counts toward a majority.
@@ -42,27 +44,37 @@ func (s *Status) ListWarnings() (warnings []Warning) {
 		addError("quarantined", "controller %.12s: %s", quarantine.ControllerDigest, quarantine.Message)
 	}
 	if s.LostChunkCount > 0 {
-		addError("lost", "no server has %s; upload their snapshots again, or delete them", english.Plural(s.LostChunkCount, "snapshot chunk", ""))
+		addError("lost", "no server has %d snapshot chunks; upload their snapshots again, or delete them", s.LostChunkCount)
 	}
 	if s.Leader != "" && !slices.ContainsFunc(s.Workers, func(worker Worker) bool { return !worker.Incompatible && !worker.Draining }) {
 		addError("idle", "no worker that takes tasks is connected, so rehearsals and forward stages wait")
 	}
 	for _, halt := range s.Halts {
-		warnings = append(warnings, Warning{Kind: "halted", Message: halt.describe()})
+		warnings = append(warnings, halt.buildWarning())
 	}
 	return append(warnings, s.listNodeWarnings()...)
 }
 
-func (h *HaltProgress) describe() string {
-	scope, author := "rollout "+h.Rollout, "by "+h.CreatedBy
+func (h *HaltProgress) buildWarning() Warning {
+	scope, author, suffix := "rollout "+h.Rollout, "by "+h.CreatedBy, ""
 	if h.All {
-		scope = "all rollouts"
+		scope, suffix = "all rollouts", " of all rollouts"
 	}
 	if !h.Committed {
 		author = "is not committed"
 	}
-	return fmt.Sprintf("Halt of %s %s: %d of %d agents confirmed halt %s (clear it with `twin rollout resume %s`)",
-		scope, author, h.ConfirmedCount, h.AgentCount, h.ID, cmp.Or(h.Rollout, "--all"))
+	message := fmt.Sprintf("%d of %d agents have confirmed halt %s%s (clear it with `twin rollout resume %s`)",
+		h.ConfirmedCount, h.AgentCount, h.ID, suffix, cmp.Or(h.Rollout, "--all"))
+	return Warning{Kind: "halted", Message: message, Detail: fmt.Sprintf("Halt of %s %s", scope, author)}
+}
+
+// formatWarningNames lists the first of names, which are themselves the first of count.
+func formatWarningNames(names []string, count int) string {
+	names = names[:min(len(names), maxWarningNameCount)]
+	if count > len(names) {
+		return fmt.Sprintf("%s and %d more", strings.Join(names, ", "), count-len(names))
+	}
+	return strings.Join(names, ", ")
 }
 
 func (s *Status) listNodeWarnings() (warnings []Warning) {
@@ -77,26 +89,26 @@ func (s *Status) listNodeWarnings() (warnings []Warning) {
 			workers = append(workers, fmt.Sprintf("%s (version %d)", worker.Address, worker.ModelVersion))
 		}
 	}
+	addNodes := func(kind, noun, problem, detail string, names []string, count int) {
+		if count > 0 {
+			warnings = append(warnings, Warning{Kind: kind, Message: english.Plural(count, noun, "") + problem + ": " + formatWarningNames(names, count), Detail: detail})
+		}
+	}
+	addNodes("degraded", "server", " cannot vote", "", servers, len(servers))
+	addNodes("incompatible", "worker", " of another model version", "Such a worker gets no task", workers, len(workers))
+	addNodes("disconnected", "worker", "", "This covers the last hour", s.Disconnected.Workers, len(s.Disconnected.Workers))
+	addNodes("disconnected", "relay", "", "This covers the last hour", s.Disconnected.Relays, len(s.Disconnected.Relays))
+	addNodes("disconnected", "agent", "", "", s.Disconnected.Hosts, s.Disconnected.HostCount)
+	if count := len(s.DuplicateHosts); count > 0 {
+		message := fmt.Sprintf("%d host names, such as %q, have a second agent, which gets no permit", count, s.DuplicateHosts[0])
+		warnings = append(warnings, Warning{Kind: "duplicate", Message: message, Detail: "Names: " + formatWarningNames(s.DuplicateHosts, count)})
+	}
 	for _, certificate := range s.ExpiringCertificates {
 		certificates = append(certificates, fmt.Sprintf("%s %q at %s", certificate.Role, certificate.Name, certificate.ExpiresAt.Format(time.RFC3339)))
 	}
-	addNodes := func(kind, noun, problem string, names []string, count int) {
-		if count == 0 {
-			return
-		}
-		names = names[:min(len(names), maxWarningNameCount)]
-		message := fmt.Sprintf("%s %s: %s", english.Plural(count, noun, ""), problem, strings.Join(names, ", "))
-		if count > len(names) {
-			message += fmt.Sprintf(" and %d more", count-len(names))
-		}
-		warnings = append(warnings, Warning{Kind: kind, Message: message})
+	if count := len(certificates); count > 0 {
+		message := fmt.Sprintf("%d certificates expire within 30 days, first that of %s", count, certificates[0])
+		warnings = append(warnings, Warning{Kind: "renew", Message: message, Detail: "Certificates: " + formatWarningNames(certificates, count)})
 	}
-	addNodes("degraded", "server", "cannot vote", servers, len(servers))
-	addNodes("incompatible", "worker", "with another model version, which gets no task", workers, len(workers))
-	addNodes("disconnected", "worker", "disconnected in the last hour", s.Disconnected.Workers, len(s.Disconnected.Workers))
-	addNodes("disconnected", "relay", "disconnected in the last hour", s.Disconnected.Relays, len(s.Disconnected.Relays))
-	addNodes("disconnected", "host", "without a connected agent", s.Disconnected.Hosts, s.Disconnected.HostCount)
-	addNodes("duplicate", "host", "with a second agent, which gets no permit", s.DuplicateHosts, len(s.DuplicateHosts))
-	addNodes("renew", "certificate", "will expire within 30 days", certificates, len(certificates))
 	return warnings
 }

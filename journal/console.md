@@ -139,3 +139,6 @@ fails leaves the catch-up waiting for evidence, and one of two passes it. The te
 
 A second tap on Halt is ignored for 10 s while the server lists the user's own halt. Ignoring it for as long as the halt is listed was
 rejected: a server without a majority can list a halt that was resumed.
+
+A failure: moving the warnings to one list first gave `twin status` the console's wording, which broke scripts that match its lines.
+The list now has the released lines, and a test pins them.

@@ -3,5 +3,5 @@
 - Found by: an independent tester (a model).
 - Symptom: The banner reported no majority after the halt had committed.
 - Cause: It kept the last error of its requests.
-- Fix: It polls the halt, and reports the commit.
-- Test: `TestBannerReportsAHaltThatCommitsLate` (browser).
+- Fix: It polls the halt, reports the commit, and ends once the halt is resumed.
+- Test: `TestBannerReportsAHaltThatCommitsLate` and `TestBannerOfALateHaltEndsWithItsResume` (browser).

@@ -3,5 +3,5 @@
 - Found by an independent tester (a model).
 - Symptom: During a catch-up, the rollout's page said "Next step: none", and had no Halt or Resume.
 - Cause: The page knew only the rollout's outcome.
-- Fix: A rollout's document has `catching_up`. The page offers a halt then, and always shows the rollout's own halts.
-- Test: `TestCatchUpHasTheControlsOfAHalt`.
+- Fix: The server states the rollout's `phase` and `next_step`. The page offers a halt unless that is "none", and shows every halt that covers the rollout.
+- Test: `TestCatchUpHasTheControlsOfAHalt`, `TestCatchUpShowsItsHaltAndItsFailure`.

@@ -85,10 +85,14 @@ func (l *leaderState) addChangeContext(ctx context.Context, rehearsal *api.Rehea
 		return err
 	}
 	overview.Callers = listUnchangedCallers(&topology.Fleet, change.Services)
-	if !report.HasAllEdits(rehearsal.Assessment) {
-		overview.Edits, err = l.listAllEdits(ctx, topology, change)
+	if report.HasAllEdits(rehearsal.Assessment) {
+		return nil
 	}
-	return err
+	// The change of an earlier release may no longer resolve. The summary then counts the edits that it lacks.
+	if overview.Edits, err = l.listAllEdits(ctx, topology, change); err != nil {
+		l.logger.Debug("cannot resolve the edits of a rehearsal", "rehearsal", rehearsal.ID, "error", err)
+	}
+	return nil
 }
 
 // listAllEdits resolves the edits of change on topology, without the values that are secret there or in the newest recording.

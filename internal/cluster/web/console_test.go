@@ -252,5 +252,5 @@ func TestClusterPageNamesAWorkerThatFailsWithTheLeader(t *testing.T) {
 	servers[leaderIndex].Kill()
 	worker.Kill()
 	c.waitForText(".notice", "1 server cannot vote: "+leaderAddress)
-	c.waitForText(".notice", "1 worker disconnected in the last hour: "+worker.Address)
+	c.waitForText(".notice", "DISCONNECTED: 1 worker: "+worker.Address)
 }

@@ -67,8 +67,8 @@ func TestHaltButtonShowsWhichAgentsHaveConfirmed(t *testing.T) {
 	c.signalProcesses(append(pausedAgents, relay), syscall.SIGKILL)
 	c.clickText("Cluster")
 	c.waitForText(".notice", "Halt of all rollouts by operator")
-	c.waitForText(".notice", "1 relay disconnected in the last hour: "+relay.Address)
-	c.waitForText(".notice", "hosts without a connected agent")
+	c.waitForText(".notice", "DISCONNECTED: 1 relay: "+relay.Address)
+	c.waitForText(".notice", " agents: ")
 	c.checkAppearance("cluster-warnings")
 
 	// The killed agents still count after a restart of the server.
@@ -78,8 +78,8 @@ func TestHaltButtonShowsWhichAgentsHaveConfirmed(t *testing.T) {
 	testsupport.RequireNoError(t, server.Start())
 	c.waitForCount("[role=alert]", 0)
 	c.waitUntil(`() => {
-		const [, confirmedCount, agentCount] = document.body.textContent.match(/(\d+) of (\d+) agents confirmed/) ?? [];
-		const [, missingCount] = document.body.innerText.match(/(\d+) hosts without a connected agent/) ?? [];
+		const [, confirmedCount, agentCount] = document.body.textContent.match(/(\d+) of (\d+) agents have confirmed/) ?? [];
+		const [, missingCount] = document.body.innerText.match(/DISCONNECTED: (\d+) agents/) ?? [];
 		return confirmedCount > 2 * missingCount && agentCount - confirmedCount === Number(missingCount);
 	}`)
 }

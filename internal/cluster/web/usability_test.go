@@ -114,3 +114,13 @@ func TestPlaybackFollowsAChangedURL(t *testing.T) {
 	c.openPage(path + "?t=600")
 	c.waitForText("[role=timer]", "0:10:00")
 }
+
+func TestDriftWarningNamesItsServicesAndItsImport(t *testing.T) {
+	keys := []api.KeyDifference{{Key: "threads", Desired: new(spec.Value("4")), Held: new(spec.Value("8"))}}
+	status := api.Status{Replicas: []api.Replica{}, Workers: []api.Worker{}, HostDifferences: api.HostDifferences{DriftCount: 2, Drift: []api.HostDifference{
+		{Host: "a1", Service: "web", Keys: keys}, {Host: "imported.yaml", Service: "cart", Keys: keys, IsImported: true},
+	}}}
+	tab := openBrowser(t)
+	tab.loadURL(signInToMockAPI(tab, map[string]any{"status": status}) + "/#/cluster")
+	tab.waitForText(".notice", "on 1 host and 1 imported service: a1 of web (threads is 8, not 4), the newest import of cart (")
+}

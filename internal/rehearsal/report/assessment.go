@@ -51,9 +51,13 @@ func DescribeEvidence(assessment verdict.Assessment) (lines []string) {
 
 // ListUnverified returns one line for each key and reason.
 func ListUnverified(keys []verdict.UnverifiedKey) []string {
-	return groupByService(keys, func(key verdict.UnverifiedKey) (service, text string) {
+	lines := groupByService(keys, func(key verdict.UnverifiedKey) (service, text string) {
 		return key.Service, key.Key + ": " + key.Reason
 	})
+	for _, key := range verdict.ListTruncatedKeys(keys) {
+		lines = append(lines, "possibly any other changed service: "+key+": a verdict names only the first services of a key")
+	}
+	return lines
 }
 
 // listRemedies returns what to add to the change file, so that a failed change passes.

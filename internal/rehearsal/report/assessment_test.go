@@ -47,3 +47,14 @@ func TestOnlyAChangeWithoutFailuresAsksForAnApproval(t *testing.T) {
 		}
 	}
 }
+
+func TestUnverifiedKeyAtTheLimitOfAVerdictSaysThatServicesMayBeMissing(t *testing.T) {
+	keys := []verdict.UnverifiedKey{{Service: "a", Key: "few", Reason: "guessed"}}
+	for service := range strings.SplitSeq("abcdefghij", "") {
+		keys = append(keys, verdict.UnverifiedKey{Service: service, Key: "many", Reason: "guessed"})
+	}
+	lines := ListUnverified(keys)
+	if len(lines) != 3 || lines[1] != "a, b, c, d, e, f, g, h, i, j: many: guessed" || !strings.HasPrefix(lines[2], "possibly any other changed service: many") {
+		t.Errorf("lines = %q; expected all ten services of the key many, and that there may be others", lines)
+	}
+}

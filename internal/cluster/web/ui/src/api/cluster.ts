@@ -15,7 +15,7 @@ export interface Status extends HostDifferences {
   queued_tasks: number;
   running_tasks: number;
   workers: Worker[];
-  warnings?: { kind: string; error?: boolean; message: string }[];
+  warnings?: { kind: string; error?: boolean; message: string; detail?: string }[];
   relays: unknown[] | null;
   agent_count: number;
   cpu_seconds: number;

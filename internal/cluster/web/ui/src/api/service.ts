@@ -34,6 +34,8 @@ export interface HostDifferences {
 export interface HostDifference {
   host: string;
   service: string;
+  /** The newest import reports this drift for the whole service. */
+  imported?: boolean;
   keys?: { key: string; desired: unknown; held?: unknown }[];
   error?: string;
 }

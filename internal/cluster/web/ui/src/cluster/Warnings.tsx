@@ -7,9 +7,10 @@ export function Warnings({ status }: { status: Status }) {
   return (
     <>
       {status.error && <Notice severity="error">{status.error.message}</Notice>}
-      {status.warnings?.map(({ kind, error: isError, message }) => (
+      {status.warnings?.map(({ kind, error: isError, message, detail }) => (
         <Notice severity={isError ? "error" : "warning"}>
           <b>{kind === "halted" ? <a href="#/rollouts">HALTED</a> : kind.toUpperCase()}</b>: <Message text={message} />
+          {detail && `. ${detail}.`}
         </Notice>
       ))}
       <HostDifferenceNotices differences={status} />

@@ -43,7 +43,7 @@ function MetricChart({ playback, faults, time, metric }: PlaybackViewProps & { m
   const summarizeValues = (values: number[]) => formatValue(values[spanIndex] ?? Math.max(...values));
   const summary = (
     <>
-      {isAtEnd ? "peak of pair 1" : "now"} <b class="candidate">{summarizeValues(candidate)}</b> vs{" "}
+      {isAtEnd ? "peak" : "now"} <b class="candidate">{summarizeValues(candidate)}</b> vs{" "}
       <b class="control">{summarizeValues(control)}</b>
     </>
   );
