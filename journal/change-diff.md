@@ -57,7 +57,7 @@ that depend on an import, such as a request that fits no node, are not counted. 
 | **Held-out set** | 494 | 14.8% | 2,210 | **7.6%** | 2.7% |
 
 The target of a tenth holds for edits, but not for commits, and not in five of the 13 repositories. A repository whose bots update many images at once
-lowers the mean. If edits of the files' other objects count too, 20% of the held-out commits need an approval. 42 edits are errors (41 with the old
+lowers the mean. If edits of the files' other objects count too, 20% of the held-out commits need an approval. 40 edits are errors (41 with the old
 rule), most of them for a file that has `env` twice with different values.
 
 ### Options

@@ -183,6 +183,11 @@ func TestObjectThatExceedsTheLimitsOfAChangeIsADigest(t *testing.T) {
 	}
 }
 
+func TestInitContainerIsNeverTheMainOne(t *testing.T) {
+	patch := formatObject("apps/v1", "Deployment", "template: {spec: {initContainers: [{name: wait}]}}")
+	assertUnmodelledFields(t, patch, strings.Replace(patch, "wait", "poll", 1), "pod.initContainers.poll.name, pod.initContainers.wait.name")
+}
+
 func TestCommentedJSONIsCompared(t *testing.T) {
 	assertDiffsContain(t, []diffCase{{"{\n// pool\n\"Pool\": {\"Size\": 10}}", "{\n// pool\n\"Pool\": {\"Size\": 20}}", `"set":{"Pool.Size":20}`}})
 }

@@ -211,9 +211,9 @@ func (w *Workload) readContainers(mainName string, statedNames ...string) {
 	w.mainName = cmp.Or(mainName, statedName)
 	for index, source := range slices.Concat(w.Pod.Containers, w.Pod.InitContainers) {
 		added := container{Container: source, liveness: newProbe(source.LivenessProbe), startup: newProbe(source.StartupProbe), readiness: newProbe(source.ReadinessProbe)}
-		if w.mainName = cmp.Or(w.mainName, source.Name); index >= len(w.Pod.Containers) {
+		if index >= len(w.Pod.Containers) {
 			added.prefix, added.isInit = "pod.initContainers."+source.Name+".", getOrDefault(source.RestartPolicy, "") != corev1.ContainerRestartPolicyAlways
-		} else if source.Name != w.mainName {
+		} else if w.mainName = cmp.Or(w.mainName, source.Name); source.Name != w.mainName {
 			added.prefix = "pod.containers." + source.Name + "."
 		}
 		w.containers = append(w.containers, added)
