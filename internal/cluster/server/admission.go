@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kobaltline/twin/api"
@@ -46,14 +47,15 @@ func (l *leaderState) describeAdmission(ctx context.Context, rehearsalID string)
 	return admission, err
 }
 
-// addActiveRollout makes an unfinished rollout of the rehearsed change the only reason against a start.
+// addActiveRollout makes an unfinished rollout of the rehearsed change the first reason against a start.
 func addActiveRollout(view *ledger.View, rehearsalID string, admission *api.Admission) {
 	rehearsal, _ := view.GetRehearsal(rehearsalID)
 	for _, open := range view.ListOpenRollouts() {
 		if open.ChangeDigest == rehearsal.Change && !open.HasEnded() {
 			active := summarizeRollout(view, &open)
 			admission.ActiveRollout, admission.NeedsApproval = &active, false
-			admission.Refusal = fmt.Sprintf("this change already has rollout %s, which is %s", active.ID, active.Phase)
+			refusal := fmt.Sprintf("this change already has rollout %s, which is %s", active.ID, active.Phase)
+			admission.Refusal = strings.TrimSuffix(refusal+"; "+admission.Refusal, "; ")
 		}
 	}
 }
