@@ -16,7 +16,7 @@ func ApplyCommand(store *storage.Store, kind string, now time.Time, input any) (
 		return nil, err
 	}
 	var encoded []byte
-	err = store.Apply(store.Applied(), &storage.TableSet{}, func(batch *storage.Batch) (err error) {
+	err = store.Apply(storage.Position{Term: 1, Index: store.Applied().Index + 1}, &storage.TableSet{}, func(batch *storage.Batch) (err error) {
 		encoded, err = applyEntry(batch, entry)
 		return err
 	})

@@ -1,0 +1,246 @@
+package gate
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kobaltline/twin/internal/push/plan"
+)
+
+// maxRepeatCount bounds the passed rehearsals of one step that a new recording or an intervention voids. Each of those could as
+// well have come directly after the step, so a further one does not hold it back.
+const maxRepeatCount = 1
+
+// Rehearsal asks for the verdicts of all required scenarios on each of Mixes, and of the rollback scenario for a start.
+type Rehearsal struct {
+	ID        uint64
+	Step      *plan.Step
+	Recording string
+	Mixes     []plan.Mix
+}
+
+// Result is the end of a rehearsal. With neither field, as after a timeout, the rehearsal is repeated later.
+type Result struct {
+	// Evidence has an entry for each mix if all have passed.
+	Evidence []plan.Rehearsed
+	// Failure says why the step must not be taken.
+	Failure string
+}
+
+// entry is a claim's place in the queue.
+type entry struct {
+	claim    plan.Claim
+	queuedAt time.Duration
+	// step is nil until the claim has reserved its hosts and budgets. rehearsal is nil until its turn.
+	step        *plan.Step
+	rehearsal   *rehearsal
+	repeatCount int
+	// The entry waits until retryAt, unless the newest recording differs from retryRecording.
+	retryAt        time.Duration
+	retryRecording string
+	// isIsolated is true for a catch-up that has failed, and shares no rehearsal with other services.
+	isIsolated bool
+}
+
+type rehearsal struct {
+	id                uint64
+	recording         string
+	interventionCount uint64
+	// result is nil while the rehearsal runs.
+	result *Result
+}
+
+// FinishRehearsal records the result of a rehearsal. It ignores a canceled one.
+func (g *Gate) FinishRehearsal(id uint64, result Result) {
+	for _, e := range g.queue {
+		if e.rehearsal != nil && e.rehearsal.id == id && e.rehearsal.result == nil {
+			e.rehearsal.result = &result
+		}
+	}
+}
+
+// DescribeWait returns what the next step of a rollout waits for in the queue, or "" if it is not in it.
+func (g *Gate) DescribeWait(rolloutID string) string {
+	index := slices.IndexFunc(g.queue, func(e *entry) bool { return e.claim.Rollout == rolloutID })
+	switch {
+	case index < 0:
+		return ""
+	case g.queue[index].rehearsal != nil:
+		return "its rehearsal"
+	case g.queue[index].step != nil:
+		return "the rehearsal of an earlier step on which it depends"
+	case g.isDeferred(g.queue[index]):
+		return "the retry of its rehearsal"
+	}
+	return "hosts that the budgets can spare"
+}
+
+func (g *Gate) removeEntry(removed *entry) {
+	g.queue = slices.DeleteFunc(g.queue, func(e *entry) bool { return e == removed })
+}
+
+// advanceQueue starts the rehearsals whose turn has come, and returns the decision that follows from the first finished one, or nil.
+func (g *Gate) advanceQueue() (decision *plan.Decision) {
+	g.updateClaims()
+	for _, e := range slices.Clone(g.queue) {
+		if decision == nil && e.rehearsal != nil && e.rehearsal.result != nil {
+			if decision = g.concludeRehearsal(e); decision != nil {
+				g.proposed = e
+			}
+		}
+	}
+	g.reserveSteps()
+	for index, e := range g.queue {
+		if e.step != nil && e.rehearsal == nil && !g.isBlocked(index) {
+			g.startRehearsal(index)
+		}
+	}
+	return decision
+}
+
+// updateClaims drops the entries whose claims have ended, as by a halt, and appends the new ones.
+func (g *Gate) updateClaims() {
+	claims, isUnqueued := g.state.ListClaims(), map[plan.Claim]bool{}
+	for _, claim := range claims {
+		isUnqueued[claim] = true
+	}
+	g.queue = slices.DeleteFunc(g.queue, func(e *entry) bool {
+		exists := isUnqueued[e.claim]
+		if delete(isUnqueued, e.claim); !exists && e.rehearsal != nil && e.rehearsal.result == nil {
+			g.output.Canceled = append(g.output.Canceled, e.rehearsal.id)
+		}
+		return !exists
+	})
+	for _, claim := range claims {
+		if isUnqueued[claim] {
+			g.queue = append(g.queue, &entry{claim: claim, queuedAt: g.clock})
+		}
+	}
+}
+
+func (g *Gate) isDeferred(e *entry) bool {
+	awaitsReports := e.claim.Status == plan.StatusQueued && g.clock-e.queuedAt < g.config.Timeouts.Report && g.state.AwaitsReports(e.claim.Rollout)
+	return awaitsReports || g.clock < e.retryAt && g.state.GetRecordingID() == e.retryRecording
+}
+
+// computeUsage counts the open stages and the reserved steps.
+func (g *Gate) computeUsage() *plan.Usage {
+	var reserved []*plan.Step
+	for _, e := range g.queue {
+		if e.step != nil {
+			reserved = append(reserved, e.step)
+		}
+	}
+	return g.state.NewUsage(reserved...)
+}
+
+// reserveSteps offers what is free of the budgets to the entries in their order.
+func (g *Gate) reserveSteps() {
+	var usage *plan.Usage
+	for _, e := range g.queue {
+		if e.step != nil || g.isDeferred(e) {
+			continue
+		}
+		if usage == nil {
+			usage = g.computeUsage()
+		}
+		g.planStep(e, usage)
+	}
+}
+
+func (g *Gate) planStep(e *entry, usage *plan.Usage) {
+	var isIsolated map[string]bool
+	e.step = g.state.PlanStep(e.claim, usage, func(service string) bool {
+		if isIsolated == nil {
+			isIsolated = map[string]bool{}
+			for _, other := range g.queue {
+				isIsolated[other.claim.Service] = other.isIsolated
+			}
+		}
+		return !e.isIsolated && !isIsolated[service]
+	})
+}
+
+// isBlocked reports whether the step at index conflicts with an earlier one, with one whose rehearsal has begun, or with a stage that hosts are applying.
+func (g *Gate) isBlocked(index int) bool {
+	for otherIndex, other := range g.queue {
+		isAhead := otherIndex < index && other.step != nil || otherIndex > index && other.rehearsal != nil
+		if isAhead && other.step.Footprint.ConflictsWith(g.queue[index].step.Footprint) {
+			return true
+		}
+	}
+	return g.state.EndsPermits(g.queue[index].step)
+}
+
+// startRehearsal plans the step at index again, because the steps before it have changed the hosts.
+func (g *Gate) startRehearsal(index int) {
+	e := g.queue[index]
+	e.step = nil
+	if g.planStep(e, g.computeUsage()); e.step == nil || g.isBlocked(index) {
+		return
+	}
+	g.lastRehearsalID++
+	e.rehearsal = &rehearsal{id: g.lastRehearsalID, recording: g.state.GetRecordingID(), interventionCount: g.state.GetProgress().InterventionCount}
+	mixes, err := g.state.ListRequiredMixes(e.step)
+	if err != nil {
+		e.rehearsal.result = &Result{Failure: err.Error()}
+		return
+	}
+	g.output.Rehearsals = append(g.output.Rehearsals, Rehearsal{ID: e.rehearsal.id, Step: e.step, Recording: e.rehearsal.recording, Mixes: mixes})
+}
+
+// concludeRehearsal returns the decision that follows from the result of e, or else prepares the next attempt and returns nil.
+func (g *Gate) concludeRehearsal(e *entry) *plan.Decision {
+	decision, done, result := g.beginDecision(), e.rehearsal, e.rehearsal.result
+	isCurrent := done.recording == g.state.GetRecordingID() && done.interventionCount == g.state.GetProgress().InterventionCount
+	switch {
+	case result.Failure != "" && e.claim.Rollout != "":
+		decision.RejectStep(e.step, done.recording, result.Failure)
+		return decision
+	case result.Failure != "":
+		g.isolateCatchUps(e)
+	case len(result.Evidence) == 0:
+		g.deferEntry(e)
+	case !isCurrent && e.repeatCount < maxRepeatCount:
+		e.repeatCount++
+		e.rehearsal = nil
+	default:
+		err := decision.TakeStep(e.step, done.recording, result.Evidence)
+		if err == nil {
+			return decision
+		}
+		if errors.Is(err, plan.ErrRefused) {
+			result.Failure = err.Error()
+			return g.concludeRehearsal(e)
+		}
+		g.requeueEntry(e)
+	}
+	return nil
+}
+
+// requeueEntry gives up the turn and the reservation of e, so that it delays no other entry twice.
+func (g *Gate) requeueEntry(e *entry) {
+	g.removeEntry(e)
+	e.step, e.rehearsal, g.queue = nil, nil, append(g.queue, e)
+}
+
+func (g *Gate) deferEntry(e *entry) {
+	e.retryAt, e.retryRecording = g.clock+g.config.Timeouts.Retry, e.rehearsal.recording
+	g.requeueEntry(e)
+}
+
+// isolateCatchUps rehearses each service of a failed catch-up by itself from now on. One that has failed alone waits.
+func (g *Gate) isolateCatchUps(failed *entry) {
+	services := failed.step.Footprint.Services
+	for _, e := range g.queue {
+		if _, found := slices.BinarySearch(services, e.claim.Service); found && e.claim.Rollout == "" {
+			e.isIsolated = true
+		}
+	}
+	if len(services) == 1 {
+		g.deferEntry(failed)
+	} else {
+		g.requeueEntry(failed)
+	}
+}

@@ -1,0 +1,147 @@
+// Package permit answers the agents' requests with the rules of package plan, in the released protocol.
+package permit
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
+	"github.com/kobaltline/twin/internal/push/revision"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+// Request is an agent's request, with what the server knows of its sender.
+type Request struct {
+	*twinv1.PermitRequest
+	Zone   string
+	Trust  plan.Trust
+	DiskID string
+	// PathHalts are those that the answering server and the relay hold.
+	PathHalts []*twinv1.Halt
+}
+
+// Grant is the result of a request.
+type Grant struct {
+	// Reply may be sent only once the ledger has accepted Report, unless that is nil.
+	Reply  *twinv1.PermitReply
+	Report *ledger.Report
+	// UnknownHalts are held on the request's path, and are not in the ledger.
+	UnknownHalts []*twinv1.Halt
+}
+
+// AnswerRequest answers one request. view must come from a linearizable read that began after the request arrived, and mirror be synced with it.
+func AnswerRequest(mirror *records.Mirror, view *ledger.View, request Request, wallTime time.Time) (grant Grant, err error) {
+	reply := &twinv1.PermitReply{RequestId: request.GetId(), Generation: request.GetGeneration()}
+	grant.Reply = reply
+	halts := grant.resolveHalts(view, request)
+	// An agent of an older release has no instance. It obeys halts, and gets no permit.
+	if request.GetInstance() == "" {
+		return grant, nil
+	}
+	answer := mirror.State.AnswerReport(newReport(request))
+	reply.Keys, reply.SecretKeys, reply.Challenge, reply.Behind = listKeys(answer.Keys), listKeys(answer.Secrets), answer.Challenge, answer.IsBehind
+	if answer.Write != nil {
+		reply.Permit = newPermit(mirror.State, &answer, halts, wallTime)
+	}
+	if answer.Host != nil {
+		report, err := mirror.EncodeAnswer(&answer)
+		grant.Report = &report
+		return grant, err
+	}
+	return grant, nil
+}
+
+// heldHalt is a halt that someone on a request's path holds.
+type heldHalt struct {
+	plan.Halt
+	isCleared bool
+}
+
+// resolveHalts tells the agent which of its halts are cleared or overridden, and returns all halts that a permit must pass.
+func (g *Grant) resolveHalts(view *ledger.View, request Request) (halts []heldHalt) {
+	for _, record := range view.ListHalts() {
+		halts = append(halts, heldHalt{Halt: plan.Halt{ID: record.ID, Rollout: record.Rollout, OverriddenBy: record.RevertedRollouts}})
+	}
+	for index, halt := range slices.Concat(request.GetHalts(), request.PathHalts) {
+		record, found := view.GetHalt(halt.GetId())
+		if !found {
+			record.Rollout, g.UnknownHalts = halt.GetRollout(), append(g.UnknownHalts, halt)
+		}
+		halts = append(halts, heldHalt{plan.Halt{ID: halt.GetId(), Rollout: record.Rollout, OverriddenBy: record.RevertedRollouts}, record.IsCleared})
+		if index >= len(request.GetHalts()) {
+			continue
+		}
+		if record.IsCleared {
+			g.Reply.ClearedHalts = append(g.Reply.ClearedHalts, halt.GetId())
+		}
+		for _, id := range record.RevertedRollouts {
+			g.Reply.OverriddenHalts = append(g.Reply.OverriddenHalts, &twinv1.Halt{Id: halt.GetId(), Rollout: id})
+		}
+	}
+	return halts
+}
+
+func newReport(request Request) *plan.Report {
+	report := &plan.Report{
+		Identity: plan.Identity{Name: request.GetHost(), Service: request.GetService(), Trust: request.Trust, IsController: request.GetController()},
+		Instance: request.GetInstance(), RequestID: request.GetId(), Challenge: request.GetChallenge(), DiskID: request.DiskID,
+		Values: map[revision.Path]string{}, Error: request.GetError(), IsUnavailable: request.GetUnavailable(),
+	}
+	if !report.IsController {
+		report.Zone = request.Zone
+	}
+	for _, key := range slices.Sorted(maps.Keys(request.GetHeld())) {
+		held := request.GetHeld()[key]
+		report.Values[revision.Path(key)], report.HasWritten = held.GetValue(), report.HasWritten || held.Written != nil
+		if held.GetSecret() {
+			report.Secrets = append(report.Secrets, revision.Path(key))
+		}
+	}
+	return report
+}
+
+func listKeys(paths revision.Paths) (keys []string) {
+	for _, path := range paths {
+		keys = append(keys, string(path))
+	}
+	return keys
+}
+
+// newPermit returns nil if one of halts stops a source of the write.
+func newPermit(state *plan.State, answer *plan.Answer, halts []heldHalt, wallTime time.Time) *twinv1.Permit {
+	permit := &twinv1.Permit{Values: map[string]string{}, IssuedUnixMs: wallTime.UnixMilli()}
+	for _, path := range slices.Sorted(maps.Keys(answer.Values)) {
+		permit.Values[string(path)] = answer.Values[path]
+	}
+	// A rollback restores the positions that the agent has stored.
+	if permit.NestedKeys = listKeys(answer.Layout.NestedPaths); !answer.Write.IsReverse && len(answer.Layout.Orders) > 0 {
+		permit.Orders = map[string]*twinv1.NameList{}
+		for _, pointer := range slices.Sorted(maps.Keys(answer.Layout.Orders)) {
+			permit.Orders[pointer] = &twinv1.NameList{Names: answer.Layout.Orders[pointer]}
+		}
+	}
+	// The stage's number only has to differ from that of the rollout's other stages.
+	number, _ := strconv.ParseUint(answer.Stage, 16, 64)
+	for _, source := range answer.Write.Sources {
+		rollout, _ := state.GetRollout(source.Rollout)
+		// A value without a rollout is an earlier one of the hosts, so the agent restores its spelling.
+		stage := &twinv1.PermitStage{
+			Rollout: source.Rollout, Stage: uint32(number), Reverse: source.IsReverse || source.Rollout == "",
+			CatchUp: answer.Stage == "" || rollout == nil || rollout.Status == plan.StatusRevertQueued,
+		}
+		for _, halt := range halts {
+			if !halt.isCleared && halt.StopsSource(source) {
+				return nil
+			}
+			if (halt.Rollout == "" || halt.Rollout == source.Rollout) && !slices.Contains(stage.ClearedHalts, halt.ID) {
+				stage.ClearedHalts = append(stage.ClearedHalts, halt.ID)
+			}
+		}
+		permit.Stages = append(permit.Stages, stage)
+	}
+	return permit
+}

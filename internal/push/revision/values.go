@@ -1,0 +1,198 @@
+package revision
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// Value is canonical JSON text. The empty value is an absent one.
+type Value string
+
+// Decode returns the value as changes and fleet.yaml have it.
+func (v Value) Decode() (value spec.Value) {
+	_ = value.UnmarshalJSON([]byte(v)) // Every Value is valid JSON or empty.
+	return value
+}
+
+// Leaf is a scalar, a list or an empty mapping at a path.
+type Leaf struct {
+	Path  Path  `json:"path"`
+	Value Value `json:"value,omitempty"`
+	// DottedNames has bit i set if dot i of Path is part of a name, as in {"db": {"pool.max": 1}}. No comparison reads it.
+	DottedNames uint64 `json:"dotted_names,omitempty"`
+}
+
+// Values holds the leaves of a config file that have a value, sorted by path.
+type Values []Leaf
+
+// Change is the difference of two Values in one leaf.
+type Change struct {
+	Path Path  `json:"path"`
+	From Value `json:"from,omitempty"`
+	To   Value `json:"to,omitempty"`
+}
+
+// NewValues returns those of leaves that have a value. Their paths must differ.
+func NewValues(leaves ...Leaf) Values {
+	values := slices.Clone(selectElements(leaves, func(leaf Leaf) bool { return leaf.Value != "" }))
+	slices.SortStableFunc(values, func(a, b Leaf) int { return cmp.Compare(a.Path, b.Path) })
+	return slices.CompactFunc(values, func(a, b Leaf) bool { return a.Path == b.Path })
+}
+
+// ParseValues returns the leaves of the JSON text at path. Empty text has none.
+func ParseValues(path Path, text string) (Values, error) {
+	if text == "" {
+		return nil, nil
+	}
+	if !json.Valid([]byte(text)) {
+		return nil, fmt.Errorf("the value of %q is not JSON", path)
+	}
+	leaves, err := appendLeaves(nil, Leaf{Path: path}, []byte(strings.TrimSpace(text)))
+	return NewValues(leaves...), err
+}
+
+func appendLeaves(leaves []Leaf, leaf Leaf, text []byte) ([]Leaf, error) {
+	var members map[string]json.RawMessage
+	if text[0] == '{' {
+		if err := json.Unmarshal(text, &members); err != nil {
+			return nil, err
+		}
+	}
+	if len(members) == 0 {
+		var value spec.Value
+		if err := value.UnmarshalJSON(text); err != nil {
+			return nil, err
+		}
+		canonical, err := value.MarshalJSON()
+		leaf.Value = Value(canonical)
+		return append(leaves, leaf), err
+	}
+	firstDot := strings.Count(string(leaf.Path), ".") + 1
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		dottedNames := leaf.DottedNames | (1<<strings.Count(name, ".")-1)<<firstDot
+		var err error
+		if leaves, err = appendLeaves(leaves, Leaf{Path: leaf.Path + "." + Path(name), DottedNames: dottedNames}, members[name]); err != nil {
+			return nil, err
+		}
+	}
+	return leaves, nil
+}
+
+// FormatJSON is the inverse of ParseValues for the leaves that path contains.
+func (v Values) FormatJSON(path Path) string {
+	if value := v.GetValue(path); value != "" {
+		return string(value)
+	}
+	root := map[string]any{}
+	for _, leaf := range v.SelectPaths(Paths{path}) {
+		mapping, names := root, leaf.listNames(path)
+		for ; len(names) > 1; names = names[1:] {
+			if mapping[names[0]] == nil {
+				mapping[names[0]] = map[string]any{}
+			}
+			member, isMapping := mapping[names[0]].(map[string]any)
+			if !isMapping {
+				break
+			}
+			mapping = member
+		}
+		mapping[strings.Join(names, ".")] = json.RawMessage(leaf.Value)
+	}
+	if len(root) == 0 {
+		return ""
+	}
+	encoded, _ := json.Marshal(root) // Every Value is valid JSON.
+	return string(encoded)
+}
+
+// listNames returns the names that lead from parent to the leaf.
+func (l Leaf) listNames(parent Path) (names []string) {
+	parentDotCount := strings.Count(string(parent), ".")
+	for index, segment := range strings.Split(string(l.Path[len(parent)+1:]), ".") {
+		if index > 0 && l.DottedNames>>(parentDotCount+index)&1 == 1 {
+			names[len(names)-1] += "." + segment
+		} else {
+			names = append(names, segment)
+		}
+	}
+	return names
+}
+
+// GetLeaf returns a leaf without a value if path has none.
+func (v Values) GetLeaf(path Path) Leaf {
+	if index, found := slices.BinarySearchFunc(v, path, func(leaf Leaf, path Path) int { return cmp.Compare(leaf.Path, path) }); found {
+		return v[index]
+	}
+	return Leaf{Path: path}
+}
+
+// GetValue returns the value of exactly path.
+func (v Values) GetValue(path Path) Value { return v.GetLeaf(path).Value }
+
+// Select returns the leaves for whose paths isSelected is true.
+func (v Values) Select(isSelected func(Path) bool) Values {
+	return selectElements(v, func(leaf Leaf) bool { return isSelected(leaf.Path) })
+}
+
+// SelectPaths returns the leaves that paths cover.
+func (v Values) SelectPaths(paths Paths) Values { return v.Select(paths.Covers) }
+
+// ListPaths returns the paths of the leaves.
+func (v Values) ListPaths() (paths Paths) {
+	for _, leaf := range v {
+		paths = append(paths, leaf.Path)
+	}
+	return paths
+}
+
+// Equals reports whether both have the same values.
+func (v Values) Equals(other Values) bool {
+	return slices.EqualFunc(v, other, func(a, b Leaf) bool { return a.Path == b.Path && a.Value == b.Value })
+}
+
+// ReplaceLeaves returns v with leaves, of which those without a value are removed.
+func (v Values) ReplaceLeaves(leaves ...Leaf) Values {
+	if len(leaves) == 0 {
+		return v
+	}
+	replaced := NewPaths(Values(leaves).ListPaths()...)
+	return NewValues(slices.Concat(v.Select(func(path Path) bool { return !replaced.Has(path) }), leaves)...)
+}
+
+// SetLeaves is ReplaceLeaves in which a value also displaces the values of its parents and its members.
+func (v Values) SetLeaves(leaves ...Leaf) Values {
+	displacing := NewValues(leaves...).ListPaths()
+	return v.Select(func(path Path) bool { return !displacing.Overlaps(path) }).ReplaceLeaves(leaves...)
+}
+
+// ApplyChanges returns v with each Change.To.
+func (v Values) ApplyChanges(changes []Change) Values {
+	leaves := make([]Leaf, len(changes))
+	for index, change := range changes {
+		leaves[index] = Leaf{Path: change.Path, Value: change.To}
+	}
+	return v.ReplaceLeaves(leaves...)
+}
+
+// ListChanges returns the changes from v to target, sorted by path.
+func (v Values) ListChanges(target Values) (changes []Change) {
+	for len(v) > 0 || len(target) > 0 {
+		var change Change
+		if len(v) > 0 && (len(target) == 0 || v[0].Path <= target[0].Path) {
+			change.Path, change.From, v = v[0].Path, v[0].Value, v[1:]
+		}
+		if len(target) > 0 && (change.From == "" || target[0].Path == change.Path) {
+			change.Path, change.To, target = target[0].Path, target[0].Value, target[1:]
+		}
+		if change.From != change.To {
+			changes = append(changes, change)
+		}
+	}
+	return changes
+}

@@ -1,0 +1,302 @@
+package pushsim
+
+import (
+	"encoding/json"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"go.yaml.in/yaml/v3"
+	"google.golang.org/protobuf/proto"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/push/configfile"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
+	"github.com/kobaltline/twin/internal/push/revision"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger"
+	"github.com/kobaltline/twin/test/pushsim/checker"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+// pollInterval is the longest time between two requests of an agent, in seconds.
+const pollInterval = 25
+
+var errReadOnly = errors.New("read-only file system")
+
+// agent drives the agent's state machine and a real config file, in the order of package agent but without its goroutines.
+type agent struct {
+	*checker.Host
+	world *world
+	path  string
+	// file is the checker's reading of the file, and document the agent's.
+	file     checker.Document
+	document *configfile.Document
+
+	machine *rollout.Host
+	// These are the data directory.
+	diskID    string
+	stored    *twinv1.HostState
+	originals map[string][]configfile.Original
+
+	isConnected, isHealthy, isReadOnly, needsRead bool
+	// isRecorded is true once a recording has the host's zone. isTracked is true once the ledger has had a report from this data directory.
+	isRecorded, isTracked  bool
+	nextPollAt, nextReadAt int
+	writeError             error
+	// beforeApply, unless it is nil, runs between a permit's arrival and its write.
+	beforeApply func()
+}
+
+func (w *world) findAgent(name string) *agent {
+	if index := slices.IndexFunc(w.agents, func(a *agent) bool { return a.Name == name }); index >= 0 {
+		return w.agents[index]
+	}
+	return nil
+}
+
+// addHost takes the name, the service, the zone and the role from host.
+func (w *world) addHost(host checker.Host, image checker.Document) *agent {
+	w.recordEvent("add", host.Name, host.Service, host.Zone, image)
+	host.UnverifiedSince = -1
+	a := &agent{Host: &host, world: w, isConnected: true, isRecorded: true}
+	a.path = filepath.Join(w.directory, host.Name+[]string{".json", ".yaml"}[w.random.IntN(2)])
+	w.agents = append(w.agents, a)
+	w.check.AddHost(a.Host, image)
+	a.writeFile(image)
+	a.eraseDataDirectory()
+	return a
+}
+
+func (w *world) removeHost(a *agent) {
+	w.recordEvent("leave", a.Name)
+	a.isConnected, w.agents = false, slices.DeleteFunc(w.agents, func(other *agent) bool { return other == a })
+	w.check.MoveHost(a.Host, "")
+	for _, s := range w.servers {
+		s.mirror.State.SetPresence(a.Name, "", plan.PresenceAbsent)
+	}
+}
+
+// writeFile stands for a person or an image, and so uses no code of the agent.
+func (a *agent) writeFile(document checker.Document) {
+	marshal := json.Marshal
+	if filepath.Ext(a.path) == ".yaml" {
+		marshal = yaml.Marshal
+	}
+	testsupport.RequireNoError(a.world.t, os.WriteFile(a.path, testsupport.RequireValue(marshal(document.BuildTree())), 0o600))
+	a.file, a.document, a.needsRead = document, nil, true
+}
+
+func (a *agent) editFile(path, value string) {
+	a.world.recordEvent("edit", a.Name, path, value)
+	a.writeFile(a.file.SetPath(path, value))
+	state := a.world.getState()
+	record, leaf := state.GetHost(a.Name), revision.Path(path)
+	a.world.check.RecordEdit(a.Host, a.file, a.isTracked && record != nil && (record.ReportedPaths.Covers(leaf) || !state.GetService(a.Service).Committed.Paths.Covers(leaf)))
+	a.clearWriteError()
+}
+
+func (a *agent) clearWriteError() {
+	a.writeError = nil
+	a.machine.ClearWriteError()
+}
+
+func (a *agent) reimage(image checker.Document) {
+	a.world.recordEvent("reimage", a.Name, image)
+	a.writeFile(image)
+	a.world.check.RecordImage(a.Host, image)
+	a.eraseDataDirectory()
+}
+
+func (a *agent) eraseDataDirectory() {
+	a.diskID, a.stored, a.originals, a.isTracked = a.world.allocateName("disk-"), &twinv1.HostState{}, map[string][]configfile.Original{}, false
+	a.world.check.RecordNewIdentity(a.Host)
+	a.restart()
+}
+
+func (a *agent) restart() {
+	a.machine, a.writeError, a.needsRead = rollout.NewHost(proto.CloneOf(a.stored), a.world.allocateName("instance-")), nil, true
+	a.nextReadAt = 0
+	a.reconnect()
+}
+
+func (a *agent) moveToService(service string) {
+	a.world.recordEvent("move", a.Name, service)
+	a.world.check.MoveHost(a.Host, service)
+	a.isTracked = false
+	a.restart()
+}
+
+func (a *agent) setConnected(isConnected bool) {
+	if isConnected != a.isConnected {
+		a.world.recordEvent("connection", a.Name, isConnected)
+		a.isConnected = isConnected
+		a.reconnect()
+	}
+}
+
+// reconnect delivers the halts in force, as a relay does before any reply.
+func (a *agent) reconnect() {
+	if !a.isConnected {
+		return
+	}
+	a.nextPollAt = 0
+	a.machine.ResetClearedHalts()
+	a.world.readLedger(func(view *ledger.View) {
+		for _, halt := range view.ListHalts() {
+			a.receiveNotice(&twinv1.HaltNotice{Halt: halt.GetHalt()})
+		}
+	})
+}
+
+func (a *agent) receiveNotice(notice *twinv1.HaltNotice) { a.machine.ReceiveNotice(notice) }
+
+// receiveMessage sends a message to the agent's current process.
+func (a *agent) receiveMessage(deliver func()) {
+	machine := a.machine
+	a.world.sendMessage(func() {
+		if a.isConnected && a.machine == machine {
+			deliver()
+		}
+	})
+}
+
+func (a *agent) readDocument() *configfile.Document {
+	if a.document == nil {
+		a.document = testsupport.RequireValue(configfile.Read(a.path))
+	}
+	return a.document
+}
+
+func (a *agent) readValues(keys []string) map[string]string {
+	values := map[string]string{}
+	for _, key := range keys {
+		values[key] = testsupport.RequireValue(a.readDocument().GetValue(key))
+	}
+	return values
+}
+
+func (a *agent) storeState() {
+	if state := a.machine.TakeDirtyState(); state != nil {
+		a.stored = proto.CloneOf(state)
+	}
+}
+
+func (a *agent) step() {
+	w := a.world
+	if a.isHealthy = !w.failsHealthCheck(a); !a.isHealthy || !a.isConnected {
+		a.HealthySince = -1
+	} else if a.HealthySince < 0 {
+		a.HealthySince = w.now
+	}
+	if generation, isApplying := a.machine.GetGeneration(); !isApplying && (a.needsRead && w.now >= a.nextReadAt || a.machine.HasUnreadKeys()) {
+		keys := a.machine.ListKeys()
+		a.machine.ObserveValues(generation, keys, a.readValues(keys), nil)
+		a.needsRead = false
+	}
+	if a.writeError == nil {
+		a.machine.ClearWriteError()
+	}
+	if w.now >= a.nextPollAt {
+		a.machine.ScheduleRequest(nil)
+	}
+	a.storeState()
+	request, _ := a.machine.PollRequest(w.getClock())
+	if request == nil {
+		return
+	}
+	a.nextPollAt = w.now + pollInterval/2 + w.random.IntN(pollInterval/2)
+	request.Host, request.Service, request.Controller, request.Unavailable = a.Name, a.Service, a.IsController, !a.isHealthy
+	if diskID := a.diskID; a.isConnected {
+		w.sendMessage(func() { w.servers[w.random.IntN(len(w.servers))].answerRequest(a, request, diskID) })
+	}
+}
+
+func (a *agent) receiveReply(request *twinv1.PermitRequest, reply *twinv1.PermitReply) {
+	w, machine := a.world, a.machine
+	isComplete := !slices.ContainsFunc(reply.GetKeys(), func(key string) bool { return request.GetHeld()[key] == nil })
+	if record := w.getState().GetHost(a.Name); isComplete && record != nil && record.Instance == request.GetInstance() && record.DiskID == a.diskID {
+		if a.isTracked = record.Service == a.Service; a.isTracked && record.JoinNumber == 0 {
+			w.check.RecordJoined(a.Host)
+		}
+	}
+	permit := machine.ReceiveReply(w.getClock(), reply)
+	if permit == nil && machine.ResumeActivation() {
+		machine.FinishApply(a.isHealthy)
+	}
+	if permit == nil {
+		return
+	}
+	// Edits, halts and restarts can come between the reply and the write.
+	w.schedule(w.random.IntN(1+w.maxDelay)/2, func() {
+		if a.machine == machine {
+			a.applyPermit(permit)
+		}
+	})
+}
+
+func (a *agent) applyPermit(permit *twinv1.Permit) {
+	w, keys := a.world, slices.Sorted(maps.Keys(permit.GetValues()))
+	if a.beforeApply != nil {
+		a.beforeApply()
+	}
+	if a.needsRead = true; a.machine.DropOutdatedPermit(a.readValues(keys)) {
+		return
+	}
+	var originals []configfile.Original
+	for _, key := range keys {
+		if a.originals[key] = testsupport.RequireValue(a.readDocument().AddOriginal(a.originals[key], key, a.Service)); rollout.IsRevert(permit) {
+			originals = append(originals, a.originals[key]...)
+		}
+	}
+	a.machine.CommitApply(permit, a.isHealthy)
+	if a.storeState(); w.random.Float64() < w.lossRate/4 {
+		w.recordEvent("crash before write", a.Name)
+		a.restart()
+		return
+	}
+	if !a.machine.StartWrite(w.getClock(), permit) {
+		return
+	}
+	if a.writeError = errReadOnly; !a.isReadOnly {
+		document := a.readDocument()
+		document.NestedKeys, document.Order = permit.GetNestedKeys(), map[string][]string{}
+		for pointer, names := range permit.GetOrders() {
+			document.Order[pointer] = names.GetNames()
+		}
+		a.writeError = document.WriteValues(permit.GetValues(), originals...)
+	}
+	if a.document = nil; a.writeError != nil {
+		w.recordEvent("write error", a.Name, permit.GetValues(), errors.Unwrap(a.writeError))
+		if a.machine.FailApply(a.writeError); !a.isReadOnly {
+			w.check.RecordUnwritablePath("db")
+		}
+		a.nextReadAt = w.now + 2
+		return
+	}
+	a.checkWrite(permit)
+	a.machine.FinishApply(!w.failsHealthCheck(a))
+}
+
+func (a *agent) checkWrite(permit *twinv1.Permit) {
+	w := a.world
+	a.file = testsupport.RequireValue(checker.ParseDocument(testsupport.RequireValue(os.ReadFile(a.path))))
+	w.recordEvent("write", a.Name, permit.GetValues(), "=>", a.file)
+	write := checker.Write{Host: a.Host, File: a.file}
+	for _, halt := range a.machine.ListHalts() {
+		write.ReceivedHalts = append(write.ReceivedHalts, halt.GetId())
+	}
+	var permitted []plan.Write
+	w.readLedger(func(view *ledger.View) { permitted = testsupport.RequireValue(records.ListPermits(view, a.Name)) })
+	write.IsSaved = func(leaf, value string) bool {
+		return slices.ContainsFunc(permitted, func(write plan.Write) bool {
+			return slices.ContainsFunc(write.Changes, func(change revision.Change) bool {
+				return string(change.Path) == leaf && decodeValue(change.From) == value
+			})
+		})
+	}
+	w.check.CheckWrite(write)
+}

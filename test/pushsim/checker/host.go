@@ -1,0 +1,130 @@
+package checker
+
+import (
+	"maps"
+	"slices"
+)
+
+// Host is one agent and its file.
+type Host struct {
+	Name, Service, Zone string
+	IsController        bool
+	// IsStable marks a host that is never reimaged, moved or cut off, whose own values must therefore survive.
+	IsStable bool
+	// UnverifiedSince is negative while the host's service is verified. HealthySince is negative while it is unhealthy or cut off.
+	UnverifiedSince, HealthySince int
+
+	file, firstFile Document
+	// isNew is true while the host may take the committed config outside a stage.
+	isNew bool
+	// written holds what twin has written and is still there, and overwritten the host's own values that twin has replaced.
+	written, overwritten Document
+	hasHeld, wasWritten  map[pathValue]bool
+	// foreignLeaves have had a value from an edit or from a rollout that a restore has lost.
+	foreignLeaves []string
+	// editTimes holds the edits that the ledger can tell from an image, and that are still in the file.
+	editTimes map[string]int
+	// memberships holds the last time at which the host was in each service.
+	memberships map[string]int
+}
+
+// AddHost records a host that is new to the fleet. The caller keeps its exported fields current.
+func (c *Checker) AddHost(host *Host, file Document) {
+	host.firstFile, host.isNew, host.hasHeld, host.memberships = file, true, map[pathValue]bool{}, map[string]int{}
+	c.hosts[host.Name], host.wasWritten, host.overwritten = host, map[pathValue]bool{}, Document{}
+	c.RecordImage(host, file)
+}
+
+// RecordImage follows a reimage.
+func (c *Checker) RecordImage(host *Host, file Document) {
+	host.file, host.written = file, Document{}
+	c.RecordNewIdentity(host)
+	c.recordOwnValues(host)
+}
+
+// RecordNewIdentity follows a new data directory or a move, after which the ledger may take the host's edits for its image.
+func (c *Checker) RecordNewIdentity(host *Host) { host.editTimes = map[string]int{} }
+
+// MoveHost gives a host another service, or the empty one if it leaves the fleet.
+func (c *Checker) MoveHost(host *Host, service string) {
+	host.memberships[host.Service] = c.Now
+	host.Service, host.isNew, host.editTimes = service, true, map[string]int{}
+	c.recordOwnValues(host)
+}
+
+// RecordJoined follows a reply which tells a host that it lacks nothing.
+func (c *Checker) RecordJoined(host *Host) { host.isNew = false }
+
+func (c *Checker) recordOwnValues(host *Host) {
+	for leaf, value := range host.file {
+		host.hasHeld[pathValue{leaf: leaf, value: value}] = true
+		if !isCovered(leaf, c.managed[host.Service]) {
+			c.isOwnValue[pathValue{host.Service, leaf, value}] = true
+		}
+	}
+}
+
+// RecordEdit follows an edit by a person. isTracked is true if the ledger has a report of the file from before it.
+func (c *Checker) RecordEdit(host *Host, file Document, isTracked bool) {
+	for _, leaf := range listDifferences(host.file, file) {
+		host.foreignLeaves, c.touchedPaths = append(host.foreignLeaves, leaf), append(c.touchedPaths, leaf)
+		c.isOwnValue[pathValue{host.Service, leaf, file[leaf]}], host.hasHeld[pathValue{leaf: leaf, value: file[leaf]}] = true, true
+		delete(host.written, leaf)
+		if delete(host.editTimes, leaf); isTracked && !host.isNew && file[leaf] != "" {
+			host.editTimes[leaf] = c.Now
+		}
+	}
+	host.file = file
+}
+
+// CheckFinalFile compares a host's file with a replay of the completed changes on its first one. drifted holds the leaves that twin
+// names as its drift. Call it once all faults are healed and twin is idle.
+func (c *Checker) CheckFinalFile(host *Host, drifted []string) {
+	if c.hasRestored {
+		return
+	}
+	expected, pushed, skipped := host.firstFile, []string(nil), slices.Clone(c.touchedPaths)
+	for _, id := range c.completions {
+		for _, edit := range c.changes[id].Edits {
+			if slices.Contains(c.changes[id].Services, host.Service) && (edit.Zone == "" || edit.Zone == host.Zone) {
+				expected, pushed = expected.SetPath(edit.Path, edit.Value), append(pushed, edit.Path)
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.changes)) {
+		if c.changes[id].wasAborted {
+			skipped = append(skipped, c.changes[id].paths[host.Service]...)
+		}
+	}
+	if host.IsController {
+		skipped = append(skipped, c.options.SecretPaths...)
+	}
+	for _, leaf := range listDifferences(expected, host.file) {
+		value := host.file[leaf]
+		if change := c.changes[value]; change != nil && change.status == "reverted" && c.isPushedOnly(host.Service, leaf, value) &&
+			slices.Contains(change.Services, host.Service) && !isRelated(leaf, c.touchedPaths) {
+			c.Failf("final: %s keeps %s of the reverted rollout %s", host.Name, leaf, value)
+		}
+		if (host.IsStable || isCovered(leaf, pushed)) && !isRelated(leaf, skipped) {
+			c.Failf("final: %s has %s=%q; expected %q", host.Name, leaf, value, expected[leaf])
+		}
+	}
+	for _, leaf := range drifted {
+		if !isRelated(leaf, host.foreignLeaves) && !isRelated(leaf, c.touchedPaths) && c.isPushedOnly(host.Service, leaf, host.file[leaf]) && host.written[leaf] != "" {
+			c.Failf("final: twin names its own write of %s on %s as drift", leaf, host.Name)
+		}
+	}
+}
+
+// isPushedOnly reports whether only a change can have given a leaf of a service's hosts that value.
+func (c *Checker) isPushedOnly(service, leaf, value string) bool {
+	if value == "" || c.isOwnValue[pathValue{service, leaf, value}] {
+		return false
+	}
+	for _, change := range c.changes {
+		if slices.ContainsFunc(change.Edits, func(edit Edit) bool { return edit.Path == leaf && edit.Value == value }) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,90 @@
+package checker
+
+import "slices"
+
+// Stage is the start of a stage.
+type Stage struct {
+	// Rollout is empty for a catch-up or a rollback.
+	Rollout   string
+	IsReverse bool
+	Hosts     []string
+}
+
+type stage struct {
+	Stage
+	time   int
+	limits Limits
+}
+
+// Step is a forward stage, a catch-up, a completion or a rehearsed revert.
+type Step struct {
+	// Paths holds the changed paths by service.
+	Paths map[string][]string
+	// PrecedingCount is the result of CountSteps when its rehearsal began.
+	PrecedingCount int
+}
+
+type step struct{ groups []string }
+
+// CountSteps returns the number of steps so far.
+func (c *Checker) CountSteps() int { return len(c.steps) }
+
+// RecordStep checks that the rehearsal of a step has included every earlier step that can affect it.
+func (c *Checker) RecordStep(taken Step) {
+	var groups []string
+	for service, paths := range taken.Paths {
+		if slices.ContainsFunc(paths, func(path string) bool { return !isCovered(path, c.options.InertPaths) }) {
+			groups = append(groups, c.options.Groups[service])
+		}
+	}
+	for _, earlier := range c.steps[taken.PrecedingCount:] {
+		if slices.ContainsFunc(groups, func(group string) bool { return slices.Contains(earlier.groups, group) }) {
+			c.Failf("gate: a step of %v was rehearsed without an earlier one that affects it", taken.Paths)
+		}
+	}
+	c.steps = append(c.steps, step{groups})
+}
+
+// RecordStage checks the size of a stage.
+func (c *Checker) RecordStage(started Stage) {
+	if len(started.Hosts) > c.limits.MaxStageHosts {
+		c.Failf("budget: a stage has %d hosts; max_stage_hosts is %d", len(started.Hosts), c.limits.MaxStageHosts)
+	}
+	if change := c.changes[started.Rollout]; change != nil {
+		if budget := change.getMaxBudget(change.stageCount + 1); len(started.Hosts) > budget {
+			c.Failf("budget: stage %d of %s has %d hosts; its budget is %d", change.stageCount, change.ID, len(started.Hosts), budget)
+		}
+		change.stageCount++
+	}
+	for _, name := range started.Hosts {
+		if c.hosts[name].IsController {
+			c.Failf("controller: a stage lists %s", name)
+		}
+	}
+	c.stages = append(c.stages, stage{started, c.Now, c.limits})
+}
+
+// getMaxBudget returns the largest budget of the first stepCount steps.
+func (c *changeState) getMaxBudget(stepCount int) (budget int) {
+	for _, planned := range c.Plan[:min(max(1, stepCount), len(c.Plan))] {
+		budget = max(budget, planned.Budget)
+	}
+	return budget
+}
+
+func (c *changeState) getMinBake() int {
+	return slices.MinFunc(c.Plan, func(a, b PlanStep) int { return a.Bake - b.Bake }).Bake
+}
+
+// listStages returns the stages that may have permitted a write of host now.
+func (c *Checker) listStages(host *Host) (stages []stage) {
+	for _, listed := range slices.Backward(c.stages) {
+		if c.Now-listed.time > c.options.MaxStageAge {
+			break
+		}
+		if slices.Contains(listed.Hosts, host.Name) {
+			stages = append(stages, listed)
+		}
+	}
+	return stages
+}

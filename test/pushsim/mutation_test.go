@@ -1,0 +1,112 @@
+package pushsim
+
+import (
+	"flag"
+	"fmt"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/test/faults/plantedbug"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+var mutationSeedCount = flag.Int("mutation-seeds", 0, "build each mutation, and require that one of this many random histories or a named case fails")
+
+// mutation removes one rule from internal/push, in a build overlay.
+type mutation struct {
+	name string
+	// failingCase is empty if a random history must fail.
+	failingCase string
+	edits       []plantedbug.Replacement
+}
+
+func newMutation(name, file, original, replacement string) mutation {
+	return mutation{name: name, edits: []plantedbug.Replacement{{File: file, Original: original, Replacement: replacement}}}
+}
+
+func (m mutation) addEdit(file, original, replacement string) mutation {
+	m.edits = append(m.edits, plantedbug.Replacement{File: file, Original: original, Replacement: replacement})
+	return m
+}
+
+// requireCase is for the rules of progress and of rare sequences, which no random history judges.
+func (m mutation) requireCase(name string) mutation {
+	m.failingCase = name
+	return m
+}
+
+var mutations = []mutation{
+	newMutation("rollback-keeps-unfinished-rollouts", "plan/write.go", "write.Target, write.IsReverse = committed, true", "write.IsReverse = true"),
+	newMutation("steps-omit-the-committed-mix", "plan/mix.go", "if step.Kind != StepCatchUp {", "if step.Kind == StepStart || step.Kind == StepRevert {"),
+	newMutation("stages-omit-the-live-mix", "plan/mix.go", "step.Kind != StepStart && step.Kind != StepRevert", "step.Kind == StepCatchUp"),
+	newMutation("reverts-need-no-verdicts", "plan/end.go", "d.computeContext(targets) == rollout.EndContext", "true"),
+	newMutation("permits-are-not-planned-again", "plan/write.go", "if write == nil || write.Scope != planned.Scope || write.Generation != planned.Generation || write.IsReverse != planned.IsReverse ||\n"+
+		"\t\t!slices.Equal(write.Changes, planned.Changes) || !slices.Equal(write.Sources, planned.Sources) {", "if write == nil {"),
+	newMutation("write-has-its-largest-budget", "plan/usage.go", "slices.ContainsFunc(write.Sources, exceedsBudget)",
+		"!slices.ContainsFunc(write.Sources, func(source Source) bool { return !exceedsBudget(source) })"),
+	newMutation("rollbacks-deliver-halted-values", "plan/write.go", "|| view.hasHeldValue(change))", "|| true)").requireCase("revert-spreads-value-of-failed-catch-up"),
+	newMutation("permits-ignore-halts", "plan/write.go", "if s.isHalted(source) || ", "if ").addEdit("permit/permit.go", "!halt.isCleared && halt.StopsSource(source)", "false"),
+	newMutation("drift-is-overwritten", "plan/desired.go", "return target.SetLeaves(kept...)", "return target.SetLeaves(kept[:0]...)"),
+	newMutation("paths-are-not-locked", "plan/step.go", "if isAhead && ", "if false && isAhead && "),
+	newMutation("old-values-are-not-captured", "plan/start.go", "committed.Capture(leaves, votes, given)", "committed.Capture(nil, votes, given)").
+		addEdit("plan/desired.go", "if v.ReconciledPaths.CoversAll(managed) {", "if true {"),
+	newMutation("missed-own-values-are-overwritten", "plan/desired.go", "if v.ReconciledPaths.CoversAll(managed) {", "if true {"),
+	newMutation("replaced-values-are-not-saved", "records/encode.go", "; answer.Write != nil && ", "; false && "),
+	newMutation("permits-need-no-report-of-their-keys", "plan/report.go", "return !keys.Has(key) }", "return false }").requireCase("edit-after-the-request-voids-the-permit"),
+	newMutation("forward-stages-take-hosts-that-are-behind", "plan/step.go", " || len(write.Sources) > 1 && host.presence == PresenceHealthy", "").
+		requireCase("forward-stage-brings-no-missed-rollout-to-a-healthy-host"),
+	newMutation("failed-catch-ups-continue", "plan/stage.go", "if slices.Contains(health.FailedHosts, write.Host) {", "if false {").requireCase("catch-up-through-revert-skips-checks"),
+	newMutation("unverified-hosts-get-secrets", "plan/desired.go", "if host.Trust != TrustUnverified {", "if true {"),
+	newMutation("controllers-get-secrets", "plan/desired.go", "if view.IsController {", "if false {"),
+	newMutation("controllers-join-stages", "plan/desired.go", "if !host.IsController {\n\t\t\tsummary.connected", "if true {\n\t\t\tsummary.connected"),
+	newMutation("reimaged-hosts-join", "plan/report.go", "host.JoinNumber = previous.JoinNumber", "host.JoinNumber = service.Number + 1"),
+	newMutation("bakes-are-skipped", "plan/stage.go", " || d.Progress.Clock-stage.PhaseStart < bake:", " || bake < 0:"),
+	newMutation("bakes-start-before-permits-expire", "gate/gate.go", "case g.state.IsSettled(stage) || ", "case true || "),
+	newMutation("service-limit-is-ignored", "plan/state.go", "MaxServicePercent: p.MaxServicePercent}", "MaxServicePercent: 100 * spec.One}").
+		addEdit("../store/ledger/push_charge.go", "; total > limit {", "; false {"),
+	newMutation("max-active-hosts-is-ignored", "records/mirror.go", "MaxActiveHosts: rules.MaxActiveHosts", "MaxActiveHosts: 1000").
+		addEdit("../store/ledger/push_charge.go", "; charge.ActiveCount > 0 && ", "; false && "),
+	newMutation("new-scenarios-are-ignored", "../store/ledger/push_decision.go", "v.checkVerdicts(rehearsed.Change, rehearsed.Snapshot, required)",
+		"v.checkVerdicts(rehearsed.Change, rehearsed.Snapshot, nil)"),
+	newMutation("coupled-steps-are-rehearsed-side-by-side", "plan/footprint.go", "return f.sharesGroup(other.groups) || ", "return "),
+	newMutation("commits-of-one-service-are-rehearsed-side-by-side", "plan/footprint.go", " || sharesCommitted && ", " || false && sharesCommitted && ").
+		requireCase("completions-starve-no-revert"),
+	newMutation("recordings-void-rehearsals-without-a-bound", "gate/queue.go", "const maxRepeatCount = 1", "const maxRepeatCount = 1000").requireCase("slow-stage-blocks-all-rollouts"),
+	newMutation("budgets-go-to-the-newest-claim", "gate/queue.go", "g.queue = append(g.queue, &entry{claim: claim, queuedAt: g.clock})",
+		"g.queue = slices.Insert(g.queue, 0, &entry{claim: claim, queuedAt: g.clock})").requireCase("newer-rollouts-take-service-budget"),
+}
+
+var violationPattern = regexp.MustCompile(`seed \d+: .{0,100}|--- FAIL: \S+/\S+`)
+
+// Without -mutation-seeds, this only checks that each mutation still applies.
+func TestEachRemovedRuleFails(t *testing.T) {
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) {
+			overlay, err := plantedbug.WriteReplacements("../../internal/push", t.TempDir(), m.name, m.edits)
+			if testsupport.RequireNoError(t, err); *mutationSeedCount == 0 {
+				return
+			}
+			arguments := []string{"-run", "RandomHistories", "-failfast", "-seeds", fmt.Sprint(*mutationSeedCount)}
+			if m.failingCase != "" {
+				arguments = []string{"-run", "(PastBugs|Rules|Progress)/^" + m.failingCase + "$"}
+			}
+			output, _ := exec.Command("go", append([]string{"test", "-vet=off", "-overlay", overlay, "."}, arguments...)...).CombinedOutput()
+			failures := violationPattern.FindAllString(string(output), -1)
+			if len(failures) == 0 {
+				t.Fatalf("nothing has failed: %.2000s", output)
+			}
+			t.Log(failures[len(failures)-1])
+		})
+	}
+}
+
+func TestCheckerImportsNothingOfTwin(t *testing.T) {
+	output := testsupport.RequireValue(exec.Command("go", "list", "-deps", "./checker").Output())
+	for dependency := range strings.FieldsSeq(string(output)) {
+		if strings.HasPrefix(dependency, "github.com/kobaltline/twin") && !strings.HasSuffix(dependency, "/test/pushsim/checker") {
+			t.Errorf("the checker depends on %s", dependency)
+		}
+	}
+}
