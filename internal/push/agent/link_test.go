@@ -61,6 +61,11 @@ func TestHeartbeatsAlternateBetweenTheLinksThatAreUp(t *testing.T) {
 		go answerHeartbeats(t.Context(), group, 0, 1)
 		time.Sleep(2 * pushlink.AgentHeartbeatInterval)
 		testsupport.AssertEqual(t, "heartbeats with both links", takeCounts(), [linkCount]int64{1, 1})
+		// A link that closes while its answer is due causes a further heartbeat on the other, so this one closes between two probes.
+		for takeCounts() == [linkCount]int64{} {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(answerTimeout + time.Millisecond)
 		group.closeStreams(0)
 		time.Sleep(2 * pushlink.AgentHeartbeatInterval)
 		testsupport.AssertEqual(t, "heartbeats with one link", takeCounts(), [linkCount]int64{0, 2})
