@@ -31,7 +31,9 @@ type leaderSearch struct {
 	servers      []string
 	serverIndex  int
 	isRedirected bool
-	timeoutCount int
+	// forwarderAddress is the follower that redirected to address, unless that has just failed to forward the session.
+	forwarderAddress string
+	timeoutCount     int
 }
 
 func newLeaderSearch(servers []string) *leaderSearch {
@@ -49,15 +51,20 @@ func (s *leaderSearch) selectNextServer(wasAccepted bool, cause error) time.Dura
 	} else if isTimeout {
 		s.timeoutCount++
 	}
-	s.unreachableAddress = ""
+	forwarderAddress, reportedAddress := s.forwarderAddress, s.unreachableAddress
+	s.forwarderAddress, s.unreachableAddress = "", ""
 	// Two servers can name each other during an election, so only one redirect is followed.
 	s.isRedirected = isRedirect && redirect.leaderAddress != "" && !s.isRedirected
 	if s.isRedirected {
+		if redirect.leaderAddress != reportedAddress {
+			s.forwarderAddress = s.address
+		}
 		s.address = redirect.leaderAddress
 		return 0
 	}
-	// A server that closed an accepted session may still lead, and is tried again.
-	if !wasAccepted || isTimeout {
+	if forwarderAddress != "" && !wasAccepted && !isRedirect {
+		s.address, s.unreachableAddress = forwarderAddress, s.address
+	} else if !wasAccepted || isTimeout { // A server that closed an accepted session may still lead, and is tried again.
 		if !isRedirect {
 			s.unreachableAddress = s.address
 		}

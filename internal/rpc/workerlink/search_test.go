@@ -30,3 +30,35 @@ func TestSearchFollowsOneRedirectAndAvoidsTheUnreachableServer(t *testing.T) {
 		testsupport.AssertEqual(t, fmt.Sprint("step ", index), []any{search.address, search.unreachableAddress, delay > 0}, step.expected)
 	}
 }
+
+// countAttempts returns the number of sessions until one of a follower forwards to the leader, or zero after 20.
+// The follower isolated redirects but cannot forward, and no further server is reachable.
+func countAttempts(search leaderSearch, leader, follower, isolated string) int {
+	for attemptCount := 1; attemptCount <= 20; attemptCount++ {
+		switch {
+		case search.address == follower && search.unreachableAddress == leader:
+			return attemptCount
+		case search.address == follower || search.address == isolated:
+			search.selectNextServer(false, &redirectError{leader})
+		default:
+			search.selectNextServer(false, os.ErrDeadlineExceeded)
+		}
+	}
+	return 0
+}
+
+func TestSearchFindsTheOnlyFollowerThatForwards(t *testing.T) {
+	servers := []string{"a", "b", "c", "d", "e"}
+	for _, leader := range servers {
+		for _, follower := range servers {
+			for _, isolated := range append(servers, "none") {
+				if follower == leader || isolated == leader {
+					continue
+				}
+				if countAttempts(leaderSearch{address: servers[0], servers: servers}, leader, follower, isolated) == 0 {
+					t.Errorf("no session with leader %s, follower %s and isolated follower %s", leader, follower, isolated)
+				}
+			}
+		}
+	}
+}
