@@ -4,7 +4,8 @@ Found by a reviewer (a model). An agent whose certificate lacks `--services` nam
 [secret ones](agent-reads-secret-of-other-service.md). By naming one after the other it could read them all.
 
 Fix: such an agent gets no config if a recording lists its machine elsewhere, also with `--controller`; if its name is an unlisted `MACHINE/NAME`, of which
-one certificate covers any number; or if it has named another service before.
+one certificate covers any number; or if it has named another service with values before. A tester (a model) found two gaps in the first version:
+a machine that was listed only as `MACHINE/NAME` was trusted under the name `MACHINE`, and a corrected typo in `--service` left a new host without config.
 
 | Option | Result |
 |---|---|

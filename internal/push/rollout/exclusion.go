@@ -65,13 +65,20 @@ func (h *reconciler) isServiceCertified() bool {
 	return h.request.GetCertificateScope() == twinv1.CertificateScope_CERTIFICATE_SCOPE_SERVICE
 }
 
-// mayClaimOtherService reports whether an agent whose certificate names only its machine could otherwise read the values of a
-// second service: a recording lists the machine, the name is one of many that the certificate covers, or it has named another service.
+// mayClaimOtherService reports whether an agent whose certificate names only its machine could otherwise read the values of a second
+// service: a recording lists the machine, the name is one of many that the certificate covers, or it has named another service that has values.
 func (h *reconciler) mayClaimOtherService(previous *HostConfig) bool {
-	_, isRecorded := h.recording.findMachine(h.host.Name)
-	hasNamedOtherService := previous.Service != "" && previous.Service != h.host.Service || previous.Error == otherServiceError
-	return h.request.GetCertificateScope() == twinv1.CertificateScope_CERTIFICATE_SCOPE_HOST &&
-		(isRecorded || strings.Contains(h.host.Name, "/") || hasNamedOtherService)
+	if h.request.GetCertificateScope() != twinv1.CertificateScope_CERTIFICATE_SCOPE_HOST {
+		return false
+	}
+	if name := h.host.Name; h.recording.HasMember(name) || h.recording.sharedMachines[name] || strings.Contains(name, "/") || previous.Error == otherServiceError {
+		return true
+	}
+	if previous.Service == "" || previous.Service == h.host.Service {
+		return false
+	}
+	previousConfig := &h.getResolver(previous.Service).config
+	return len(previousConfig.Committed)+len(previousConfig.Layers) > 0
 }
 
 // updateExclusion sets h.isExcluded. A host that has been excluded ever since it named its service joins afterwards,

@@ -24,6 +24,8 @@ type Member struct {
 type Membership struct {
 	byName    map[string]Member
 	byService map[string][]Member
+	// sharedMachines holds the MACHINE of each member with the name MACHINE/NAME.
+	sharedMachines map[string]bool
 }
 
 // Recording is the membership at the end of the latest recording.
@@ -44,10 +46,13 @@ type Recording struct {
 // AddMember adds a host unless its name is known.
 func (m *Membership) AddMember(member Member) {
 	if m.byName == nil {
-		m.byName, m.byService = map[string]Member{}, map[string][]Member{}
+		m.byName, m.byService, m.sharedMachines = map[string]Member{}, map[string][]Member{}, map[string]bool{}
 	}
 	if !m.HasMember(member.Name) {
 		m.byName[member.Name] = member
+		if machine, _, isShared := strings.Cut(member.Name, "/"); isShared {
+			m.sharedMachines[machine] = true
+		}
 		m.byService[member.Service] = append(m.byService[member.Service], member)
 	}
 }

@@ -131,3 +131,20 @@ func TestVerifiedHostCatchesUpWithAdoptedValues(t *testing.T) {
 		f.assertWrites(h, "[r2+!]")
 	}
 }
+
+func TestMachineThatIsListedOnlyWithFurtherServicesIsNotTrusted(t *testing.T) {
+	f := newFileFleet(t, nil, "{}")
+	f.pushValue("user", "1")
+	f.recording.AddMember(rollout.Member{Name: "api-new/web", Service: "web"})
+	f.assertState(f.addUnverifiedHost(), "{}", "api-new [] [user]")
+}
+
+func TestServiceWithoutValuesDoesNotEndTheTrustInANewHost(t *testing.T) {
+	f := newFileFleet(t, nil, "{}")
+	f.pushValue("user", "1")
+	h := f.addHost("api-new", "{}")
+	h.request.CertificateScope, h.request.Service = twinv1.CertificateScope_CERTIFICATE_SCOPE_HOST, "misspelled"
+	f.pollHosts()
+	h.request.Service = "api"
+	f.assertState(h, `{"user":1}`, "")
+}
