@@ -26,6 +26,22 @@ The agent names the levels that it refuses in its TLS hello, so a search during 
 The bound is 1.5 s to the next heartbeat, 0.5 s for each of two answers, and 1 s over which all other relays are dialed, plus one handshake.
 A relay reports a rise of its isolation by itself, 1.25 s after the last announcement of a leader; a deposed leader can announce itself for 2 s more.
 
+## A halt that only one side receives
+
+A tester (a model) sent halts to the minority of a partition, and to one of four separated groups of servers. They stopped 13 and 18 of 52 hosts within 16 s,
+although some of those had a link to the other side. An agent passed a halt upstream only in its next permit request, up to 90 s later, and a server took it only after a linearizable read.
+
+| Option | Result |
+|---|---|
+| Every agent sends a request for each halt | 40,000 requests would compete with every broadcast. |
+| The presence carries whole halts | Larger confirmations for every halt, and no gain with released agents. |
+| Each relay repeats its halts to all servers | The copy, whose author is not authenticated, could commit before the original. |
+| **A relay invites a host that confirms an unknown halt, and sends the halts of that request to all its servers** | No message in the usual case. |
+
+A server then asks only its local replica. If that lags behind a resume, it broadcasts a cleared halt, which the next permit clears again.
+In nine partitions of 5 servers and 7 relays, the last of the 52 hosts halted after at most 0.4 s. With a single host between the sides, the bound is 3 s
+for its confirmation, and 3 s more if it is waiting for a permit.
+
 ## Measurements
 
 `twin bench halt --hosts 12000 --services 900 --calls 9000 --hosts-per-connection 1 --conditions site-lost,no-majority,reconnecting --trials 1`,

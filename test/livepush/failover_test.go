@@ -2,6 +2,7 @@ package livepush
 
 import (
 	"flag"
+	"net/http"
 	"slices"
 	"strings"
 	"syscall"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -64,6 +66,29 @@ func TestHaltReachesEveryHostThroughTheOnlyWorkingRelay(t *testing.T) {
 			c.waitForLinkCount(2 * hostCount)
 		})
 	}
+}
+
+func TestHaltPassesThroughAgentsToAServerThatDidNotReceiveIt(t *testing.T) {
+	c := startCluster(t, 5, 0)
+	servers, relays := c.listServers(), c.ListProcesses(pki.RoleRelay)
+	for index, relay := range relays {
+		c.replaceServers(relay, servers[3+index].Address)
+	}
+	c.startAgent(c.listRelayAddresses(), "--stand-in", c.fleetDirectory, "--shard", "0/2")
+	c.startAgent(c.listRelayAddresses()[1:], "--stand-in", c.fleetDirectory, "--shard", "1/2")
+	c.waitUntil("all hosts have reached the second relay", func() bool {
+		status, _ := client.CallServer[api.Status](t.Context(), c.Client, servers[4].Address, http.MethodGet, "/v1/status", nil)
+		return status.AgentCount == hostCount
+	})
+	// Without a leader, the two remaining servers exchange no command.
+	for _, server := range servers[:3] {
+		server.Kill()
+	}
+	request := api.HaltRequest{ID: "one-side", All: true}
+	if _, err := client.CallServer[api.Halt](t.Context(), c.Client, servers[3].Address, http.MethodPost, "/v1/halts", request); !api.HasCode(err, api.CodeUnavailable) {
+		t.Fatalf("halt without a majority: error %v; expected %s", err, api.CodeUnavailable)
+	}
+	c.waitForHaltRecords(request, hostCount)
 }
 
 func (c *testCluster) waitForRelayCount(expected int) {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/rpc/pushlink"
 	"github.com/kobaltline/twin/test/testsupport"
 )
@@ -40,4 +41,16 @@ func TestRefusedCloneReachesNoServerWhileTheOriginalIsConnected(t *testing.T) {
 	r.presence.removeStreams(original.streams)
 	testsupport.RequireNoError(t, clone.handleMessage(message))
 	testsupport.AssertEqual(t, "requests without the original", len(r.requests.popAll()), 1)
+}
+
+func TestHostIsInvitedOnlyIfItConfirmsAnUnknownHalt(t *testing.T) {
+	for id, expectedCount := range map[string]int{"held": 0, "cleared": 0, "unknown": 1} {
+		r := New(Config{})
+		c := addConnection(r)
+		r.applyNotice(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "held"}})
+		r.applyNotice(rollout.NewClearedNotice("cleared"))
+		testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: "own", Halts: []string{"held", id}}}))
+		invitations := slices.DeleteFunc(takeSent(c), func(message *twinv1.RelayMessage) bool { return message.GetInvitation() == nil })
+		testsupport.AssertEqual(t, "invitations after the confirmation of "+id, len(invitations), expectedCount)
+	}
 }

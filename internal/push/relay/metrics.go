@@ -17,7 +17,7 @@ type metrics struct {
 func newMetrics(r *Relay) *metrics {
 	registry := monitoring.NewRegistry("twin_relay_", r.config.Identity.NewCollectors()...)
 	registry.AddGauge("hosts", "Hosts with a stream to this relay.", r.presence.countHosts)
-	registry.AddGauge("servers", "Servers from which this relay receives halts.", func() int { return int(r.watchCount.Load()) })
+	registry.AddGauge("servers", "Servers from which this relay receives halts.", r.countWatches)
 	registry.AddGauge("halts", "Halts that this relay holds.", func() int { return len(r.getHalts().ListHalts()) })
 	return &metrics{
 		registry:      registry,
@@ -29,7 +29,7 @@ func newMetrics(r *Relay) *metrics {
 // NewMonitoringHandler serves /metrics, /healthz and /readyz (a server can send halts to the relay).
 func (r *Relay) NewMonitoringHandler() http.Handler {
 	return r.metrics.registry.NewHandler(func() error {
-		if r.watchCount.Load() == 0 {
+		if r.countWatches() == 0 {
 			return errors.New("no stream to a server")
 		}
 		return nil

@@ -10,12 +10,10 @@ import (
 	"net"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/rpc/pki"
@@ -48,14 +46,14 @@ type Relay struct {
 	requests *queue[*stream]
 	// These record any message of a server, one of a server that knows a leader, and one of the leader on a direct link.
 	serverContact, majorityContact, leaderContact contact
-	// watchCount counts the servers to which the relay has a direct link.
-	watchCount                    atomic.Int64
-	agentWarnings, serverWarnings rate.Sometimes
+	agentWarnings, serverWarnings                 rate.Sometimes
 
 	// haltMutex guards the path of a halt, which shares no lock with presence updates.
 	haltMutex   sync.RWMutex
 	halts       rollout.HaltSet
 	connections map[*connection]bool
+	// watches holds the direct links to the servers.
+	watches map[*link.Conn]bool
 
 	presence presenceTable
 }
@@ -63,7 +61,7 @@ type Relay struct {
 // New returns a relay that is not yet serving.
 func New(config Config) *Relay {
 	r := &Relay{
-		config: config, requests: newQueue[*stream](), connections: map[*connection]bool{},
+		config: config, requests: newQueue[*stream](), connections: map[*connection]bool{}, watches: map[*link.Conn]bool{},
 		presence:      presenceTable{hosts: map[string][]*stream{}, subscribers: map[*presenceQueue]bool{}},
 		agentWarnings: rate.Sometimes{Interval: warningInterval}, serverWarnings: rate.Sometimes{Interval: warningInterval},
 	}
@@ -115,28 +113,4 @@ func (r *Relay) Serve(ctx context.Context, listener net.Listener) {
 			}
 		})
 	}
-}
-
-// applyNotice updates the held halts, and passes a change on to every stream: first to
-// the hosts' primary links, so that the relays together reach every host in half the time.
-func (r *Relay) applyNotice(notice *twinv1.HaltNotice) {
-	r.haltMutex.Lock()
-	defer r.haltMutex.Unlock()
-	if !r.halts.ApplyNotice(notice) {
-		return
-	}
-	for _, isSecondary := range [...]bool{false, true} {
-		for agent := range r.connections {
-			if agent.isSecondary == isSecondary {
-				agent.broadcastNotice(notice)
-			}
-		}
-	}
-}
-
-// getHalts returns a copy of the held halts.
-func (r *Relay) getHalts() *rollout.HaltSet {
-	r.haltMutex.RLock()
-	defer r.haltMutex.RUnlock()
-	return new(r.halts)
 }

@@ -63,15 +63,8 @@ func (r *Relay) runWatch(ctx context.Context, address, path string) error {
 	startPresences := sync.OnceFunc(func() { go r.sendPresences(conn) })
 	isDirect := path == pushlink.WatchPath
 	if isDirect {
-		r.haltMutex.Lock()
-		if r.watchCount.Add(1) == 1 {
-			r.halts.ResetCleared()
-			for agent := range r.connections {
-				agent.conn.QueueMessage(&twinv1.RelayMessage{ResetClearedHalts: true})
-			}
-		}
-		r.haltMutex.Unlock()
-		defer r.watchCount.Add(-1)
+		r.addWatch(conn)
+		defer r.removeWatch(conn)
 	}
 	for isDirect || !r.leaderContact.isWithin(leaderTimeout) {
 		var response twinv1.WatchResponse
@@ -94,6 +87,30 @@ func (r *Relay) runWatch(ctx context.Context, address, path string) error {
 		}
 	}
 	return nil
+}
+
+func (r *Relay) addWatch(conn *link.Conn) {
+	r.haltMutex.Lock()
+	defer r.haltMutex.Unlock()
+	if len(r.watches) == 0 {
+		r.halts.ResetCleared()
+		for agent := range r.connections {
+			agent.conn.QueueMessage(&twinv1.RelayMessage{ResetClearedHalts: true})
+		}
+	}
+	r.watches[conn] = true
+}
+
+func (r *Relay) removeWatch(conn *link.Conn) {
+	r.haltMutex.Lock()
+	defer r.haltMutex.Unlock()
+	delete(r.watches, conn)
+}
+
+func (r *Relay) countWatches() int {
+	r.haltMutex.RLock()
+	defer r.haltMutex.RUnlock()
+	return len(r.watches)
 }
 
 func (r *Relay) sendPresences(conn *link.Conn) {

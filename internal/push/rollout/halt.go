@@ -43,6 +43,18 @@ type HaltSet struct {
 // ListHalts returns the held halts, oldest first. Callers must not modify the slice.
 func (s *HaltSet) ListHalts() []*twinv1.Halt { return s.held }
 
+// CollectKnownIDs returns the IDs of the held halts and of the recently cleared ones.
+func (s *HaltSet) CollectKnownIDs() map[string]bool {
+	isKnown := make(map[string]bool, len(s.held)+len(s.cleared))
+	for _, halt := range s.held {
+		isKnown[halt.GetId()] = true
+	}
+	for _, id := range s.cleared {
+		isKnown[id] = true
+	}
+	return isKnown
+}
+
 // ListNotices returns a notice for each held halt.
 func (s *HaltSet) ListNotices() []*twinv1.HaltNotice {
 	notices := make([]*twinv1.HaltNotice, len(s.held))

@@ -26,6 +26,21 @@ func (h *Hub) HoldHalt(halt rollout.HaltRecord) (isNew bool) {
 	return isNew
 }
 
+// holdReportedHalts holds those of a relay's or a host's halts that the local replica lacks, which needs no majority.
+// If the replica lags behind the resume of one, followLedger clears it again.
+func (h *Hub) holdReportedHalts(halts []*twinv1.Halt) {
+	for _, halt := range halts {
+		isCommitted := false
+		err := h.ledger.ReadLocal(func(view *ledger.View) error {
+			_, isCommitted = view.GetHalt(halt.GetId())
+			return rollout.ValidateHalt(halt)
+		})
+		if err == nil && !isCommitted {
+			h.HoldHalt(rollout.NewRecoveredHalt(halt))
+		}
+	}
+}
+
 // broadcastNotice needs h.mutex. It reports whether the notice changed the held halts.
 func (h *Hub) broadcastNotice(notice *twinv1.HaltNotice) bool {
 	if !h.halts.ApplyNotice(notice) {

@@ -118,11 +118,7 @@ func (h *Hub) grantPermits(ctx context.Context, batch *twinv1.GrantPermitsReques
 	if err != nil {
 		return nil, err
 	}
-	for _, halt := range grant.UnknownHalts {
-		if rollout.ValidateHalt(halt) == nil {
-			h.HoldHalt(rollout.NewRecoveredHalt(halt))
-		}
-	}
+	h.holdReportedHalts(grant.UnknownHalts)
 	if refusal != nil {
 		return nil, refusal
 	}

@@ -31,6 +31,7 @@ func (h *Hub) ServeWatch(conn *link.Conn) {
 		if conn.ReceiveMessage(&request) != nil {
 			return
 		}
+		h.holdReportedHalts(request.GetHalts())
 		h.Presence.updateSession(session, &request)
 	}
 }
