@@ -1,17 +1,18 @@
 #!/usr/bin/env python3
-"""Usage: record.py RELEASED_BINARY OUTPUT.zip [--rollouts | --drain-time]
+"""Usage: record.py RELEASED_BINARY OUTPUT.zip [--rollouts | --drain-time | --verdicts]
 
 Archives what a released binary stores: initial/ (the output of `twin init`), server-0/ after a kill, backup.zip, and
 recorded.json with the token and the API's answers. --rollouts, which needs a6dcb8e, adds hosts/ and these rollouts:
 complete (a mapping and a secret), reverted, aborted, halted, and an adoption. Its fleet pins a pusher executable.
 --drain-time, which needs bc927a7, adds a rollout of that key without a stage.
+--verdicts adds a failed rehearsal and a passed one under all built-in scenarios, and verdicts.json with the bytes of their answers.
 """
 import csv, json, os, re, shutil, socket, ssl, subprocess, sys, tempfile, time, urllib.request, zipfile
 
 binary, output_path, has_rollouts = os.path.abspath(sys.argv[1]), os.path.abspath(sys.argv[2]), "--rollouts" in sys.argv
 os.chdir(tempfile.mkdtemp())
 os.environ["TWIN_CONFIG"] = "client.yaml"
-processes, paths = [], ["/v1/tokens", "/v1/snapshots"]
+processes, paths, archived_paths = [], ["/v1/tokens", "/v1/snapshots"], ["recorded.json", "backup.zip"]
 
 # PUSHER updates one host in each stage, after the bake.
 PUSHER = """#!/usr/bin/python3
@@ -40,9 +41,10 @@ def write_file(path, document):
     os.makedirs(os.path.dirname(path) or ".", exist_ok=True)
     with open(path, "w") as file: json.dump(document, file)
     return path
-def get_document(path):
+def get_document(path): return json.loads(get_text(path))
+def get_text(path):
     request = urllib.request.Request(f"https://{server}{path}", headers={"Authorization": f"Bearer {token}"})
-    return json.load(urllib.request.urlopen(request, context=ssl.create_default_context(cafile="authority/ca.pem")))
+    return urllib.request.urlopen(request, context=ssl.create_default_context(cafile="authority/ca.pem")).read().decode()
 def wait_until(condition):
     deadline = time.time() + 120
     while not condition():
@@ -62,6 +64,15 @@ def push_change(name, values, bake="0s"):
     if bake == "0s": wait_for_status(rollout, "complete")
     return rollout
 def wait_for_status(rollout, status): wait_until(lambda: get_document(f"/v1/rollouts/{rollout}")["status"] == status)
+
+def record_verdicts():
+    run_command("policy", "apply", write_file("policy.yaml", {"max_service_percent": 100}))
+    bodies = {}
+    for factor in (2.5, 0.9):
+        change = write_file("change.yaml", {"services": "all", "multiply": {"cpu_cost": factor}})
+        rehearsal = json.loads(subprocess.run([binary, "--json", "rehearse", change], stdout=subprocess.PIPE).stdout)["id"]
+        bodies[rehearsal] = get_text(f"/v1/rehearsals/{rehearsal}")
+    archived_paths.append(write_file("verdicts.json", bodies))
 
 def record_rollouts():
     relay = reserve_address()
@@ -105,6 +116,7 @@ try:
     run_command("token", "create", "--name", "viewer", "--role", "viewer")
     rehearse_change("rehearsed", {"banner_text": "hello"})
     if has_rollouts: record_rollouts()
+    if "--verdicts" in sys.argv: record_verdicts()
     if "--drain-time" in sys.argv: run_command("rollout", "start", rehearse_change("drain-time", {"drain_time": "60s"}))
     run_command("backup", "create", "backup.zip")
     answers = {path: get_document(path) for path in paths}
@@ -113,5 +125,5 @@ finally:
     for process in processes: process.kill(); process.wait()
 with zipfile.ZipFile(output_path, "w", zipfile.ZIP_DEFLATED) as archive:
     nested = [os.path.join(directory, name) for root in ("initial", "server-0", "hosts") for directory, _, names in os.walk(root) for name in names]
-    for path in ["recorded.json", "backup.zip", *nested]: archive.write(path)
+    for path in archived_paths + nested: archive.write(path)
 shutil.rmtree(os.getcwd())
