@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
@@ -67,7 +69,6 @@ func TestVerdictsNameTheViolatedCheckOrTheLimitOfTheirEvidence(t *testing.T) {
 		{name: "slow leak", change: "services: [api], set: {crash_after: 1h}", check: verdict.CheckFailedRequests, service: "api"},
 		{name: "leak without a supervisor", change: "services: [api], set: {crash_after: 2h, restart_on_exit: false}", check: verdict.CheckChurn, service: "api"},
 		{name: "lower target", change: "services: [api], set: {autoscaler.target_cpu: 0.1}"},
-		{name: "higher cost", change: "services: [api], multiply: {cpu_cost: 2}", check: verdict.CheckCost, service: "api"},
 		{name: "raised min_hosts", change: "services: [api], set: {autoscaler.min_hosts: 24}"},
 		{name: "health gate", change: "services: [api], set: {crash: always}", scenario: "change: staged", check: verdict.CheckRollout, service: "api"},
 		{name: "unavoidable restart", change: "services: [cron], multiply: {cpu_cost: 1.02}", scenario: "change: staged", note: verdict.NoteUnavoidablePushCost},
@@ -129,17 +130,20 @@ func TestFidelityRevealsControllerSettingsThatWereNotRunning(t *testing.T) {
 
 func TestStoredControlsAreReusedUnlessNoReuseIsSet(t *testing.T) {
 	fleet, cache := newTestFleet(t, ""), NewControlCache(1<<30)
-	// The fault fails no request, so the verdict needs one pair.
+	// The fault fails no request, so the verdict needs only the two screening pairs.
 	change, source := parseInput(t, harmlessChange, "faults: [{kind: traffic_surge, services: [api], factor: 1.01, at: 1h, duration: 30m}]")
-	_, _, err := Executor{Cache: cache}.StoreControl(t.Context(), fleet, testsupport.RequireValue(fleet.PlanControl(change, source)))
-	testsupport.RequireNoError(t, err)
+	for replicate := range 2 {
+		control := scenario.DeriveReplicate(testsupport.RequireValue(fleet.PlanControl(change, source)), replicate, source.Vary, fleet.Snapshot.Duration())
+		_, _, err := Executor{Cache: cache}.StoreControl(t.Context(), fleet, control)
+		testsupport.RequireNoError(t, err)
+	}
 	_, stats, err := evaluateScenario(t.Context(), fleet, change, source, Executor{Cache: cache})
-	if err != nil || stats.Runs != 1 || stats.EventsReused == 0 {
-		t.Errorf("with a stored control: statistics %+v, error %v; expected one differential run", stats, err)
+	if err != nil || stats.Runs != 2 || stats.EventsReused == 0 {
+		t.Errorf("with stored controls: statistics %+v, error %v; expected two differential runs", stats, err)
 	}
 	_, stats, err = evaluateScenario(t.Context(), fleet, change, source, Executor{Cache: cache, NoReuse: true})
-	if err != nil || stats.Runs != 2 || stats.EventsReused != 0 {
-		t.Errorf("with NoReuse: statistics %+v, error %v; expected two full runs", stats, err)
+	if err != nil || stats.Runs != 4 || stats.EventsReused != 0 {
+		t.Errorf("with NoReuse: statistics %+v, error %v; expected four full runs", stats, err)
 	}
 }
 
@@ -192,17 +196,24 @@ func TestASecondHostIsNotLostWithTheRackOfTheFirst(t *testing.T) {
 	}
 }
 
-func TestRequestedHostsCostEvenWithoutSpares(t *testing.T) {
-	fleet, err := NewFleet(snapshottest.New(t, snapshottest.Fleet{Services: []snapshottest.Service{{Name: "api", HostCount: 12, CPU: 0.4}}}))
-	testsupport.RequireNoError(t, err)
-	for edit, expected := range map[string]verdict.Result{
-		"multiply: {cpu_cost: 2}":    verdict.Fail,
-		"multiply: {cpu_cost: 1.15}": verdict.Pass,
-		"multiply: {cpu_cost: 1.15}, set: {autoscaler.algorithm: target_tracking}": verdict.Pass,
-	} {
-		change, source := parseInput(t, "services: [api], "+edit, "")
-		if result, _, err := evaluateScenario(t.Context(), fleet, change, source, Executor{}); err != nil || result.Result != expected {
-			t.Errorf("%s: violations %+v, error %v; expected %s", edit, result.Violations, err, expected)
+func TestUnrequestedHostsNeedAnApprovalEvenWithoutSpares(t *testing.T) {
+	for _, spareCount := range []int{0, 10} {
+		fleet, err := NewFleet(snapshottest.New(t, snapshottest.Fleet{Services: []snapshottest.Service{{Name: "api", HostCount: 12, CPU: 0.4}}, SparesPerZone: spareCount}))
+		testsupport.RequireNoError(t, err)
+		for edit, expected := range map[string]bool{
+			"multiply: {cpu_cost: 2}":    true,
+			"multiply: {cpu_cost: 1.15}": false,
+			"multiply: {cpu_cost: 1.15}, set: {autoscaler.algorithm: target_tracking}": false,
+			"set: {autoscaler.min_hosts: 24}":                                          false,
+			"multiply: {cpu_cost: 2}, set: {autoscaler.min_hosts: 24}":                 false,
+		} {
+			change, source := parseInput(t, "services: [api], "+edit, "")
+			result, _, err := evaluateScenario(t.Context(), fleet, change, source, Executor{})
+			testsupport.RequireNoError(t, err)
+			isListed := slices.ContainsFunc(result.Assessment.Unverified, func(key verdict.UnverifiedKey) bool { return strings.Contains(key.Reason, "violates cost") })
+			if result.Result != verdict.Pass || isListed != expected {
+				t.Errorf("%s with %d spares: verdict is %+v; expected a pass, with an approval for its cost: %t", edit, spareCount, result, expected)
+			}
 		}
 	}
 }

@@ -51,6 +51,8 @@ type Outcome struct {
 	PairCount     int                `json:"pairs"`
 	// Unverified lists the reasons for which a change that passed needs an approval.
 	Unverified []verdict.UnverifiedKey `json:"unverified,omitempty"`
+	// ExceedsMargin is true if a scenario passed with a mean above the margin, so that the test itself requires an approval.
+	ExceedsMargin bool `json:"exceeds_margin,omitempty"`
 	// Oracle is empty for a version change, and for a common-sense change that passed.
 	Oracle oracle.Finding `json:"oracle,omitzero"`
 
@@ -167,6 +169,7 @@ func (b *benchmark) rehearseCase(ctx context.Context, recorded *rehearsal.Fleet,
 			return fleet, result, nil
 		}
 		verdicts = append(verdicts, *result)
+		outcome.ExceedsMargin = outcome.ExceedsMargin || result.Estimate != nil && result.Estimate.Mean > spec.One
 	}
 	outcome.Unverified = verdict.Assess(verdicts).Unverified
 	return fleet, nil, nil

@@ -1,6 +1,8 @@
 package accuracy
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -30,7 +32,6 @@ var (
 		"services: [db], set: {replicas: 3}",
 		"services: [api], set: {autoscaler.target_cpu: 0.95, autoscaler.min_hosts: 1}",
 		"services: [api], set: {autoscaler.enabled: false}",
-		"services: [api], set: {autoscaler.min_hosts: 100}",
 		"services: [api], set: {request_timeout: 20ms}",
 		"services: [api], set: {cold_call_factor: 12, warmup_time: 15m}",
 		"services: [db], set: {repair.enabled: false}",
@@ -88,5 +89,12 @@ func TestConstructedChangesGetTheirVerdicts(t *testing.T) {
 				t.Errorf("{%s} fails in %v; harmful: %t", fields, failedScenarios, isHarmful)
 			}
 		}
+	}
+	// These hosts take every spare, so web requests others in vain. That is its only harm.
+	outcome := newOutcome("services: [api], set: {autoscaler.min_hosts: 100}")
+	_, _, err := (&benchmark{scenarios: scenario.ListBuiltIn()}).rehearseCase(t.Context(), fleet, outcome)
+	testsupport.RequireNoError(t, err)
+	if !strings.Contains(fmt.Sprint(outcome.Unverified), "violates cost") {
+		t.Errorf("min_hosts: 100 has the unverified keys %v, expected an approval for its cost", outcome.Unverified)
 	}
 }

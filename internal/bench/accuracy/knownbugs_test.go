@@ -54,16 +54,27 @@ func TestHarmOfWhichTheFirstPairShowsNoSignIsBlocked(t *testing.T) {
 	testsupport.AssertEqual(t, "failure", failure != nil, true)
 }
 
-func TestALowerCostOfAllServicesPasses(t *testing.T) {
-	b, outcome := newBenchmark(t, 20001, "changed-restart-loop"), newOutcome("services: all, multiply: {cpu_cost: 0.819}")
-	_, failure, err := b.rehearseCase(t.Context(), b.fleet, outcome)
-	testsupport.RequireNoError(t, err)
-	knownbug.Expect(t, "chance-blocks-harmless-change", failure != nil, "a change that the oracle calls harmless fails")
+// Each of these failed by chance under model version 6.
+func TestALowerCostDoesNotFail(t *testing.T) {
+	for seed, fields := range map[uint64]string{20001: "services: all, multiply: {cpu_cost: 0.819}", 30018: "services: [email-gateway], multiply: {cpu_cost: 0.858}"} {
+		testsupport.AssertEqual(t, "failed scenario of "+fields, rehearseFields(t, seed, "changed-restart-loop", fields).BlockedBy, "")
+	}
 }
 
-func TestALowerCostOfOneServicePasses(t *testing.T) {
-	outcome := rehearseFields(t, 30018, "changed-restart-loop", "services: [email-gateway], multiply: {cpu_cost: 0.858}")
-	knownbug.Expect(t, "chance-blocks-harmless-change", outcome.BlockedBy != "", "14% less CPU fails")
+// The callers stay up in a surge, so a shared callee sheds more requests of its other callers.
+func TestALowerCostThatHarmsAnotherServiceIsBlocked(t *testing.T) {
+	b, outcome := newBenchmark(t, 417306), newOutcome(`multiply: {cpu_cost: 0.523}, services: [fraud-ranker, pricing-store, shipping-worker,
+		order-gateway, session-sync, mobile-api, auth-db, review-api, auth-store, review-cache, message-db]`)
+	testsupport.RequireNoError(t, b.judgeCase(t.Context(), outcome))
+	if outcome.Oracle.Score < severeScore || outcome.BlockedBy == "" {
+		t.Errorf("the oracle finds %+v, and the failed scenario is %q: expected severe harm and a failure", outcome.Oracle, outcome.BlockedBy)
+	}
+}
+
+// Only a delay between the old timeout and the new one makes a difference, and none of the first four pairs has one.
+func TestATimeoutThatOnlySomeDelaysReachIsBlocked(t *testing.T) {
+	outcome := rehearseFields(t, 70002, "hub-slowdown", "services: all, multiply: {request_timeout: 0.854}")
+	testsupport.AssertEqual(t, "failed scenario", outcome.BlockedBy, "hub-slowdown")
 }
 
 func TestASlightlyLowerCostNeedsNoApproval(t *testing.T) {
@@ -106,11 +117,12 @@ func TestHarmWithinTheWiderMarginOfAnOutageIsBlocked(t *testing.T) {
 	testsupport.AssertEqual(t, "failed scenario beside an opaque key", withVersion.BlockedBy, "caller-outage")
 }
 
+// The replica takes a spare that another service needs in the surge.
 func TestOneMoreReplicaPasses(t *testing.T) {
 	b, outcome := newBenchmark(t, 30025, "surge-entry-points"), newOutcome("services: [pricing-store], set: {replicas: 3}")
 	_, failure, err := b.rehearseCase(t.Context(), b.fleet, outcome)
 	testsupport.RequireNoError(t, err)
-	knownbug.Expect(t, "side-effect-blocks-improvement", failure != nil, "the replica takes a spare that another service needs in the surge")
+	testsupport.AssertEqual(t, "failure", failure, nil)
 }
 
 func TestAFailureThatNeedsTwoControllersHasAChainThroughBoth(t *testing.T) {
@@ -133,13 +145,13 @@ func TestAddedCapacityIsNotChargedWithTheOverloadThatItRelieves(t *testing.T) {
 }
 
 func TestProbableHarmFailsWhereNobodyCanApproveIt(t *testing.T) {
-	b := newBenchmark(t, 50003, "surge-fleet")
+	b := newBenchmark(t, 70015, "zone-loss-1")
 	for _, lacksApproval := range []bool{false, true} {
 		fleet := testsupport.RequireValue(b.fleet.Derive(testsupport.RequireValue(b.fleet.Snapshot.DeriveMix(snapshot.Mix{LacksApproval: lacksApproval}))))
-		outcome := newOutcome("services: [mobile-api], set: {replicas: 20}")
+		outcome := newOutcome("services: [auth-store], multiply: {cpu_cost: 1.289}")
 		_, failure, err := b.rehearseCase(t.Context(), fleet, outcome)
 		testsupport.RequireNoError(t, err)
-		testsupport.AssertEqual(t, "failure and need of an approval", [2]bool{failure != nil, len(outcome.Unverified) > 0}, [2]bool{lacksApproval, !lacksApproval})
+		testsupport.AssertEqual(t, "failure and need of an approval", [2]bool{failure != nil, outcome.ExceedsMargin && len(outcome.Unverified) > 0}, [2]bool{lacksApproval, !lacksApproval})
 	}
 }
 
@@ -155,11 +167,11 @@ func TestSevereHarmThatFourPairsLackIsBlocked(t *testing.T) {
 	testsupport.AssertEqual(t, "failed scenario", outcome.BlockedBy, "random-6-hang")
 }
 
-func TestMildHarmThatTheOracleFindsIsBlocked(t *testing.T) {
+func TestMildHarmThatTheOracleFindsIsNoPlainPass(t *testing.T) {
 	b, outcome := newBenchmark(t, 60019, "rollback-during-surge"), newOutcome("services: [web], multiply: {replicas: 1.027}")
 	_, failure, err := b.rehearseCase(t.Context(), b.fleet, outcome)
 	testsupport.RequireNoError(t, err)
 	finding := testsupport.RequireValue((&oracle.Oracle{Fleet: b.fleet, Executor: b.executor}).JudgeScenario(t.Context(), &outcome.Change, &b.scenarios[0]))
 	testsupport.AssertEqual(t, "label", finding.Label, oracle.Harmful)
-	knownbug.Expect(t, "mild-harm-passes", failure == nil && len(outcome.Unverified) == 0, "a change with a mean harm of 1.4 margins passes")
+	testsupport.AssertEqual(t, "plain pass", failure == nil && len(outcome.Unverified) == 0, false)
 }

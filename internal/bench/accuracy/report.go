@@ -28,6 +28,10 @@ type Report struct {
 	Templates []Tally `json:"templates"`
 	// Approvals counts, like Groups, the changes that passed. Those that need an approval count as blocked.
 	Approvals []Tally `json:"approvals"`
+	// TestApprovals is Approvals with only those that the test requires, and not a key without evidence.
+	TestApprovals []Tally `json:"test_approvals"`
+	// HarmfulCommonSenseCount counts the blocked common-sense changes that the oracle calls harmful.
+	HarmfulCommonSenseCount int `json:"harmful_common_sense"`
 	// PairsPerHarmlessVerdict is the mean count of paired replicates.
 	PairsPerHarmlessVerdict float64 `json:"pairs_per_harmless_verdict"`
 	// FlipCount of RepeatedCount harmful and harmless changes had another result on the next snapshot.
@@ -95,9 +99,13 @@ func BuildReport(outcomes []Outcome) Report {
 			report.Groups = addToTally(report.Groups, group, label, isBlocked)
 			if !isBlocked {
 				report.Approvals = addToTally(report.Approvals, group, label, len(outcome.Unverified) > 0)
+				report.TestApprovals = addToTally(report.TestApprovals, group, label, outcome.ExceedsMargin)
 			}
 		}
 		report.Templates = addToTally(report.Templates, outcome.Template, label, isBlocked)
+		if outcome.IsCommonSense && outcome.Oracle.Label == oracle.Harmful {
+			report.HarmfulCommonSenseCount++
+		}
 		if label == oracle.Harmless {
 			pairCount, scenarioCount = pairCount+outcome.PairCount, scenarioCount+outcome.ScenarioCount
 		}

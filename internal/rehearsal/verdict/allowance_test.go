@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -67,8 +68,8 @@ func TestOnlyARepairOfABrokenConfigIsExcusedItsRollback(t *testing.T) {
 	fleet := newShop(t, 12, 0.4, settings)
 	for edit, isRepair := range map[string]bool{"startup_time: 20s": true, "startup_time: 6m": false, "max_retries: 1": false} {
 		result := rehearseChange(t, fleet, parseChange(fleet, "services: [db], set: {"+edit+"}, rollout: [{budget: 50%}]"), "rollback")
-		if (len(result.failed) == 0) != isRepair || result.hasNote(verdict.NoteBrokenConfig) != isRepair {
-			t.Errorf("{%s}: verdict is %+v, expected a pass with %s: %t", edit, result.verdicts[0], verdict.NoteBrokenConfig, isRepair)
+		if (len(result.failed) == 0) != isRepair || result.hasNote(verdict.NoteOutweighedByRelief) != isRepair {
+			t.Errorf("{%s}: verdict is %+v, expected a pass with %s: %t", edit, result.verdicts[0], verdict.NoteOutweighedByRelief, isRepair)
 		}
 	}
 }
@@ -84,7 +85,7 @@ func TestCallersMayRestartBrieflyForAddedHosts(t *testing.T) {
 			ConfigYAML: "defaults: {autoscaler.enabled: false}\nservices: {web: {reload: restart, startup_time: " + test.startupTime + "}}",
 		})))
 		result := rehearseChange(t, fleet, parseChange(fleet, "services: [db], set: {"+test.edit+"}"), "no-fault")
-		if (len(result.failed) > 0) != test.isBlocked || result.hasNote(verdict.NoteMembershipReloads) == test.isBlocked {
+		if (len(result.failed) > 0) != test.isBlocked || strings.Contains(fmt.Sprint(result.Unverified), "side effect of its added hosts") == test.isBlocked {
 			t.Errorf("%+v: verdict is %+v", test, result.verdicts[0])
 		}
 	}

@@ -2,6 +2,7 @@ package verdict_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -57,11 +58,11 @@ func TestABeneficialEditDoesNotExcuseAnotherEdit(t *testing.T) {
 
 func TestHostsThatAnEarlierPushRequestedAreNotChargedAgain(t *testing.T) {
 	recorded := newShop(t, 12, 0.55, "services: {db: {autoscaler.target_cpu: 0.55, autoscaler.max_hosts: 60}}")
-	for pushed, isBlocked := range map[string]bool{"autoscaler.target_cpu: 0.3": false, "cpu_cost: 1.6": true} {
+	for pushed, isCharged := range map[string]bool{"autoscaler.target_cpu: 0.3": false, "cpu_cost: 1.6": true} {
 		fleet := pushEdit(recorded, "db", "set: {"+pushed+"}")
 		result := rehearseChange(t, fleet, parseChange(fleet, "services: [db], multiply: {cpu_cost: 1.1}"), "steady-state")
-		if (len(result.failed) > 0) != isBlocked {
-			t.Errorf("after {%s}: verdict is %+v, expected a failure: %t", pushed, result.verdicts[0], isBlocked)
+		if len(result.failed) > 0 || strings.Contains(fmt.Sprint(result.Unverified), "violates cost") != isCharged {
+			t.Errorf("after {%s}: failures %v and unverified keys %v, expected an approval for the cost: %t", pushed, result.failed, result.Unverified, isCharged)
 		}
 	}
 }

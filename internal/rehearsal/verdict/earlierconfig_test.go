@@ -129,8 +129,8 @@ func TestStartupTimesOfOpaqueKeysAddUp(t *testing.T) {
 	} {
 		pushed := derivePushes(fleet, newPush("db", "image", "v2"), snapshot.Push{Service: "db", AppliedUnixMilli: 1, MeasuredStartupTime: test.measuredSeconds * spec.Second})
 		result, stated := rehearseChange(t, pushed, parseChange(pushed, "services: "+test.change)), newStatedFleet(test.measuredSeconds)
-		statedFailures := rehearseChange(t, stated, parseChange(stated, "services: "+test.change)).failed
-		testsupport.AssertEqual(t, "pass of "+test.change+" if the fleet states that time", len(statedFailures) == 0, test.isPlainPass)
+		statedResult := rehearseChange(t, stated, parseChange(stated, "services: "+test.change))
+		testsupport.AssertEqual(t, "plain pass of "+test.change+" if the fleet states that time", statedResult.isPlainPass(), test.isPlainPass)
 		if len(result.failed) > 0 || result.isPlainPass() != test.isPlainPass {
 			t.Errorf("%+v: failures %v and unverified keys %v", test, result.failed, result.Unverified)
 		}

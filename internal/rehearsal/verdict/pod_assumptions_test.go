@@ -28,7 +28,8 @@ func TestEditThatLeavesAnAssumptionOfTheImportIsUnverified(t *testing.T) {
 		{"autoscaler.enabled: true, hpa.non_cpu_metric: memory", "cpu_cost: 1.5", "follows memory"},
 		{custom, "image: next", ""},
 		{custom, "cpu_cost: 3", "reads no CPU"},
-		{custom + ", autoscaler.metric: cpu, load_shedding: true", "cpu_cost: 3", ""},
+		{custom + ", autoscaler.metric: cpu, load_shedding: true", "cpu_cost: 1.3", ""},
+		{custom + ", autoscaler.metric: cpu, load_shedding: true", "cpu_cost: 3", "violates cost"},
 	} {
 		fleet := newShop(t, 12, 0.2, "imported: {db: {"+test.imported+"}}")
 		result := rehearseChange(t, fleet, parseChange(fleet, "services: [db], set: {"+test.set+"}"), "no-fault")

@@ -270,12 +270,12 @@ func TestInteractionsHaveOnlyRealLoops(t *testing.T) {
 	}
 }
 
-func TestHarmWithoutAnyFaultNeedsOnlyTheScreeningPairsOfAScenario(t *testing.T) {
+func TestClearHarmFailsAtTheFirstDecision(t *testing.T) {
 	fleet := newShop(t, 12, 0.6, "services: {db: {autoscaler.enabled: false}}")
-	for factor, needsFault := range map[string]bool{"2": false, "1.4": true} {
+	for factor, pairCount := range map[string]int{"2": 2, "1.4": 4} {
 		result := rehearseChange(t, fleet, parseChange(fleet, "services: [db], multiply: {cpu_cost: "+factor+"}"), "surge-fleet").verdicts[0]
-		if result.Result != verdict.Fail || len(result.Violations) == 0 || result.Replicates != 4 || hasNote(result, verdict.NoteFailsWithoutFaults) == needsFault {
-			t.Errorf("factor %s: verdict is %+v, expected a failure after 4 pairs, which needs the fault: %t", factor, result, needsFault)
+		if result.Result != verdict.Fail || len(result.Violations) == 0 || result.Replicates != pairCount {
+			t.Errorf("factor %s: verdict is %+v, expected a failure after %d pairs", factor, result, pairCount)
 		}
 	}
 }
