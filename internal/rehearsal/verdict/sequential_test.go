@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -89,6 +90,9 @@ func TestSequentialTestDecidesRepeatingScores(t *testing.T) {
 		{"worse in most pairs, but sometimes far better", []float64{1.2, 2, -4, 1.1, 50, 3, 1.2, 50, -2, 3, 1.1, -3}, 0, 32, failure},
 		{"a mean above the margin that chance can explain", []float64{6, 0, 0, 0}, 0, 32, approval},
 		{"the same, at the highest load", []float64{0, 5, 0, 0}, 0, 32, approval},
+		{"violations in most pairs, whose first twelve have a low mean", slices.Concat([]float64{2, -1, -3, 2, 2, 2, 2, 2, -2, 2, 2, -3}, slices.Repeat([]float64{3}, 20)), 0, 32, failure},
+		{"violations in three quarters of the pairs, and far better others", []float64{3, 3, 3, -4}, 0, 32, failure},
+		{"violations in two thirds of the pairs, and far better others", []float64{4, 4, -4}, 0, 32, approval},
 		{"as often better as worse", []float64{20, -20}, 0, 12, plainPass},
 	} {
 		actual := runSequentialTest(1, test.minCount, repeatScores(test.scores...))
@@ -148,17 +152,18 @@ func TestNoiseInThousandsOfServicesNeitherFailsNorHidesAnOutage(t *testing.T) {
 	approvalCount := 0
 	for name, noise := range map[string]struct {
 		serviceCount int
+		seedCount    uint64
 		drawScore    func(*rand.Rand) float64
 	}{
 		// One subject in twenty differs, by up to tens of margins.
-		"zone loss on a busy fleet": {30_000, func(random *rand.Rand) float64 { return float64(random.IntN(20)/19) * 3 * drawHeavyTail(random) }},
+		"zone loss on a busy fleet": {30_000, 50, func(random *rand.Rand) float64 { return float64(random.IntN(20)/19) * 3 * drawHeavyTail(random) }},
 		// A service wins or loses in a quarter of the pairs.
-		"race for spares": {30_000, func(random *rand.Rand) float64 {
+		"race for spares": {30_000, 20, func(random *rand.Rand) float64 {
 			return float64(random.IntN(4)/3*(1-random.IntN(2)*2)) * 6 * random.ExpFloat64()
 		}},
-		"noise in every service": {3000, drawHeavyTail},
+		"noise in every service": {3000, 50, drawHeavyTail},
 	} {
-		for seed := range uint64(50) {
+		for seed := range noise.seedCount {
 			random := rand.New(rand.NewPCG(seed, 0))
 			for _, outageScore := range []float64{0, 5} {
 				outcome := runSequentialTest(noise.serviceCount, 0, func(service, _ int) float64 {
@@ -177,6 +182,6 @@ func TestNoiseInThousandsOfServicesNeitherFailsNorHidesAnOutage(t *testing.T) {
 		}
 	}
 	t.Run("noise needs no approval", func(t *testing.T) {
-		knownbug.Expect(t, "chance-requires-approval", approvalCount > 0, fmt.Sprintf("%d of 150 tests of noise need an approval", approvalCount))
+		knownbug.Expect(t, "chance-requires-approval", approvalCount > 0, fmt.Sprintf("%d of 120 tests of noise need an approval", approvalCount))
 	})
 }

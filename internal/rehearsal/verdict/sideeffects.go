@@ -27,7 +27,7 @@ func (t *trial) classifySideEffect(current *estimate) sideEffect {
 		return noSideEffect
 	case !t.isCertainLoss(current.Subject) && t.isFix(), !current.Check.measuresErrors() && t.isRelieved(current):
 		return sideEffectOfFix
-	case current.Service != NoService && t.addsHosts() && (current.mean < severeScore || t.restartsBriefly(current)):
+	case current.Service != NoService && t.addsHosts() && t.hasBriefErrors(current) && (current.mean < severeScore || t.failsInPush(current.Service)):
 		return sideEffectOfAddedHosts
 	}
 	return noSideEffect
@@ -94,16 +94,20 @@ func (t *trial) isRelieved(current *estimate) bool {
 	return t.estimateFailedRequests(current).mean < -spec.One
 }
 
-// restartsBriefly reports whether the service of current has brief errors, and some also in the push without faults.
-// That is how a caller that reloads by restart learns of added hosts, and no way of adding them avoids it.
-func (t *trial) restartsBriefly(current *estimate) bool {
-	failed := t.estimateFailedRequests(current)
+// hasBriefErrors reports whether the service of current fails no more additional requests than a brief outage does.
+func (t *trial) hasBriefErrors(current *estimate) bool {
 	var excess spec.Ratio
-	for _, m := range failed.measurements {
+	for _, m := range t.estimateFailedRequests(current).measurements {
 		excess += m.getExcess()
 	}
-	withoutFaults := findMeasurement(t.getPair(PairFaultFreePush, 0).Measurements, failed.Subject)
-	return withoutFaults.ComputeScore() > spec.One && excess/spec.Ratio(len(failed.measurements)) <= computeBriefErrorRate(t.prepared.Snapshot.Duration())
+	return excess/spec.Ratio(len(current.measurements)) <= computeBriefErrorRate(t.prepared.Snapshot.Duration())
+}
+
+// failsInPush reports whether service fails requests in the push without faults. A caller that reloads by restart
+// does so to learn of added hosts, however they are added.
+func (t *trial) failsInPush(service int) bool {
+	failed := findMeasurement(t.getPair(PairFaultFreePush, 0).Measurements, Subject{service, CheckFailedRequests})
+	return failed.ComputeScore() > spec.One
 }
 
 // describeApproval returns why a subject of sequentialTest.probable needs an approval.

@@ -106,12 +106,7 @@ func (t *trial) describeRisk(subject Subject) string {
 	if index < 0 {
 		return fmt.Sprintf("in an event like %s, the service may violate %s", t.source.Name, subject.Check)
 	}
-	source, violatedCount := &t.test.estimates[index], 0
-	for _, m := range source.measurements {
-		if m.getExcess() > source.margin {
-			violatedCount++
-		}
-	}
+	source := &t.test.estimates[index]
 	return fmt.Sprintf("in %d of %d simulated events like %s, the service is worse off by more than its margin; on average, %s",
-		violatedCount, len(source.measurements), t.source.Name, t.describeEstimate(source).describeDifference())
+		source.countViolations(), len(source.measurements), t.source.Name, t.describeEstimate(source).describeDifference())
 }
