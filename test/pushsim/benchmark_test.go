@@ -11,8 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/gate"
 	"github.com/kobaltline/twin/internal/push/plan"
@@ -50,7 +48,7 @@ func (f *largeFleet) applyCommand(kind string, input any) {
 
 func newLargeFleet(b *testing.B, random *rand.Rand) (f *largeFleet, names []string) {
 	f = &largeFleet{mirror: records.NewMirror(records.DefaultMaxReverseBake), reports: map[string]*plan.Report{}}
-	f.store = testsupport.RequireValue(storage.Open(storage.Options{Directory: b.TempDir(), FS: vfs.Default, Logger: slog.New(slog.DiscardHandler)}))
+	f.store = testsupport.RequireValue(storage.Open(storage.Options{Directory: b.TempDir(), Logger: slog.New(slog.DiscardHandler)}))
 	b.Cleanup(func() { _ = f.store.Close() })
 	for _, kind := range []string{"upgrade", "upgrade_version3", "upgrade_version4"} {
 		f.applyCommand(kind, struct{}{})
@@ -146,7 +144,7 @@ func reportPercentiles(b *testing.B, name string, times []time.Duration) {
 	}
 }
 
-// BenchmarkTwoHundredRollouts runs two simulated hours with 200 rollouts under way, of which a tenth are fleet-wide.
+// BenchmarkTwoHundredRollouts runs a simulated hour with 200 rollouts under way, of which a tenth are fleet-wide.
 func BenchmarkTwoHundredRollouts(b *testing.B) {
 	const rolloutCount = 200
 	steps := []spec.Stage{{Budget: spec.Budget{Hosts: 1}}, {Budget: spec.Budget{Fraction: spec.One / 100}}, {Budget: spec.Budget{Fraction: spec.One / 10}}, {Budget: spec.Budget{Fraction: spec.One / 4}}}
@@ -157,7 +155,7 @@ func BenchmarkTwoHundredRollouts(b *testing.B) {
 		random := rand.New(rand.NewPCG(1, 0))
 		f, names := newLargeFleet(b, random)
 		queuedCount := 0
-		for f.now < 2*time.Hour {
+		for f.now < time.Hour {
 			for fleetWideCount := 0; len(f.mirror.State.ListRollouts()) < rolloutCount; queuedCount++ {
 				id, targetNames := fmt.Sprint("r", queuedCount), names[random.IntN(len(names)):][:1]
 				if f.now == 0 && fleetWideCount < rolloutCount/10 {

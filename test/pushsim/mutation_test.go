@@ -74,6 +74,8 @@ var mutations = []mutation{
 	newMutation("commits-of-one-service-are-rehearsed-side-by-side", "plan/footprint.go", " || sharesCommitted && ", " || false && sharesCommitted && ").
 		requireCase("completions-starve-no-revert"),
 	newMutation("recordings-void-rehearsals-without-a-bound", "gate/queue.go", "const maxRepeatCount = 1", "const maxRepeatCount = 1000").requireCase("slow-stage-blocks-all-rollouts"),
+	newMutation("narrow-rollouts-always-go-first", "gate/queue.go", " && !g.hasOvertaken[e.claim.Service]", "").requireCase("narrow-and-wide-rollouts-take-turns"),
+	newMutation("narrow-rollouts-never-go-first", "gate/queue.go", " && !g.hasOvertaken[e.claim.Service]", " && false").requireCase("narrow-and-wide-rollouts-take-turns"),
 	newMutation("budgets-go-to-the-newest-claim", "gate/queue.go", "g.queue = append(g.queue, &entry{claim: claim, queuedAt: g.clock})",
 		"g.queue = slices.Insert(g.queue, 0, &entry{claim: claim, queuedAt: g.clock})").requireCase("newer-rollouts-take-service-budget"),
 }

@@ -93,6 +93,20 @@ var progressCases = map[string]func(*testing.T){
 			}
 		}
 	},
+	"narrow-and-wide-rollouts-take-turns": func(t *testing.T) {
+		f := newFleet(t, "", 3)
+		var wideIDs []string
+		for index := range 10 {
+			change := newChange(fmt.Sprint("wide-", index), fmt.Sprint("db.key", index, "=1"), atOnce, "")
+			change.Services, wideIDs = services, append(wideIDs, change.ID)
+			f.startChange(change)
+		}
+		f.runLoad([]string{"banner", "size"}, 0, func() bool { return f.statuses[wideIDs[9]] == plan.StatusComplete })
+		narrowCount := f.countEvents("stage", func(entry logEntry) bool { return !slices.Contains(wideIDs, entry.subject) })
+		if narrowCount < 25 || narrowCount > 45 {
+			t.Errorf("the narrow rollouts had %d stages beside 30 of the wide ones", narrowCount)
+		}
+	},
 	"slow-stage-blocks-all-rollouts": func(t *testing.T) {
 		f := newFleet(t, "", 6)
 		f.addHost(checker.Host{Name: "b0", Service: "batch", Zone: zones[0]}, nil)

@@ -83,13 +83,15 @@ type Gate struct {
 
 	queue           []*entry
 	lastRehearsalID uint64
+	// hasOvertaken holds the services whose last turn was out of order.
+	hasOvertaken map[string]bool
 	// isProposing is true until FinishProposal. proposed is the entry that the decision ends, if any.
 	isProposing bool
 	proposed    *entry
 }
 
 // New returns a gate that has yet to claim the leadership.
-func New(config Config) *Gate { return &Gate{config: config} }
+func New(config Config) *Gate { return &Gate{config: config, hasOvertaken: map[string]bool{}} }
 
 // IsDeposed reports whether a later leader has taken over. The gate then plans nothing.
 func (g *Gate) IsDeposed() bool { return g.isLeader && g.state.GetProgress().Leader != g.config.ID }

@@ -3,6 +3,7 @@ package gate
 import (
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kobaltline/twin/internal/push/plan"
@@ -11,6 +12,9 @@ import (
 // maxRepeatCount bounds the passed rehearsals of one step that a new recording or an intervention voids. Each of those could as
 // well have come directly after the step, so a further one does not hold it back.
 const maxRepeatCount = 1
+
+// maxStepRehearsalCount bounds the rehearsals that one Step starts, so that building their mixes delays no rollback.
+const maxStepRehearsalCount = 2
 
 // Rehearsal asks for the verdicts of all required scenarios on each of Mixes, and of the rollback scenario for a start.
 type Rehearsal struct {
@@ -92,7 +96,7 @@ func (g *Gate) advanceQueue() (decision *plan.Decision) {
 	}
 	g.reserveSteps()
 	for index, e := range g.queue {
-		if e.step != nil && e.rehearsal == nil && !g.isBlocked(index) {
+		if len(g.output.Rehearsals) < maxStepRehearsalCount && e.step != nil && e.rehearsal == nil && !g.isBlocked(index) {
 			g.startRehearsal(index)
 		}
 	}
@@ -124,38 +128,49 @@ func (g *Gate) isDeferred(e *entry) bool {
 	return awaitsReports || g.clock < e.retryAt && g.state.GetRecordingID() == e.retryRecording
 }
 
-// computeUsage counts the open stages and the reserved steps.
-func (g *Gate) computeUsage() *plan.Usage {
-	var reserved []*plan.Step
-	for _, e := range g.queue {
-		if e.step != nil {
-			reserved = append(reserved, e.step)
+// deferUsage returns a function that counts the open stages and the reserved steps at its first call.
+func (g *Gate) deferUsage() func() *plan.Usage {
+	return sync.OnceValue(func() *plan.Usage {
+		var reserved []*plan.Step
+		for _, e := range g.queue {
+			if e.step != nil {
+				reserved = append(reserved, e.step)
+			}
 		}
-	}
-	return g.state.NewUsage(reserved...)
+		return g.state.NewUsage(reserved...)
+	})
 }
 
-// reserveSteps offers what is free of the budgets to the entries in their order.
+// reserveSteps offers what is free of the budgets to the entries in their order. The oldest rollout to a single service may go first
+// at every other turn of that service. It would otherwise wait, before each of its stages, for a bake of every fleet-wide rollout.
 func (g *Gate) reserveSteps() {
-	var usage *plan.Usage
+	getUsage := g.deferUsage()
+	for _, e := range g.queue {
+		if e.step == nil && e.claim.Status == plan.StatusForward && e.claim.Service != "" && !g.hasOvertaken[e.claim.Service] && !g.isDeferred(e) {
+			if g.planStep(e, getUsage); e.step != nil && len(e.step.Writes) > 0 {
+				g.hasOvertaken[e.claim.Service] = true
+			}
+		}
+	}
 	for _, e := range g.queue {
 		if e.step != nil || g.isDeferred(e) {
 			continue
 		}
-		if usage == nil {
-			usage = g.computeUsage()
+		if g.planStep(e, getUsage); e.step != nil {
+			for _, write := range e.step.Writes {
+				delete(g.hasOvertaken, write.Service)
+			}
 		}
-		g.planStep(e, usage)
 	}
 }
 
-func (g *Gate) planStep(e *entry, usage *plan.Usage) {
+func (g *Gate) planStep(e *entry, getUsage func() *plan.Usage) {
 	var isIsolated map[string]bool
-	e.step = g.state.PlanStep(e.claim, usage, func(service string) bool {
+	e.step = g.state.PlanStep(e.claim, getUsage, func(service string) bool {
 		if isIsolated == nil {
 			isIsolated = map[string]bool{}
 			for _, other := range g.queue {
-				isIsolated[other.claim.Service] = other.isIsolated
+				isIsolated[other.claim.Service] = isIsolated[other.claim.Service] || other.isIsolated
 			}
 		}
 		return !e.isIsolated && !isIsolated[service]
@@ -177,7 +192,7 @@ func (g *Gate) isBlocked(index int) bool {
 func (g *Gate) startRehearsal(index int) {
 	e := g.queue[index]
 	e.step = nil
-	if g.planStep(e, g.computeUsage()); e.step == nil || g.isBlocked(index) {
+	if g.planStep(e, g.deferUsage()); e.step == nil || g.isBlocked(index) {
 		return
 	}
 	g.lastRehearsalID++

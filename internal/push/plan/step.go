@@ -20,7 +20,7 @@ const (
 type Claim struct {
 	Rollout string
 	Status  Status
-	// Service is set if Rollout is empty.
+	// Service is empty for a rollout to several services.
 	Service string
 }
 
@@ -44,7 +44,11 @@ func (s *State) ListClaims() (claims []Claim) {
 	}
 	for _, rollout := range s.ListRollouts() {
 		if !hasOpenStage[rollout.ID] && s.isDue(s.rollouts[rollout.ID]) {
-			claims = append(claims, Claim{Rollout: rollout.ID, Status: rollout.Status})
+			claim := Claim{Rollout: rollout.ID, Status: rollout.Status}
+			if targets := s.rollouts[rollout.ID].targets; len(targets) == 1 {
+				claim.Service = targets[0].Service
+			}
+			claims = append(claims, claim)
 		}
 	}
 	for _, service := range s.listUnsettledServices() {
@@ -93,19 +97,19 @@ func (s *State) AwaitsReports(rolloutID string) bool {
 	})
 }
 
-// PlanStep returns the next step of a result of ListClaims and adds it to usage, or returns nil if it must wait.
+// PlanStep returns the next step of a result of ListClaims and adds it to the result of getUsage, or returns nil if it must wait.
 // A catch-up also takes equal writes from the other services for which mayInclude is true.
-func (s *State) PlanStep(claim Claim, usage *Usage, mayInclude func(service string) bool) *Step {
+func (s *State) PlanStep(claim Claim, getUsage func() *Usage, mayInclude func(service string) bool) *Step {
 	step := &Step{Rollout: claim.Rollout}
 	switch rollout := s.rollouts[claim.Rollout]; {
 	case rollout == nil:
-		step.Kind, step.Writes = StepCatchUp, s.selectCatchUps(s.services[claim.Service], usage, mayInclude)
+		step.Kind, step.Writes = StepCatchUp, s.selectCatchUps(s.services[claim.Service], getUsage(), mayInclude)
 	case rollout.Status == StatusQueued:
 		step.Kind = StepStart
 	case rollout.Status == StatusRevertQueued:
 		step.Kind = StepRevert
 	case s.hasCandidate(rollout):
-		step.Kind, step.Writes = StepStage, s.selectStageHosts(rollout, usage)
+		step.Kind, step.Writes = StepStage, s.selectStageHosts(rollout, getUsage())
 	case s.isDeployed(rollout):
 		step.Kind = StepCommit
 	}
@@ -177,6 +181,9 @@ func (s *State) selectStageHosts(rollout *rolloutState, usage *Usage) []Write {
 	type cursor struct {
 		staging   *lock
 		remaining []*hostState
+	}
+	if len(usage.isTaken) >= s.policy.MaxActiveHosts {
+		return nil
 	}
 	builder := usage.newStageBuilder(rollout)
 	for _, presence := range []Presence{PresenceHealthy, PresenceUnhealthy} {

@@ -65,7 +65,7 @@ func (p Paths) Covers(path Path) bool {
 
 // CoversAll reports whether p covers each of paths.
 func (p Paths) CoversAll(paths Paths) bool {
-	return !slices.ContainsFunc(paths, func(path Path) bool { return !p.Covers(path) })
+	return slices.Equal(p, paths) || !slices.ContainsFunc(paths, func(path Path) bool { return !p.Covers(path) })
 }
 
 // Overlaps reports whether an element overlaps path.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -124,9 +125,14 @@ func (l Leaf) listNames(parent Path) (names []string) {
 	return names
 }
 
+// findIndex returns the index of the first leaf that does not sort before path.
+func (v Values) findIndex(path Path) int {
+	return sort.Search(len(v), func(index int) bool { return v[index].Path >= path })
+}
+
 // GetLeaf returns a leaf without a value if path has none.
 func (v Values) GetLeaf(path Path) Leaf {
-	if index, found := slices.BinarySearchFunc(v, path, func(leaf Leaf, path Path) int { return cmp.Compare(leaf.Path, path) }); found {
+	if index := v.findIndex(path); index < len(v) && v[index].Path == path {
 		return v[index]
 	}
 	return Leaf{Path: path}
@@ -142,6 +148,23 @@ func (v Values) Select(isSelected func(Path) bool) Values {
 
 // SelectPaths returns the leaves that paths cover.
 func (v Values) SelectPaths(paths Paths) Values { return v.Select(paths.Covers) }
+
+// EqualsInPaths reports whether v has the values of config in the leaves that paths cover.
+func (v Values) EqualsInPaths(config Config, paths Paths) bool {
+	for _, path := range paths {
+		for _, leaf := range v[v.findIndex(path):] {
+			if !strings.HasPrefix(string(leaf.Path), string(path)) {
+				break
+			}
+			if path.Contains(leaf.Path) && config.GetValue(leaf.Path) != leaf.Value {
+				return false
+			}
+		}
+	}
+	return !slices.ContainsFunc(config, func(setting Setting) bool {
+		return setting.Value != "" && v.GetValue(setting.Path) != setting.Value && paths.Covers(setting.Path)
+	})
+}
 
 // ListPaths returns the paths of the leaves.
 func (v Values) ListPaths() (paths Paths) {
@@ -167,6 +190,9 @@ func (v Values) ReplaceLeaves(leaves ...Leaf) Values {
 
 // SetLeaves is ReplaceLeaves in which a value also displaces the values of its parents and its members.
 func (v Values) SetLeaves(leaves ...Leaf) Values {
+	if len(leaves) == 0 {
+		return v
+	}
 	displacing := NewValues(leaves...).ListPaths()
 	return v.Select(func(path Path) bool { return !displacing.Overlaps(path) }).ReplaceLeaves(leaves...)
 }
