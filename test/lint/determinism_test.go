@@ -14,6 +14,11 @@ var deterministicPackages = []string{
 	"../../internal/model/controllers/autoscaler",
 	"../../internal/model/controllers/repair",
 	"../../internal/model/controllers/pusher",
+	"../../internal/push/revision",
+	"../../internal/push/plan",
+	"../../internal/push/gate",
+	"../../internal/push/records",
+	"../../internal/push/permit",
 }
 
 func TestDeterministicPackagesFollowTheRules(t *testing.T) {

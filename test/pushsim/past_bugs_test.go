@@ -93,9 +93,9 @@ var catchUpBugs = map[string]func(*testing.T){
 	"revert-spreads-value-of-failed-catch-up": func(t *testing.T) {
 		f := prepareFailedCatchUp(t)
 		f.startValues("F", "mode=fix", serial)
-		f.waitForHolders("mode=fix", 3)
+		f.waitForHolders("mode=fix", 4)
 		f.revertRollouts("F")
-		f.requireHolders("mode=old", 3)
+		f.requireHolders("mode=new", 3)
 	},
 	"catch-up-splits-fully-replaced-change": func(t *testing.T) {
 		f := newFleet(t, "min=1 max=10", 6)

@@ -25,8 +25,8 @@ func (l Layout) mergeLater(later Layout) Layout {
 	return Layout{NestedPaths: l.NestedPaths.Add(later.NestedPaths...), Orders: orders}
 }
 
-// addLayout keeps the layout of a rollout of paths, because a host may skip the rollout that added a key.
-func (service *Service) addLayout(paths revision.Paths, layout Layout) {
+// AddLayout keeps the layout of a rollout of paths, because a host may skip the rollout that added a key.
+func (service *Service) AddLayout(paths revision.Paths, layout Layout) {
 	if layout.isEmpty() {
 		return
 	}

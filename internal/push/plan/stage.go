@@ -213,17 +213,34 @@ func (d *Decision) failStage(stage *Stage, health Health) {
 
 // EndRecoveredFailures continues the catch-ups whose failed hosts are healthy with the values that the next hosts would get.
 // A host's own overrides do not count. Its presence alone is no evidence, because that can precede the report of other values.
+// A rollout that a fix has wholly replaced stays stopped, because the revert of that fix would bring it back.
 func (d *Decision) EndRecoveredFailures() {
 	for _, service := range d.state.listUnsettledServices() {
-		d.removeFailures(service.Name, func(failure Write) bool {
+		d.releaseFailedSources(service.Name, func(failure *Write, source Source) bool {
 			host := d.state.hosts[failure.Host]
 			if host == nil || !host.HasRecovered || host.presence != PresenceHealthy || host.service != service {
 				return false
 			}
 			committed := service.Committed.SelectConfig(revision.Scope{Zone: host.Zone})
-			return !slices.ContainsFunc(failure.Changes, func(change revision.Change) bool {
+			isLacking := func(change revision.Change) bool {
 				return host.Observed.GetValue(change.Path) != committed.GetValue(change.Path) && service.Committed.Paths.Covers(change.Path)
-			})
+			}
+			return !slices.ContainsFunc(failure.Changes, isLacking) && (source.Rollout == "" || len(listOwnedPaths(committed, source.Rollout)) > 0)
 		})
+	}
+}
+
+// releaseFailedSources removes sources from a service's failures, and then the failures that have none left.
+func (d *Decision) releaseFailedSources(name string, isReleased func(failure *Write, source Source) bool) {
+	var failures []Write
+	isChanged := false
+	for _, failure := range d.getService(name).Failures {
+		remaining := slices.DeleteFunc(slices.Clone(failure.Sources), func(source Source) bool { return isReleased(&failure, source) })
+		if isChanged, failure.Sources = isChanged || len(remaining) < len(failure.Sources), remaining; len(remaining) > 0 {
+			failures = append(failures, failure)
+		}
+	}
+	if isChanged {
+		d.editService(name).Failures = failures
 	}
 }

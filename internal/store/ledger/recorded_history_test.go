@@ -3,59 +3,18 @@ package ledger
 import (
 	"archive/zip"
 	"fmt"
-	"log/slog"
 	"maps"
-	"math"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/store/ledger/storage"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/historytest"
 )
 
 // recordedHistories name the archives of testdata/record_history.py by the releases that wrote them.
 var recordedHistories = []string{"a6dcb8e", "5bbaea3b", "a6dcb8e-5bbaea3b"}
-
-// requestTagBytes is the length of the prefix that replication adds to a command in the log.
-const requestTagBytes = 16
-
-func getHistoryPath(name string) string { return "testdata/history-" + name + ".zip" }
-
-// extractArchive returns a directory with the content of a ZIP file.
-func extractArchive(t *testing.T, path string) string {
-	archive := testsupport.RequireValue(zip.OpenReader(path))
-	defer archive.Close()
-	directory := t.TempDir()
-	testsupport.RequireNoError(t, os.CopyFS(directory, archive))
-	return directory
-}
-
-func openRecordedStore(t *testing.T, directory, name string) *storage.Store {
-	options := getStorageOptions(filepath.Join(directory, name))
-	options.Logger = slog.New(slog.DiscardHandler)
-	store := testsupport.RequireValue(storage.Open(options))
-	t.Cleanup(func() { _ = store.Close() })
-	return store
-}
-
-// replayLog applies to store the entries that recorded has applied.
-func replayLog(t *testing.T, store, recorded *storage.Store) {
-	entries := testsupport.RequireValue(recorded.Entries(store.Applied().Index+1, recorded.Applied().Index+1, math.MaxUint64))
-	if len(entries) < 10 {
-		t.Fatalf("the recorded log has only %d entries", len(entries))
-	}
-	for _, entry := range entries {
-		position := storage.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
-		testsupport.RequireNoError(t, store.Apply(position, &storage.TableSet{}, func(batch *storage.Batch) (err error) {
-			if data := entry.GetData(); len(data) >= requestTagBytes {
-				_, err = applyEntry(batch, data[requestTagBytes:])
-			}
-			return err
-		}))
-	}
-}
 
 func readAllRecords(t *testing.T, store *storage.Store) map[string]string {
 	records := map[string]string{}
@@ -73,19 +32,20 @@ func readAllRecords(t *testing.T, store *storage.Store) map[string]string {
 // During an upgrade, replicas of two releases apply one log, and must write the same bytes. The records include the outcome
 // of each request, and a hash of all writes, also of those that later ones replaced.
 func TestReplayOfRecordedLogsGivesTheStateOfTheirRelease(t *testing.T) {
-	type recordedStores struct{ archive, initial, final string }
-	cases := []recordedStores{{"../../../test/gate/testdata/stored-a6dcb8e.zip", "initial", "server-0"}}
-	for _, name := range recordedHistories {
-		cases = append(cases, recordedStores{getHistoryPath(name), "initial", "final"}, recordedStores{getHistoryPath(name), "restored", "restored-final"})
+	checkReplay := func(t *testing.T, history *historytest.History, initial, final string) {
+		replayed, recorded := history.OpenStore(initial), history.OpenStore(final)
+		for _, command := range history.ListCommands(initial, final) {
+			testsupport.RequireValue(ApplyEntry(replayed, command))
+		}
+		testsupport.AssertEqual(t, "state hash", replayed.StateHash(), recorded.StateHash())
+		assertEqualRecords(t, replayed, recorded)
 	}
-	for _, stores := range cases {
-		t.Run(filepath.Base(stores.archive)+"/"+stores.final, func(t *testing.T) {
-			directory := extractArchive(t, stores.archive)
-			replayed, recorded := openRecordedStore(t, directory, stores.initial), openRecordedStore(t, directory, stores.final)
-			replayLog(t, replayed, recorded)
-			testsupport.AssertEqual(t, "state hash", replayed.StateHash(), recorded.StateHash())
-			assertEqualRecords(t, replayed, recorded)
-		})
+	t.Run("stored-a6dcb8e", func(t *testing.T) {
+		checkReplay(t, historytest.ExtractArchive(t, "../../../test/gate/testdata/stored-a6dcb8e.zip"), "initial", "server-0")
+	})
+	for _, name := range recordedHistories {
+		t.Run(name, func(t *testing.T) { checkReplay(t, historytest.Extract(t, name), "initial", "final") })
+		t.Run(name+"-restored", func(t *testing.T) { checkReplay(t, historytest.Extract(t, name), "restored", "restored-final") })
 	}
 }
 
@@ -102,11 +62,11 @@ func assertEqualRecords(t *testing.T, actualStore, expectedStore *storage.Store)
 func TestRestoreOfRecordedBackupsGivesTheStateOfTheirRelease(t *testing.T) {
 	for _, name := range recordedHistories[1:] {
 		t.Run(name, func(t *testing.T) {
-			directory := extractArchive(t, getHistoryPath(name))
-			backup := testsupport.RequireValue(zip.OpenReader(filepath.Join(directory, "backup.zip")))
+			history := historytest.Extract(t, name)
+			backup := testsupport.RequireValue(zip.OpenReader(filepath.Join(history.Directory, "backup.zip")))
 			defer backup.Close()
-			testsupport.RequireNoError(t, Restore(filepath.Join(directory, "current"), testsupport.RequireValue(backup.Open("ledger"))))
-			assertEqualRecords(t, openRecordedStore(t, directory, "current"), openRecordedStore(t, directory, "restored"))
+			testsupport.RequireNoError(t, Restore(filepath.Join(history.Directory, "current"), testsupport.RequireValue(backup.Open("ledger"))))
+			assertEqualRecords(t, history.OpenStore("current"), history.OpenStore("restored"))
 		})
 	}
 }

@@ -15,15 +15,22 @@ func ApplyCommand(store *storage.Store, kind string, now time.Time, input any) (
 	if err != nil {
 		return nil, err
 	}
-	var encoded []byte
-	err = store.Apply(storage.Position{Term: 1, Index: store.Applied().Index + 1}, &storage.TableSet{}, func(batch *storage.Batch) (err error) {
-		encoded, err = applyEntry(batch, entry)
-		return err
-	})
+	encoded, err := ApplyEntry(store, entry)
 	if err != nil {
 		return nil, err
 	}
 	return untyped.decodeOutcome(encoded)
+}
+
+// ApplyEntry is ApplyCommand for a command from a log. It returns the encoded outcome.
+func ApplyEntry(store *storage.Store, entry []byte) (outcome []byte, err error) {
+	err = store.Apply(storage.Position{Term: 1, Index: store.Applied().Index + 1}, &storage.TableSet{}, func(batch *storage.Batch) (err error) {
+		if len(entry) > 0 { // A new leader appends an empty entry.
+			outcome, err = applyEntry(batch, entry)
+		}
+		return err
+	})
+	return outcome, err
 }
 
 // ReadStore calls read with a view of a store that no replica uses.

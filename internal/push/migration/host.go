@@ -1,0 +1,124 @@
+package migration
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/revision"
+	"github.com/kobaltline/twin/internal/push/rollout"
+)
+
+type oldHost struct {
+	rollout.HostConfig
+	desiredConfig rollout.DesiredConfig
+	// drifted and behind are those of the old rules.
+	drifted, behind revision.Paths
+	// stated holds the keys that have a state, and known those whose held value the ledger can tell.
+	stated, known            revision.Paths
+	held, originals, desired revision.Values
+}
+
+func (h *oldHost) getScope() revision.Scope {
+	return revision.Scope{Zone: h.Zone, Host: h.Name, Incarnation: 1}
+}
+
+func parsePaths(keys []string) (paths revision.Paths) {
+	for _, key := range keys {
+		paths = paths.Add(revision.ParsePath(key))
+	}
+	return paths
+}
+
+// addHost must get the hosts in the order of their names.
+func (s *serviceConverter) addHost(config rollout.HostConfig) {
+	host := &oldHost{HostConfig: config, desiredConfig: s.resolver.ResolveAgent(&config), stated: parsePaths(slices.Sorted(maps.Keys(config.Keys)))}
+	if host.IsController {
+		host.Zone = ""
+	}
+	drifted, behind := host.desiredConfig.CompareHost(&config)
+	host.drifted, host.behind, s.hosts = parsePaths(drifted), parsePaths(behind), append(s.hosts, host)
+}
+
+func (s *serviceConverter) findHost(name string) *oldHost {
+	if index, found := slices.BinarySearchFunc(s.hosts, name, func(host *oldHost, name string) int { return cmp.Compare(host.Name, name) }); found {
+		return s.hosts[index]
+	}
+	return nil
+}
+
+// readHostValues joins the disjoint parts that the states of a host's keys describe. Of a long value, the ledger has only a fingerprint.
+func (s *serviceConverter) readHostValues(host *oldHost) {
+	var held, originals, desired []revision.Leaf
+	var unknown revision.Paths
+	for _, key := range slices.Sorted(maps.Keys(host.Keys)) {
+		state, path := host.Keys[key], revision.ParsePath(key)
+		members := host.stated.Select(func(other revision.Path) bool { return other != path && path.Contains(other) })
+		selectPart := func(value rollout.Value) revision.Values {
+			return s.parseValues(key, value).Select(func(leaf revision.Path) bool { return !members.Covers(leaf) })
+		}
+		desiredValue := host.desiredConfig.GetSetting(&host.HostConfig, key).Value
+		originals, desired = append(originals, selectPart(state.Original)...), append(desired, selectPart(desiredValue)...)
+		candidates := append([]rollout.Value{desiredValue, state.DriftValue, state.Original}, s.pushedValues[key]...)
+		index := slices.IndexFunc(candidates, func(value rollout.Value) bool {
+			digest := sha256.Sum256([]byte(selectPart(value).FormatJSON(path)))
+			return state.Held == fmt.Sprintf("#%x", digest[:16])
+		})
+		if literal, isLiteral := strings.CutPrefix(state.Held, "="); isLiteral {
+			held = append(held, selectPart(rollout.Value(literal))...)
+		} else if index >= 0 {
+			held = append(held, selectPart(candidates[index])...)
+		} else {
+			unknown = unknown.Add(path)
+		}
+	}
+	host.known = host.stated.Select(func(path revision.Path) bool { return !unknown.Overlaps(path) })
+	host.held, host.originals, host.desired = joinParts(held).SelectPaths(host.known), joinParts(originals), joinParts(desired)
+}
+
+// joinParts drops the empty mapping that stands for a part whose members all have states of their own.
+func joinParts(leaves []revision.Leaf) revision.Values {
+	values := revision.NewValues(leaves...)
+	return values.Select(func(path revision.Path) bool {
+		return values.GetValue(path) != "{}" || len(values.SelectPaths(revision.Paths{path})) == 1
+	})
+}
+
+func (s *serviceConverter) convertHosts() {
+	managed := s.record.Committed.Paths
+	for _, old := range s.hosts {
+		host := &plan.Host{
+			Identity: plan.Identity{Name: old.Name, Service: old.Service, Zone: old.Zone, Trust: plan.TrustVerified, IsController: old.IsController},
+			Instance: old.Instance, RequestID: old.RequestID, Incarnation: old.getScope().Incarnation, Generation: 1,
+			Observed: old.held, ReportedPaths: old.known.ListRoots(), ReconciledPaths: managed.Select(old.stated.Covers).ListRoots(),
+		}
+		if old.Error == rollout.ExclusionError {
+			host.Trust = plan.TrustNone
+		} else if old.IsServiceUnverified {
+			host.Trust = plan.TrustUnverified
+		}
+		// A JoinRevision of 1 takes no value outside the budgets.
+		if old.JoinRevision > 1 {
+			host.JoinNumber = s.record.Number + 1
+		}
+		for _, key := range slices.Sorted(maps.Keys(old.Keys)) {
+			if old.Keys[key].IsSecret || old.Keys[key].Image.IsSecret {
+				host.Secrets = host.Secrets.Add(revision.ParsePath(key))
+			}
+		}
+		isManaged := func(path revision.Path) bool { return managed.Covers(path) && old.known.Covers(path) }
+		for _, change := range old.held.Select(isManaged).ListChanges(old.desired.Select(isManaged)) {
+			if old.drifted.Overlaps(change.Path) {
+				host.Drift = append(host.Drift, revision.Leaf{Path: change.Path, Value: change.To})
+			} else if old.HasOpenPermit {
+				host.Permitted = append(host.Permitted, change)
+			}
+		}
+		host.LastChanges = old.originals.Select(isManaged).ListChanges(old.held.Select(isManaged))
+		s.decision.Hosts[host.Name], s.record.Secrets = host, s.record.Secrets.Add(host.Secrets.Select(managed.Overlaps)...)
+	}
+}

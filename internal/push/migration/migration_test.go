@@ -1,0 +1,80 @@
+package migration
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/revision"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger"
+	"github.com/kobaltline/twin/internal/store/ledger/storage"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/historytest"
+)
+
+// checkConversion requires that the conversion needs no override, so that the invariant holds without any repair, and that it knows every value.
+func checkConversion(t *testing.T, store *storage.Store, description string) {
+	// A fleet.yaml with the reverted size keeps the correction of that key in force.
+	for _, defaults := range []spec.Settings{nil, {"size": "32"}} {
+		testsupport.RequireNoError(t, ledger.ReadStore(store, func(view *ledger.View) error {
+			decision := plan.NewState().BeginDecision(time.Time{})
+			overrides, err := Convert(view, &rollout.Recording{Config: spec.FleetConfig{Defaults: defaults}}, decision)
+			if err != nil || len(overrides) > 0 {
+				t.Fatalf("%s with the defaults %v: overrides %v, error %v", description, defaults, overrides, err)
+			}
+			for old := range view.ScanHostConfigs() {
+				keys := parsePaths(slices.Collect(maps.Keys(old.Keys)))
+				if !decision.Hosts[old.Name].ReportedPaths.CoversAll(keys) {
+					t.Fatalf("%s: host %s has only the paths %v of %v", description, old.Name, decision.Hosts[old.Name].ReportedPaths, keys)
+				}
+			}
+			return nil
+		}))
+	}
+}
+
+func TestEveryStateOfARecordedHistoryConvertsWithoutAnOverride(t *testing.T) {
+	for _, names := range [][2]string{{"initial", "final"}, {"restored", "restored-final"}} {
+		history := historytest.Extract(t, "5bbaea3b")
+		store := history.OpenStore(names[0])
+		for index, entry := range history.ListCommands(names[0], names[1]) {
+			testsupport.RequireValue(ledger.ApplyEntry(store, entry))
+			checkConversion(t, store, fmt.Sprint("entry ", index, " of ", names[1]))
+		}
+	}
+}
+
+func TestStatesOfVersion2ConvertAfterTheirUpgrade(t *testing.T) {
+	const stride = 23
+	entries := historytest.Extract(t, "a6dcb8e").ListCommands("initial", "final")
+	for count := len(entries); count > 0; count -= stride {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			store := historytest.Extract(t, "a6dcb8e").OpenStore("initial")
+			for _, entry := range entries[:count] {
+				testsupport.RequireValue(ledger.ApplyEntry(store, entry))
+			}
+			testsupport.RequireValue(ledger.ApplyCommand(store, "upgrade_version3", time.Time{}, struct{}{}))
+			checkConversion(t, store, "the upgraded state")
+		})
+	}
+}
+
+// No recorded state needs an override, so this damages a converted config.
+func TestHostThatTheConvertedConfigWouldChangeKeepsItsValue(t *testing.T) {
+	store := historytest.Extract(t, "5bbaea3b").OpenStore("final")
+	testsupport.RequireNoError(t, ledger.ReadStore(store, func(view *ledger.View) error {
+		c := &converter{view: view, recording: &rollout.Recording{}, decision: plan.NewState().BeginDecision(time.Time{})}
+		c.convertRecords()
+		service := c.decision.Services["api"]
+		service.Committed = service.Committed.SetPath("", "flag", nil, revision.Source{})
+		overrides, err := c.enforceInvariant()
+		testsupport.AssertEqual(t, "overrides", overrides, []Override{{"api-0", "flag"}, {"api-1", "flag"}, {"api-2", "flag"}})
+		testsupport.AssertEqual(t, "value of api-0", service.Committed.SelectConfig(c.decision.Hosts["api-0"].GetScope()).GetValue("flag"), "true")
+		return err
+	}))
+}

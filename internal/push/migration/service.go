@@ -1,0 +1,168 @@
+package migration
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/revision"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+type serviceConverter struct {
+	*converter
+	record   *plan.Service
+	resolver *rollout.HostResolver
+	// config starts as the current one, and loses each ended rollout once that is converted.
+	config rollout.ServiceConfig
+	// hosts is sorted by name.
+	hosts []*oldHost
+	// pushedValues holds the values that rollouts have given to each key.
+	pushedValues   map[string][]rollout.Value
+	reversingPaths revision.Paths
+	// originals states the hosts' own values of all managed paths.
+	originals revision.Revision
+}
+
+func (c *converter) getService(name string) *serviceConverter {
+	if c.services[name] == nil {
+		config := c.view.GetServiceConfig(name)
+		c.services[name] = &serviceConverter{
+			converter: c, record: &plan.Service{Name: name, Number: c.decision.Progress.Number}, config: config,
+			resolver: rollout.NewHostResolver(c.recording, name, config), pushedValues: map[string][]rollout.Value{},
+		}
+	}
+	return c.services[name]
+}
+
+func (s *serviceConverter) selectEffective(config rollout.ServiceConfig) rollout.ServiceConfig {
+	return config.SelectEffective(&s.recording.Config, s.recording.Zones, s.record.Name)
+}
+
+// addRolloutPaths must get the newest rollout first.
+func (s *serviceConverter) addRolloutPaths(old *oldRollout, edit ledger.RolloutEdit) {
+	for _, setting := range edit.Settings {
+		path := revision.ParsePath(setting.Key)
+		if s.pushedValues[setting.Key] = append(s.pushedValues[setting.Key], setting.Value); setting.IsSecret {
+			s.record.Secrets = s.record.Secrets.Add(path)
+		}
+		if old.IsReversing && !old.HasEnded() {
+			s.reversingPaths = s.reversingPaths.Add(path)
+		}
+		if _, isKnown := s.record.LastPushes[path]; !isKnown && old.HasEnded() {
+			if s.record.LastPushes == nil {
+				s.record.LastPushes = map[revision.Path]plan.LastPush{}
+			}
+			s.record.LastPushes[path] = plan.LastPush{Limits: old.limits, EndedAt: old.EndedAt}
+		}
+	}
+}
+
+// listManagedPaths returns the keys of the settings in force, and those in which a host has missed a revert.
+func (s *serviceConverter) listManagedPaths() (paths revision.Paths) {
+	effective := s.selectEffective(s.config)
+	settings := effective.Committed
+	for _, layer := range effective.Layers {
+		settings = append(settings, layer.Settings...)
+	}
+	for _, setting := range settings {
+		if paths = paths.Add(revision.ParsePath(setting.Key)); setting.IsSecret {
+			s.record.Secrets = s.record.Secrets.Add(revision.ParsePath(setting.Key))
+		}
+	}
+	for _, host := range s.hosts {
+		paths = paths.Add(host.behind...)
+	}
+	// A completed rollout keeps its paths, although a later one of a parent has replaced its settings.
+	for _, key := range slices.Sorted(maps.Keys(s.pushedValues)) {
+		if paths.Covers(revision.ParsePath(key)) {
+			paths = paths.Add(revision.ParsePath(key))
+		}
+	}
+	return paths
+}
+
+// convertCommitted captures the hosts' own values, and then applies the settings to them.
+func (s *serviceConverter) convertCommitted() {
+	paths := s.listManagedPaths()
+	var leaves revision.Paths
+	var votes []revision.Vote
+	for _, host := range s.hosts {
+		s.readHostValues(host)
+		leaves = leaves.Add(host.originals.SelectPaths(paths).ListPaths()...)
+	}
+	for _, host := range s.hosts {
+		abstentions := leaves.Select(func(path revision.Path) bool { return !host.stated.Covers(path) })
+		votes = append(votes, revision.Vote{Scope: host.getScope(), Values: host.originals, Abstentions: abstentions, IsCounted: !host.IsController && !host.IsServiceUnverified})
+	}
+	s.originals = revision.Revision{Paths: paths}.Capture(leaves, votes, nil)
+	s.record.Committed = s.buildRevision(s.config, paths)
+	if len(paths) > 0 || len(s.hosts) > 0 {
+		s.decision.Services[s.record.Name] = s.record
+	}
+}
+
+// scopedSetting is a committed setting, or one of a layer with its hosts.
+type scopedSetting struct {
+	rollout.Setting
+	layer *rollout.Layer
+}
+
+// buildRevision returns the values of paths that config gives to the hosts, without the unfinished rollouts. A correction is no setting:
+// it only states what the hosts hold by themselves.
+func (s *serviceConverter) buildRevision(config rollout.ServiceConfig, paths revision.Paths) revision.Revision {
+	effective := s.selectEffective(config)
+	var settings []scopedSetting
+	for _, setting := range effective.Committed {
+		settings = append(settings, scopedSetting{setting, nil})
+	}
+	for index, layer := range effective.Layers {
+		for _, setting := range layer.Settings {
+			if !layer.IsLocked {
+				settings = append(settings, scopedSetting{setting, &effective.Layers[index]})
+			}
+		}
+	}
+	slices.SortStableFunc(settings, func(a, b scopedSetting) int { return compareSettings(a.Setting, b.Setting) })
+	result := s.originals.SelectPaths(paths)
+	for _, setting := range settings {
+		if setting.Corrects == nil && paths.Overlaps(revision.ParsePath(setting.Key)) {
+			result = s.applySetting(result, setting, s.findSource(setting.Setting))
+		}
+	}
+	return result.SelectPaths(paths)
+}
+
+// compareSettings sorts a setting after those that it overrides.
+func compareSettings(a, b rollout.Setting) int {
+	return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Zone, b.Zone))
+}
+
+// findSource returns none for an adopted setting, which names the rollout that it has replaced.
+func (s *serviceConverter) findSource(setting rollout.Setting) revision.Source {
+	if old := s.getRollout(setting.Rollout); old.ID != "" && old.Sequence == setting.Sequence {
+		return revision.Source{Rollout: old.ID, Limits: old.limits}
+	}
+	return revision.Source{}
+}
+
+func (s *serviceConverter) applySetting(r revision.Revision, setting scopedSetting, source revision.Source) revision.Revision {
+	path, values := revision.ParsePath(setting.Key), s.parseValues(setting.Key, setting.Value)
+	if setting.layer == nil {
+		return r.SetPath(setting.Zone, path, values, source)
+	}
+	var scopes []revision.Scope
+	for _, name := range slices.Sorted(maps.Keys(setting.layer.Hosts)) {
+		if host := s.findHost(name); host != nil && !host.IsController {
+			scopes = append(scopes, host.getScope())
+		}
+	}
+	return r.MapConfigs(func(scope revision.Scope, config revision.Config) revision.Config {
+		if scope.Host == "" || !setting.layer.HasHost(scope.Host) || setting.Zone != "" && setting.Zone != scope.Zone {
+			return config
+		}
+		return config.SetPath(path, values, source)
+	}, scopes...)
+}
