@@ -2,8 +2,11 @@ package livepush
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kobaltline/twin/api"
@@ -12,17 +15,43 @@ import (
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
+// storeRecordingWithoutRollback makes a stage of web that lacks evidence wait, so that the sign of a scale-down may take any time.
+func (c *testCluster) storeRecordingWithoutRollback(apiHostCount int) {
+	fleet := describeFleet(apiHostCount)
+	fleet.ConfigYAML += "services: {web: {pusher.auto_rollback: false}}\n"
+	testsupport.RequireValue(c.Client.UploadSnapshot(c.Context(), snapshottest.New(c.T, fleet)))
+}
+
 func TestRolloutCompletesAfterAScaleDownOfItsLastStage(t *testing.T) {
 	c := startCluster(t, 1, 0)
-	// Without auto_rollback, a stage that lacks evidence waits, so the recording may take any time.
-	storeRecording := func(apiHostCount int) {
-		fleet := describeFleet(apiHostCount)
-		fleet.ConfigYAML += "services: {web: {pusher.auto_rollback: false}}\n"
-		testsupport.RequireValue(c.Client.UploadSnapshot(t.Context(), snapshottest.New(t, fleet)))
-	}
-	storeRecording(apiHostCount)
+	id := c.stopHostOfLastStage()
+	c.storeRecordingWithoutRollback(apiHostCount + 1)
+	c.waitForStatus(id, api.RolloutComplete)
+}
+
+func TestDesiredSizeExplainsAShutdownFromBeforeARestartOfTheServer(t *testing.T) {
+	c := startCluster(t, 1, 0)
+	var desiredCount atomic.Int64
+	desiredCount.Store(2)
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		const series = `{"metric": {"service": "web"}, "values": [[0, "2"], [1, "%d"]]}`
+		fmt.Fprintf(w, `{"status": "success", "data": {"resultType": "matrix", "result": [`+series+`]}}`, desiredCount.Load())
+	}))
+	defer store.Close()
+	c.applyPolicy(fmt.Sprintf("%s\nsignals: {prometheus: %q, desired_hosts: desired}", requiredScenarios, store.URL))
+	id := c.stopHostOfLastStage()
+	server := c.listServers()[0]
+	server.Kill()
+	desiredCount.Store(1)
+	c.requireNoError(server.Start())
+	c.waitForStatus(id, api.RolloutComplete)
+}
+
+// stopHostOfLastStage returns a rollout to two hosts that waits for evidence, because the second one has shut down.
+func (c *testCluster) stopHostOfLastStage() (id string) {
+	c.storeRecordingWithoutRollback(apiHostCount)
 	// The second reload, which is the last stage's, waits for the file "release".
-	directory := t.TempDir()
+	directory := c.TempDir()
 	reloadCommand := fmt.Sprintf("cd %q; mkdir first || { touch second; until [ -e release ]; do sleep 0.1; done; }", directory)
 	agents := map[string]*localcluster.Process{}
 	for index := range 2 {
@@ -30,7 +59,7 @@ func TestRolloutCompletesAfterAScaleDownOfItsLastStage(t *testing.T) {
 		agents[name], _ = c.startRealAgent("--host="+name, "--service=web", "--reload-command", reloadCommand, "--command-timeout=1h")
 	}
 	c.waitForAgentCount(len(agents))
-	id := c.pushChange("services: [web]\nset: {flag0: a}\nrollout: [{budget: 1, bake: 0s}, {budget: 1, bake: 1s}]")
+	id = c.pushChange("services: [web]\nset: {flag0: a}\nrollout: [{budget: 1, bake: 0s}, {budget: 1, bake: 1s}]")
 	c.waitUntil("the last stage reloads", func() bool {
 		_, err := os.Stat(filepath.Join(directory, "second"))
 		return err == nil
@@ -48,6 +77,5 @@ func TestRolloutCompletesAfterAScaleDownOfItsLastStage(t *testing.T) {
 	c.waitForAgentCount(1)
 	c.runRolloutCommand("resume", id)
 	c.waitUntilBlocked(id, "gave no evidence")
-	storeRecording(apiHostCount + 1)
-	c.waitForStatus(id, api.RolloutComplete)
+	return id
 }

@@ -118,6 +118,14 @@ func removeCredentials(signals spec.Signals) *spec.Signals {
 	return &signals
 }
 
+// checkPolicyVersion refuses a policy that a server of an older release could not decode.
+func checkPolicyVersion(view *ledger.View, policy *spec.Policy) error {
+	if signals := policy.Signals; signals != nil && (signals.DesiredHosts != "" || len(signals.ExemptServices) > 0) && !view.HasVersion4() {
+		return api.Errorf(api.CodeConflict, "signals.desired_hosts and signals.exempt_services need ledger version 4: upgrade and start every server")
+	}
+	return nil
+}
+
 func (s *Server) applyPolicy(r *http.Request) (spec.Policy, error) {
 	document, err := decodeBody[spec.Policy](r)
 	if err != nil {
@@ -126,6 +134,9 @@ func (s *Server) applyPolicy(r *http.Request) (spec.Policy, error) {
 	encoded, err := json.Marshal(document)
 	if err != nil {
 		return document, fmt.Errorf("encode the policy: %w", err)
+	}
+	if err := s.readLedger(r.Context(), func(view *ledger.View) error { return checkPolicyVersion(view, &document) }); err != nil {
+		return document, err
 	}
 	var stored ledger.Policy
 	err = s.callLedger(r.Context(), func(ctx context.Context) (err error) {

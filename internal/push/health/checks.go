@@ -106,7 +106,9 @@ func (j *judge) checkHosts(group *comparison) {
 		failed.Decision = DecisionPause
 	}
 	j.recordMeasurement(CheckFailedHosts, failed)
-	j.checkLosses(group, group.isControlStable(0) && group.isSignificant(updated.LostCount, group.getLossRate()))
+	lost := *group
+	lost.updated.LostCount -= updated.ScaledDownCount
+	j.checkLosses(&lost, lost.isControlStable(0) && lost.isSignificant(lost.updated.LostCount, lost.getLossRate()))
 }
 
 // isControlStable reports whether the comparison group has lost at most 5% of its hosts, or minAllowedCount. If it
@@ -153,7 +155,7 @@ func (j *judge) checkSurvival(group *comparison) {
 		return
 	}
 	lossRate := max(minLossRate, others.LostCount*one/max(others.HostCount, 1))
-	failedCount, vanishedCount := staged.ConfirmedCount+staged.ReimagedCount, staged.LostCount-staged.ReimagedCount
+	failedCount, vanishedCount := staged.ConfirmedCount+staged.ReimagedCount, staged.LostCount-staged.ReimagedCount-staged.ScaledDownCount
 	surprise := computeSurprise(failedCount, failedCount, j.getFailureRate(group))
 	if group.control.LostCount == 0 && vanishedCount > 0 {
 		// One scale-down can remove several hosts, so each further loss counts half.

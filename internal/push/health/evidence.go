@@ -36,6 +36,8 @@ const (
 	StateDown
 	// StateReimaged is a lost host that has returned without the value, which no scale-down explains.
 	StateReimaged
+	// StateScaledDown is a lost host that a scale-down has removed. It gives no evidence, for or against the value.
+	StateScaledDown
 )
 
 // Reading is one signal of a host, as a mean since the stage reached it and a mean before. For
@@ -72,8 +74,8 @@ type Sample struct{ Count, Sum, SumOfSquares int64 }
 // Totals sums the evidence of one cohort.
 type Totals struct {
 	HostCount, HealthyCount, LostCount, DownCount int64
-	// ReimagedCount is part of LostCount.
-	ReimagedCount int64
+	// ReimagedCount and ScaledDownCount are parts of LostCount.
+	ReimagedCount, ScaledDownCount int64
 	// FailedCount counts the hosts that fail or have restarted. ConfirmedCount counts those among
 	// them whose failure lasted or recurred.
 	FailedCount, ConfirmedCount int64
@@ -126,6 +128,9 @@ func (e *Evidence) AddHost(host Host, bake spec.Duration) {
 	case host.State == StateReimaged:
 		totals.LostCount++
 		totals.ReimagedCount++
+	case host.State == StateScaledDown:
+		totals.LostCount++
+		totals.ScaledDownCount++
 	case host.State == StateDown:
 		totals.DownCount++
 	case host.State == StateReloadFailed || hasLasted || host.RestartCount > 1:
@@ -194,6 +199,7 @@ func (t *Totals) addTotals(other *Totals) {
 	t.HealthyCount += other.HealthyCount
 	t.LostCount += other.LostCount
 	t.ReimagedCount += other.ReimagedCount
+	t.ScaledDownCount += other.ScaledDownCount
 	t.DownCount += other.DownCount
 	t.FailedCount += other.FailedCount
 	t.ConfirmedCount += other.ConfirmedCount

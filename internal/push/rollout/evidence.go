@@ -234,6 +234,7 @@ func (b *evidenceBuilder) addService(evidence *health.Evidence, service *service
 		// The cohorts hold the losses of one stage.
 		isRecentLoss := entry.Cohort == health.CohortStage || member.HasLeftSince(b.lifecycleClock)
 		if isScaledDown && entry.Cohort == health.CohortStage {
+			entry.State = health.StateScaledDown
 			b.scaledDownCount++
 		}
 		// The hosts of earlier stages have given their evidence.

@@ -111,6 +111,14 @@ type Signals struct {
 	Err error
 }
 
+func (s *Signals) describeMissingSamples(service string) string {
+	text := fmt.Sprintf("the policy's signals: no updated host of service %q has a current sample", service)
+	if s.Err != nil {
+		return fmt.Sprintf("%s: %v", text, s.Err)
+	}
+	return text + "; if it exports none, add it to signals.exempt_services"
+}
+
 // SignalWindow holds the times, on the rollout's clock, that a reading of the signals depends on.
 type SignalWindow struct {
 	StageStartedAt, AppliedAt, Now controller.Millis

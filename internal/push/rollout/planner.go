@@ -232,8 +232,7 @@ func (p *Planner) planForward(hosts *hostInventory, result *assessment, proposal
 	case result.Decision == health.DecisionReverse && (hasWork || !r.HasEnded() || p.checkpoint.Failure.Reason != "" && isFailureKept):
 		proposal.WaitingFor = r.describeRecovery(result.reason)
 	case result.unmonitoredService != "" && (result.Decision == health.DecisionPass || result.isProven) && (hasWork || !r.HasEnded()):
-		proposal.WaitingFor = fmt.Sprintf("the policy's signals: no updated host of service %q has a current sample; "+
-			"if it exports none, add it to signals.exempt_services", result.unmonitoredService)
+		proposal.WaitingFor = hosts.Signals.describeMissingSamples(result.unmonitoredService)
 	case hasWork:
 		proposal.Checkpoint.Suspects = result.suspects
 		p.planForwardStage(hosts, result.Decision == health.DecisionRepeat, proposal)

@@ -239,6 +239,16 @@ func TestScaleDownOfTheLastStageReversesNothing(t *testing.T) {
 	}
 }
 
+func TestRequestedShutdownsOfTheStageAreNoLosses(t *testing.T) {
+	f := newTestFleet(t, 12)
+	f.Policy.MaxServicePercent = 100 * spec.One
+	f.expectRun(150, "0s stage 12, 122s stage 12", "")
+	f.removeHosts("scale-down", func(record HostRecord) bool { return record.Stage == 1 })
+	f.setDesiredSizes(f.countRemovedHosts())
+	f.runFor(400)
+	testsupport.AssertEqual(t, "IsReversing and HasEnded", []bool{f.Rollout.IsReversing, f.Rollout.HasEnded()}, []bool{false, true})
+}
+
 func TestScaleDownOfARepeatedStageExcusesOnlyAnotherScaleDown(t *testing.T) {
 	for _, isHung := range []bool{false, true} {
 		f := newTestFleet(t, 6, 6, 6, 4, 1)
