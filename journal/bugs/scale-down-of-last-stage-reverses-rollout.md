@@ -1,4 +1,4 @@
-# scale-down-of-last-stage-reverses-rollout (open)
+# scale-down-of-last-stage-reverses-rollout
 
 - Found by: a developer (a model), in `test/stagesim` on the real traces. It is the cost of [last-stage-passes-without-evidence](last-stage-passes-without-evidence.md)
   and [last-stage-ignores-lost-hosts](last-stage-ignores-lost-hosts.md).
@@ -14,4 +14,6 @@
 - Remainder: A scale-down that no recording shows by the end of the second bake. It cannot be told from stopped agents, whose hosts run the value unobserved.
   Nor can one that a scale-up follows be told from evictions. 12 of the 1,000 fleet-wide rollouts are still reversed.
 - Tests: `TestLossesInTheLastStageReverseUnlessAScaleDownCausedThem`, `TestRolloutCompletesAfterAScaleDownOfItsLastStage`, `TestLostLastStageIsRepeatedOnlyOnHealthyNewHosts`,
-  and `TestScaleDownOfTheLastStageReversesNothing`, an expected failure.
+  `TestScaleDownOfTheLastStageReversesNothing` and `TestDesiredSizeExplainsAShutdownFromBeforeARestartOfTheServer`.
+- Fix with more input: With `signals.desired_hosts`, a shutdown that the autoscaler requested needs no recording, and new hosts may follow. See [stage-evidence](../stage-evidence.md).
+  Without that query the remainder is a limit. Waiting for the next recording was rejected: more [evictions](last-evictions-equal-scale-down.md) would then pass.

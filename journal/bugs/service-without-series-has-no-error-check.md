@@ -1,4 +1,4 @@
-# service-without-series-has-no-error-check (open)
+# service-without-series-has-no-error-check
 
 Found by a developer (a model), in the documents. [known-15](known-15.md) has the first attempt.
 
@@ -9,4 +9,6 @@ rollout to a database or a queue would reverse, although docs/stages.md promises
 Two parts are [fixed](caller-without-agents-is-not-watched.md): such a service's errors now count on all hard callers that have series, and a service whose
 agents are reconnecting is no longer taken for one without series.
 
-Test: `TestServiceWithoutSeriesGivesNoEvidence`, an expected failure.
+Fix: The policy lists such services in `signals.exempt_services`. Any other needs an approval at the start, and a running rollout waits for its series. See [stage-evidence](../stage-evidence.md).
+
+Tests: `TestServiceWithoutSeriesNeedsAnExemptionOrAnApproval`, `TestServiceWithoutSeriesStartsOnlyWithAnExemptionOrAnApproval`.

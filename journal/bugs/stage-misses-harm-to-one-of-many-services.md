@@ -1,4 +1,4 @@
-# stage-misses-harm-to-one-of-many-services (open)
+# stage-misses-harm-to-one-of-many-services
 
 Found by a developer (a model), in the documents. [known-14](known-14.md) has two attempts with other thresholds.
 
@@ -18,4 +18,7 @@ None of twelve variants was kept. Each that lets fewer harmful rollouts complete
 No rule can reverse on the first host, as the test demands. In those traces, 318 of 393,600 ten-minute means are at least twice the preceding one.
 So a harmless stage of 4,000 hosts has about three hosts whose CPU doubles.
 
-Test: `TestDoubledCPUOfOneServiceAmongThousandsIsReversed`, an expected failure.
+Fix: The service's second host decides, and a decrease on other hosts is no evidence. [stage-evidence](../stage-evidence.md) has the numbers.
+The doubled CPU of a service's only host remains a limit.
+
+Tests: `TestSecondSampleDecidesOnTheCPUOfOneServiceAmongThousands`, `TestServiceWhoseOnlyHostWasReimagedGetsASecondSample`, `TestRolloutDoesNotCompleteWhileAllHostsOfAServiceFail`.
