@@ -25,5 +25,6 @@ func newRootCommand() *cobra.Command {
 		newBenchPHOLDCommand(), newBenchStormCommand(), newBenchScenarioCommand(), newBenchNodeCommand(),
 		newBenchHaltCommand(), newBenchFirstStageCommand(), newBenchLoadCommand(), newBenchAccuracyCommand()))
 	registerCompletions(root)
+	acceptLongDurations(root)
 	return root
 }

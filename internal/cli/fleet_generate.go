@@ -26,7 +26,8 @@ func (f *recordingFlags) register(command *cobra.Command, defaultFormat string) 
 	flags.StringVar(&f.outputDirectory, "out", "", "fleet directory to write")
 	flags.StringVar(&f.format, "format", defaultFormat, "telemetry format: csv, csv.gz or parquet")
 	flags.StringVar(&f.end, "end", "now", "end of the recording, in RFC 3339 or Unix time")
-	flags.DurationVar(&f.interval, "interval", 30*time.Second, "time between samples, from 10s to 5m")
+	f.interval = 30 * time.Second
+	flags.Var((*prometheusDuration)(&f.interval), "interval", "time between samples, from 10s to 5m")
 	cobra.CheckErr(command.MarkFlagRequired("out"))
 }
 

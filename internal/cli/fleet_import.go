@@ -4,10 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"time"
 
-	"github.com/VictoriaMetrics/metricsql"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -86,28 +84,6 @@ func registerImportFlags(flags *pflag.FlagSet, options *promimport.Options) {
 	flags.IntVar(&options.HostsPerQuery, "hosts-per-query", options.HostsPerQuery, "hosts in one query")
 	flags.IntVar(&options.Concurrency, "concurrency", options.Concurrency, "queries in flight")
 	flags.Var((*prometheusDuration)(&options.QueryTimeout), "query-timeout", "timeout of one query")
-}
-
-// prometheusDuration is a flag in the spelling of Go (7.5s), of PromQL (1d) or of Prometheus's API (7.5).
-type prometheusDuration time.Duration
-
-func (d *prometheusDuration) Type() string { return "duration" }
-
-func (d *prometheusDuration) String() string {
-	if *d == 0 {
-		return "0"
-	}
-	return time.Duration(*d).String()
-}
-
-func (d *prometheusDuration) Set(text string) error {
-	if parsed, err := time.ParseDuration(text); err == nil {
-		*d = prometheusDuration(parsed)
-		return nil
-	}
-	milliseconds, err := metricsql.PositiveDurationValue(text, 0)
-	*d = prometheusDuration(time.Duration(min(milliseconds, math.MaxInt64/int64(time.Millisecond))) * time.Millisecond)
-	return err
 }
 
 func printImportReport(command *cobra.Command, report fleetReport) error {

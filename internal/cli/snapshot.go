@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -64,7 +62,7 @@ func newSnapshotPruneCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "prune", Short: "Delete old snapshots", Long: snapshotPruneHelp, Args: cobra.NoArgs,
 		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, _ []string) (api.SnapshotList, error) {
-			age, err := parseAge(olderThan)
+			age, err := spec.ParseLongDuration(olderThan)
 			if err != nil {
 				return api.SnapshotList{}, spec.Errorf("", 0, "--older-than: %v", err)
 			}
@@ -83,15 +81,6 @@ func newSnapshotPruneCommand() *cobra.Command {
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "delete nothing")
 	_ = command.MarkFlagRequired("older-than")
 	return command
-}
-
-// parseAge parses a duration, or a whole number of days such as 30d.
-func parseAge(text string) (spec.Duration, error) {
-	digits, hasUnit := strings.CutSuffix(text, "d")
-	if dayCount, err := strconv.ParseUint(digits, 10, 16); hasUnit && err == nil {
-		return spec.Duration(dayCount) * 24 * spec.Hour, nil
-	}
-	return spec.ParseDuration(text)
 }
 
 func createSnapshot(ctx context.Context, cluster *client.Client, fleetDirectory string) (createdSnapshot, error) {

@@ -10,11 +10,12 @@ import (
 type Schema map[string]any
 
 var (
-	nameSchema     = Schema{"type": "string", "minLength": 1}
-	countSchema    = Schema{"type": "integer", "minimum": 0}
-	booleanSchema  = Schema{"type": "boolean"}
-	ratioSchema    = Schema{"type": []string{"number", "string"}, "minimum": 0, "pattern": `^[0-9.]+ ?%?$`}
-	durationSchema = Schema{"type": "string", "pattern": `^([0-9.]+(ms|s|m|h))+$`}
+	nameSchema         = Schema{"type": "string", "minLength": 1}
+	countSchema        = Schema{"type": "integer", "minimum": 0}
+	booleanSchema      = Schema{"type": "boolean"}
+	ratioSchema        = Schema{"type": []string{"number", "string"}, "minimum": 0, "pattern": `^[0-9.]+ ?%?$`}
+	durationSchema     = Schema{"type": "string", "pattern": `^([0-9.]+(ms|s|m|h))+$`}
+	longDurationSchema = Schema{"type": "string", "pattern": `^([0-9.]+(ms|s|m|h|d|w|y))+$`}
 )
 
 // BuildSchemas returns the schema of each YAML file by document name.
@@ -28,7 +29,7 @@ func BuildSchemas() map[string]Schema {
 		"scenarios": newObjectSchema(Schema{"scenarios": scenarios}, "scenarios"),
 		"policy": newObjectSchema(Schema{
 			"max_stage_hosts": countSchema, "max_service_percent": ratioSchema, "max_active_hosts": countSchema, "max_error_rate": ratioSchema,
-			"max_snapshot_age": durationSchema, "scenarios": scenarios, "min_bake": durationSchema, "envelope": envelopeSchema,
+			"max_snapshot_age": longDurationSchema, "scenarios": scenarios, "min_bake": longDurationSchema, "envelope": envelopeSchema,
 			"signals": newObjectSchema(Schema{
 				"prometheus": nameSchema, "error_rate": nameSchema, "requests_per_second": nameSchema, "host_label": nameSchema,
 			}, "prometheus"),

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/prometheus/common/model"
 )
 
 // Ratio is a fixed-point number in millionths.
@@ -72,6 +74,15 @@ func ParseDuration(text string) (Duration, error) {
 		return 0, fmt.Errorf("%q is not a whole number of milliseconds", text)
 	}
 	return Duration(parsed.Milliseconds()), nil
+}
+
+// ParseLongDuration is ParseDuration, but also reads the days, weeks and years of PromQL, as in 1d12h. It is not for
+// the values of config keys, which hosts read.
+func ParseLongDuration(text string) (Duration, error) {
+	if parsed, err := model.ParseDuration(text); err == nil {
+		return Duration(time.Duration(parsed).Milliseconds()), nil
+	}
+	return ParseDuration(text)
 }
 
 // Standard converts to a time.Duration.
