@@ -28,12 +28,20 @@ No metric shows an autoscaler's policies. Assuming the defaults would pass the r
 A spare stays one pod of the mean request, because the model has one pool. Sizing it by the largest request would fail every small service's scale-up,
 and a mean of GPUs would leave other nodes no spares. A workload whose own pods have less room than the pool gets `unmodelled.host_limit`.
 
+A service that can preempt another had no spares on full nodes, so its growth failed. Counting that room as free would pass the eviction of a serving workload, so it gives spares beyond the host limit.
+Raising the pool to the room of the smallest workload was rejected by reasoning: larger ones would replace lost hosts with pods that fit nowhere. The import warns about such a workload instead.
+Counting every unlabeled empty node failed three tests, which expect none from a pool that may be another's. Such a node counts if the manifests show that no workload selects nodes.
+
 kube-scheduler's `kube_pod_resource_limit` sums the containers' limits even if some have none. It counts as a pod's own limit only if no such sum explains it.
 
 ## Identity
 
 Owners are known for ReplicaSets, ReplicationControllers and Deployments. Merging by owner alone would join an operator's different components, so only names that differ in a revision suffix merge.
-The name does not depend on which revisions a window has, except for numbered shards. No metric has a StatefulSet's owner, and Deployments without one are named by their users, so those never merge.
+The name does not depend on which revisions a window has, except for numbered shards. No metric has a StatefulSet's owner, and Deployments without one are named by their users, so those keep their names.
+
+Leaving those apart was a wrong guess: after a switch from `web-blue` to `web-green`, the service lacked the load before the switch, and nothing said so. A workload now gets the pods of
+one with the same stem that it has replaced. Renaming both to the stem was rejected, because a manifest's diff names `web-green`. While both colors run, the less loaded one gets `unmodelled.cpu`.
+Calling only permanent workloads shards was wrong too: a shard that was added in the window merged with the first. An update ends the lowest number, and scaling keeps it.
 
 ## Metric names
 

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"cmp"
+	"encoding/json"
 	"maps"
 	"slices"
 	"strings"
@@ -14,6 +15,8 @@ const (
 	autoscalerPrefix     = "hpa."
 	targetPercentField   = autoscalerPrefix + "targetCPUUtilizationPercentage" // of autoscaling/v1
 	autoscalerEnabledKey = "autoscaler.enabled"
+	// behaviorAnnotation holds spec.behavior in the API versions that lack that field.
+	behaviorAnnotation = "autoscaling.alpha.kubernetes.io/behavior"
 )
 
 // HasOnlyCustomMetrics reports whether the manifests have the workload's autoscaler, and it reads neither CPU nor memory.
@@ -21,6 +24,16 @@ func (w *Workload) HasOnlyCustomMetrics() bool {
 	return w.Autoscaler != nil && !slices.ContainsFunc(w.Autoscaler.Metrics, func(metric autoscalingv2.MetricSpec) bool {
 		return getResourceMetric(metric).Name != ""
 	})
+}
+
+// ListScalerKinds returns the kinds of the objects whose scaleTargetRef names the workload.
+func (w *Workload) ListScalerKinds() (kinds []string) {
+	for _, other := range w.neighbors {
+		if getMember[string](other.tree, "spec", "scaleTargetRef", "name") == w.source.Name && mayShareNamespace(other.WorkloadID, w.source.WorkloadID) {
+			kinds = append(kinds, other.kind)
+		}
+	}
+	return kinds
 }
 
 // GetTargetContainer returns the container to which the autoscaler's CPU target refers, or "" for the whole pod.
@@ -43,6 +56,12 @@ func (w *Workload) readAutoscaler(source object) error {
 		TargetPercent *int32 `json:"targetCPUUtilizationPercentage"`
 	}](source)
 	w.Autoscaler = &decoded.HorizontalPodAutoscalerSpec
+	if text := getMember[string](source.tree, "metadata", "annotations", behaviorAnnotation); text != "" && decoded.Behavior == nil {
+		// The API server matches the annotation's names in any letter case, and ignores an invalid one.
+		if json.Unmarshal([]byte(text), &decoded.Behavior) != nil {
+			decoded.Behavior = nil
+		}
+	}
 	if len(decoded.Metrics) == 0 {
 		target := autoscalingv2.MetricTarget{Type: autoscalingv2.UtilizationMetricType, AverageUtilization: cmp.Or(decoded.TargetPercent, new(int32(80)))}
 		decoded.Metrics = []autoscalingv2.MetricSpec{{

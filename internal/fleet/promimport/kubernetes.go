@@ -53,6 +53,8 @@ type cluster struct {
 	workloadsByName map[objectID][]*workload
 	// revisions holds each workload under the IDs that its objects have in the cluster.
 	revisions map[workloadID]*workload
+	// isReplaced has the IDs of revisions whose pods have ended before those of their workload.
+	isReplaced map[workloadID]bool
 	// owners has the zero ID for an object that is known to have no owner.
 	owners map[workloadID]workloadID
 	// endingOwners holds the kinds of the owners of pods that run to completion.

@@ -122,6 +122,9 @@ func (c *cluster) attachAutoscalers() {
 	var unattached []string
 	for _, id := range slices.SortedFunc(maps.Keys(c.autoscalers), func(a, b objectID) int { return cmp.Compare(a.Name, b.Name) }) {
 		source := c.autoscalers[id]
+		if c.isReplaced[source.target] {
+			continue
+		}
 		targets := c.findTargets(source.target, id)
 		if len(targets) != 1 {
 			unattached = append(unattached, id.Namespace+"/"+id.Name)
@@ -188,7 +191,17 @@ func (r *recording) addAutoscalerSettings(w *workload, settings spec.Settings) e
 }
 
 func (w *workload) describeScalingDoubt() string {
+	var kinds []string
+	if w.manifest != nil {
+		kinds = w.manifest.ListScalerKinds()
+	}
+	// The other kinds set the count or an autoscaler's limits by rules of their own.
+	kinds = slices.DeleteFunc(kinds, func(kind string) bool {
+		return kind == "HorizontalPodAutoscaler" || kind == "ScaledObject" && w.maxReplicas > 0
+	})
 	switch {
+	case len(kinds) > 0:
+		return "the manifests have a " + kinds[0] + " that the metrics lack"
 	case w.maxReplicas > 0 || w.scalingDoubt != "":
 		return w.scalingDoubt
 	case w.isKnative:
@@ -239,8 +252,8 @@ func (r *recording) addMetricSettings(w *workload, settings spec.Settings) {
 	}
 }
 
-// addBehaviorSettings imports the tolerance, and reports the rules that the model lacks. No metric shows the policies.
-func (r *recording) addBehaviorSettings(w *workload, settings spec.Settings) error {
+// addBehaviorSettings imports the tolerance and the scale-down window, and reports the rules that the model lacks. No metric shows the policies.
+func (r *recording) addBehaviorSettings(w *workload, settings spec.Settings) (err error) {
 	if w.scalesOnlyByMemory() {
 		return nil
 	}
@@ -269,10 +282,13 @@ func (r *recording) addBehaviorSettings(w *workload, settings spec.Settings) err
 	} else if downTolerance > upTolerance {
 		r.addUnmodelled(w.service, spec.UnmodelledScaleDownKey, "the autoscaler's tolerance is higher for a scale-down than for a scale-up")
 	}
-	if upTolerance == defaultTolerance {
-		return nil
+	if seconds := down.StabilizationWindowSeconds; seconds != nil {
+		err = setMeasurement(settings, "autoscaler.scale_down_window", float64(*seconds))
 	}
-	return setMeasurement(settings, "autoscaler.tolerance", min(upTolerance, 1))
+	if upTolerance == defaultTolerance {
+		return err
+	}
+	return cmp.Or(err, setMeasurement(settings, "autoscaler.tolerance", min(upTolerance, 1)))
 }
 
 // limitsRate reports whether rules may forbid a step of 100% in each decision, where such a step has up to podCount pods.

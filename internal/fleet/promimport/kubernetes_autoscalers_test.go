@@ -31,6 +31,10 @@ func TestAutoscalerIsModelledOrReported(t *testing.T) {
 	}
 	const doubling, onePod = "{type: Percent, value: 100, periodSeconds: 15}", "{type: Pods, value: 1, periodSeconds: 300}"
 	defaults := formatAutoscaler("")
+	withoutAutoscaler := func(s clusterScrape) { s.addPod(newSteadyPod("web-0", "StatefulSet/web", "n1", 2)) }
+	formatScaler := func(kind, target string) string {
+		return formatStatefulSet("web", "") + "{apiVersion: example.com/v1, kind: " + kind + ", metadata: {name: a}, spec: {scaleTargetRef: {name: " + target + "}}}\n---\n"
+	}
 	checkSituations(t, map[string]situation{
 		"default":         {plain, defaults, "true 0.4 0.1 []"},
 		"no-manifest":     {plain, "", "true 0.4 0.1 [scale_up]"},
@@ -42,7 +46,13 @@ func TestAutoscalerIsModelledOrReported(t *testing.T) {
 		"two-tolerances":  {withSeries(web, map[string]float64{cpuTarget: 80, "spec_behavior_scale_up_tolerance": 0.5}), defaults, "true 0.4 0.5 [scale_up]"},
 		"keda": {plain, formatStatefulSet("web", "") + "{apiVersion: keda.sh/v1alpha1, kind: ScaledObject, metadata: {name: web}, spec: {scaleTargetRef: {name: web}, " +
 			"advanced: {horizontalPodAutoscalerConfig: {behavior: {scaleDown: {policies: [" + onePod + "]}}}}}}", "true 0.4 0.1 [scale_down]"},
-		"target-in-cores": {withSeries(web, map[string]float64{"spec_target_metric,metric_name=cpu,metric_target_type=average": 0.6}), defaults, "true 0.3 0.1 [target]"},
+		"behavior-annotation": {plain, `{apiVersion: autoscaling/v1, kind: HorizontalPodAutoscaler, spec: {scaleTargetRef: {name: web}, maxReplicas: 30}, metadata: {annotations:
+  {autoscaling.alpha.kubernetes.io/behavior: '{"ScaleUp": {"Policies": [{"Type": "Pods", "Value": 1, "PeriodSeconds": 300}]}}'}}}`, "true 0.4 0.1 [scale_up]"},
+		"paused-keda":      {withoutAutoscaler, formatScaler("ScaledObject", "web"), "false 0 0.1 [autoscaler]"},
+		"other-scaler":     {withoutAutoscaler, formatScaler("WatermarkPodAutoscaler", "web"), "false 0 0.1 [autoscaler]"},
+		"scheduled-scaler": {plain, formatScaler("CronHorizontalPodAutoscaler", "web") + defaults, "true 0.4 0.1 [autoscaler]"},
+		"unrelated-scaler": {withoutAutoscaler, formatScaler("ScaledObject", "db"), "false 0 0.1 []"},
+		"target-in-cores":  {withSeries(web, map[string]float64{"spec_target_metric,metric_name=cpu,metric_target_type=average": 0.6}), defaults, "true 0.3 0.1 [target]"},
 		"second-metric": {withSeries(web, map[string]float64{cpuTarget: 80, "spec_target_metric,metric_name=queue,metric_target_type=value": 5}),
 			defaults, "true 0.4 0.1 [scale_down]"},
 		"inactive":     {withSeries(web, map[string]float64{cpuTarget: 80, "status_condition,condition=ScalingActive,status=false": 1}), defaults, "true 0.4 0.1 [scale_up]"},
@@ -56,6 +66,17 @@ func TestAutoscalerIsModelledOrReported(t *testing.T) {
 	}, func(fleet *snapshot.Snapshot) string {
 		config, _ := fleet.Config.Resolve("web", spec.Inferred{})
 		return fmt.Sprint(config.Autoscaler.Enabled, config.Autoscaler.TargetCPU, config.Autoscaler.Tolerance, listUnmodelled(fleet, "web"))
+	})
+}
+
+func TestScaledObjectSetsTheScaleDownWindow(t *testing.T) {
+	checkSituations(t, map[string]situation{"keda": {func(s clusterScrape) {
+		s.addPod(newSteadyPod("web-0", "StatefulSet/web", "n1", 2))
+		s.addSeries("kube_horizontalpodautoscaler_spec_max_replicas,horizontalpodautoscaler=web", 30)
+	}, formatStatefulSet("web", "") + "{apiVersion: keda.sh/v1alpha1, kind: ScaledObject, metadata: {name: web}, spec: {scaleTargetRef: {name: web}, " +
+		"advanced: {horizontalPodAutoscalerConfig: {behavior: {scaleDown: {stabilizationWindowSeconds: 30}}}}}}", "30s"},
+	}, func(fleet *snapshot.Snapshot) string {
+		return string(fleet.Config.Imported["web"]["autoscaler.scale_down_window"])
 	})
 }
 

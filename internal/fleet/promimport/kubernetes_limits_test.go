@@ -31,6 +31,17 @@ func TestUseIsRelativeToTheLimitWhereverItIsStated(t *testing.T) {
 		"total-beside-each-cpu": {withPod(2, func(s clusterScrape) { s.addCounter(cpu+app+",cpu=cpu00", 0.5) }), "", "2500 4990 []"},
 		"nested-cgroup":         {withPod(2, func(s clusterScrape) { s.addCounter(cpu+app+",id=/app/init", 0.4) }), "", "2500 4990 []"},
 		"sandbox":               {withPod(2, func(s clusterScrape) { s.addCounter(cpu+",pod=web-0,id=/pod", 0.5) }, cpu), "", "2500 4990 []"},
+		"each-mode": {withPod(2, func(s clusterScrape) {
+			s.addCounter(cpu+app+",mode=user", 0.375)
+			s.addCounter(cpu+app+",mode=system", 0.125)
+		}, cpu), "", "2500 4990 []"},
+		"total-beside-each-mode": {withPod(2, func(s clusterScrape) { s.addCounter(cpu+app+",mode=user", 0.375) }), "", "2500 4990 []"},
+		"each-cpu-and-mode": {withPod(2, func(s clusterScrape) {
+			for index := range 4 {
+				s.addCounter(fmt.Sprintf("%s%s,cpu=cpu%02d,mode=mode%d", cpu, app, index/2, index%2), 0.125)
+			}
+		}, cpu), "", "2500 4990 []"},
+		"unmeasured-container": {withPod(2, func(s clusterScrape) { s.addSeries("kube_pod_container_info,pod=web-0,container=proxy", 1) }), "", "5000 4990 [cpu]"},
 		"pending-resize": {withPod(4, func(s clusterScrape) {
 			s.addSeries("kube_pod_container_status_resource_limits,resource=cpu"+app, 2)
 			s.addSeries("kube_pod_container_status_resource_limits,resource=memory"+app, 500)

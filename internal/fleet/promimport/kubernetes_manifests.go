@@ -101,7 +101,7 @@ func (c *cluster) findPriorityClass(p *scheduledPod) schedulingv1.PriorityClass 
 	}
 	class, isKnown := c.priorityClasses[name]
 	if !isKnown && name != "" && p.priority == nil {
-		c.unknownClasses = append(c.unknownClasses, string(name))
+		c.unknownClasses, p.hasUnknownPriority = append(c.unknownClasses, string(name)), true
 	}
 	return class
 }

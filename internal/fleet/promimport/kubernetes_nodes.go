@@ -71,6 +71,8 @@ type scheduledPod struct {
 	// overhead is that of the runtime, and total is kube-scheduler's own result.
 	overhead, total resources
 	hasEnded        bool
+	// hasUnknownPriority is true if the manifests lack priorityClass, which may be above that of any service.
+	hasUnknownPriority bool
 	// workload is nil unless the pod is a host.
 	workload *workload
 }

@@ -3,21 +3,9 @@ package promimport
 import (
 	"cmp"
 	"maps"
-	"regexp"
 	"slices"
 
 	"github.com/prometheus/common/model"
-)
-
-const hashSuffix = `[0-9a-f]*[0-9][0-9a-f]{5,}|[0-9a-f]{5,}[0-9][0-9a-f]*|[bcdfghjklmnpqrstvwxz2456789]{8,10}`
-
-// The first group of each pattern is a name without its revision.
-var (
-	hashedNamePattern  = regexp.MustCompile(`^(.+)-(` + hashSuffix + `)$`)
-	revisedNamePattern = regexp.MustCompile(`^(.+?)-(` + hashSuffix + `|(v|r|rev|revision)?-?[0-9]+|blue|green)$`)
-	// templateNamePattern matches a ReplicaSet of a Deployment, and a ReplicationController of a DeploymentConfig.
-	templateNamePattern = regexp.MustCompile(`^(.+)-([0-9a-z]*[0-9][0-9a-z]*|[bcdfghjklmnpqrstvwxz]{6,10})$`)
-	knativeNamePattern  = regexp.MustCompile(`^(.+)-[0-9]{5}-deployment$`)
 )
 
 // usualOwnerKinds has the kinds that hold one revision of a pod template, with the kind that usually owns them.
@@ -85,60 +73,6 @@ func (c *cluster) addPod(labels model.Metric) {
 		owner.clusters[string(name)] = true
 	}
 	added.workload, c.pods[podID], owner.pods = owner, append(c.pods[podID], added), append(owner.pods, added)
-}
-
-// findOrigin returns the identity that a workload shares with its other revisions, which is its own if it has none.
-func (c *cluster) findOrigin(w *workload) (origin workloadID, isKnative bool) {
-	owner, hasOwnerSeries := c.owners[w.id]
-	origin = w.id
-	trimName := func(pattern *regexp.Regexp, name string) string { return pattern.ReplaceAllString(name, "$1") }
-	switch {
-	case w.knativeName != "" || w.id.kind == "Deployment" && knativeNamePattern.MatchString(w.id.Name):
-		origin.Name, isKnative = cmp.Or(w.knativeName, trimName(knativeNamePattern, w.id.Name)), true
-	case owner.kind == "Revision":
-		origin.Name, isKnative = trimName(revisedNamePattern, owner.Name), true
-	case usualOwnerKinds[w.id.kind] != "" && !hasOwnerSeries && templateNamePattern.MatchString(w.id.Name):
-		origin.Name, origin.kind = trimName(templateNamePattern, w.id.Name), usualOwnerKinds[w.id.kind]
-	case usualOwnerKinds[w.id.kind] != "" || owner.Name != "" && owner.Name != w.id.Name:
-		origin.Name = trimName(revisedNamePattern, w.id.Name)
-	case owner.Name != "" || !slices.Contains(builtInKinds, w.id.kind):
-		origin.Name = trimName(hashedNamePattern, w.id.Name)
-	}
-	return origin, isKnative
-}
-
-// builtInKinds are the workloads that usually have the name of their manifest.
-var builtInKinds = []model.LabelValue{"Deployment", "StatefulSet", "DaemonSet", "ReplicaSet", "ReplicationController", "Rollout", "DeploymentConfig"}
-
-// mergeRevisions makes one workload of those that have one origin, and indexes the workloads. It needs the pods' readiness.
-func (c *cluster) mergeRevisions() {
-	members, permanentCounts := c.listWorkloads(), map[workloadID]int{}
-	for _, member := range members {
-		if member.findLastSample() == c.server.window.SampleCount-1 && slices.ContainsFunc(member.pods, func(p *pod) bool { return p.isReady[0] == 1 }) {
-			origin, _ := c.findOrigin(member)
-			permanentCounts[origin]++
-		}
-	}
-	c.revisions, c.workloads = map[workloadID]*workload{}, map[workloadID]*workload{}
-	for _, member := range members {
-		id := member.id
-		origin, isKnative := c.findOrigin(member)
-		// Workloads that run side by side throughout are shards, unless they are known to be revisions.
-		if isKnown := isKnative || origin.kind != id.kind; isKnown || permanentCounts[origin] < 2 {
-			member.id, member.isKnative, member.hasReplicaSets = origin, isKnative, member.hasReplicaSets || isKnown
-		}
-		merged := cmp.Or(c.workloads[member.id], member)
-		c.workloads[member.id], c.revisions[id] = merged, merged
-		if merged == member {
-			c.workloadsByName[member.id.objectID] = append(c.workloadsByName[member.id.objectID], member)
-			continue
-		}
-		for _, moved := range member.pods {
-			moved.workload = merged
-		}
-		maps.Copy(merged.clusters, member.clusters)
-		merged.pods = append(merged.pods, member.pods...)
-	}
 }
 
 // listWorkloads returns the workloads in a constant order.

@@ -17,6 +17,13 @@ func formatNodeLabel(name string) model.LabelName {
 	return "label_" + model.LabelName(formatResourceName(model.LabelValue(name)))
 }
 
+// selectsNodes reports whether the workload's manifest or pods require labels of a node.
+func (s *scheduler) selectsNodes(w *workload) bool {
+	stated := w.getStatedPod()
+	return len(stated.NodeSelector)+len(s.demands[w].nodeSelector) > 0 ||
+		stated.Affinity != nil && stated.Affinity.NodeAffinity != nil && stated.Affinity.NodeAffinity.RequiredDuringSchedulingIgnoredDuringExecution != nil
+}
+
 // listEligibleNodes returns the nodes that may take a pod of the workload. The exporter omits most labels of a node, so a
 // workload that selects nodes gets those of the pools in which it has run.
 func (s *scheduler) listEligibleNodes(w *workload) []*usableNode {
@@ -26,8 +33,7 @@ func (s *scheduler) listEligibleNodes(w *workload) []*usableNode {
 		required[formatNodeLabel(name)] = model.LabelValue(value)
 	}
 	maps.Copy(required, s.demands[w].nodeSelector)
-	selectsNodes := len(required) > 0 ||
-		stated.Affinity != nil && stated.Affinity.NodeAffinity != nil && stated.Affinity.NodeAffinity.RequiredDuringSchedulingIgnoredDuringExecution != nil
+	selectsNodes := s.selectsNodes(w)
 	for host := range s.demands[w].podCounts {
 		isOwnPool[host.describePool()] = true
 	}
@@ -98,11 +104,11 @@ func (r spreadRule) countFurtherPods(podCounts, fittingCounts map[*node]int64) (
 	return count
 }
 
-// countFurtherPods returns how many more pods of the workload nodes can hold.
+// countFurtherPods returns how many more pods of the workload nodes can hold without preempting a service.
 func (s *scheduler) countFurtherPods(w *workload, nodes []*usableNode) (count int64) {
 	own, fittingCounts := s.demands[w], map[*node]int64{}
 	for _, candidate := range nodes {
-		fittingCounts[candidate.node] = countFitting(candidate.computeFree(own.preemptionPriority), own.request, 1, isBasicResource)
+		fittingCounts[candidate.node] = countFitting(candidate.computeFree(min(own.preemptionPriority, s.sparePriority)), own.request, 1, isBasicResource)
 		count += fittingCounts[candidate.node]
 	}
 	for _, rule := range w.listSpreadRules() {

@@ -39,10 +39,15 @@ const (
 	maxCPUDelay = 7 * time.Minute
 )
 
-// buildCPUQuery returns a query for the cores that each selected cgroup uses. cAdvisor reports a total, or else each CPU.
+// buildCPUQuery returns a query for the cores that each selected cgroup uses. An exporter reports a total, or else each
+// mode or CPU. Series that differ in any other label come from several scrapes of the cgroup.
 func buildCPUQuery(matchers string) string {
-	const labels, format = "namespace, pod, container, id", `irate(container_cpu_usage_seconds_total{%s,cpu%s"total|",$selector}[5m])`
-	return fmt.Sprintf("max by (%s) (%s) or sum by (%[1]s) (max by (%[1]s, cpu) (%[3]s))", labels, fmt.Sprintf(format, matchers, "=~"), fmt.Sprintf(format, matchers, "!~"))
+	const format = `max by (namespace, pod, container, id) (sum without (cpu, mode) (irate(container_cpu_usage_seconds_total{%s,cpu%s"total|",mode%s"total|",$selector}[5m])))`
+	var alternatives []string
+	for _, operators := range [][2]string{{"=~", "=~"}, {"=~", "!~"}, {"!~", "=~"}, {"!~", "!~"}} {
+		alternatives = append(alternatives, fmt.Sprintf(format, matchers, operators[0], operators[1]))
+	}
+	return strings.Join(alternatives, " or ")
 }
 
 func (c *cluster) listPodNames() (names model.LabelValues) {
@@ -303,6 +308,24 @@ func (p *pod) computeUseAtLimits(limits amounts) float64 {
 		}
 	}
 	return capacity
+}
+
+// lacksContainerCPU reports whether a container of the newest pod has no CPU series in any pod, although another has one.
+func (w *workload) lacksContainerCPU() bool {
+	return len(w.containerUse) > 0 &&
+		slices.ContainsFunc(slices.Collect(maps.Keys(w.size.newest.cpuLimits)), func(name model.LabelValue) bool { return w.containerUse[name] == nil })
+}
+
+// computePeakUse returns the highest CPU of all pods together, in microcores.
+func (w *workload) computePeakUse() (peak int64) {
+	totals := map[int]int64{}
+	for _, uses := range w.containerUse {
+		for sample, use := range uses {
+			totals[sample] += use.microcores
+			peak = max(peak, totals[sample])
+		}
+	}
+	return peak
 }
 
 // podSize is the CPU of a workload's pods, in cores.

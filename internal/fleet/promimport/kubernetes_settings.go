@@ -27,7 +27,7 @@ func (r *recording) addClusterSettings(c *cluster) (err error) {
 	}
 	scheduler := newScheduler(c, r.fleet)
 	scheduler.addSpares(r.fleet)
-	r.server.warnAboutNames("priority classes that are taken for 0, because --manifests lacks them", c.unknownClasses)
+	r.server.warnAboutNames("priority classes that --manifests lacks, whose pods count as priority 0 but are never preempted", c.unknownClasses)
 	for _, source := range c.listWorkloads() {
 		if _, isRecorded := r.fleet.FindService(source.service); !isRecorded {
 			continue
@@ -39,6 +39,9 @@ func (r *recording) addClusterSettings(c *cluster) (err error) {
 		}
 		r.addPodSettings(c, source, settings)
 		scheduler.addPlacementSettings(source, settings, len(r.fleet.Spares))
+		if scheduler.lacksSpares(source, len(r.fleet.Spares)) {
+			r.addWarnedService("services that have more room on the nodes than the spares of the mean pod give them (see --spare-percent)", source.service)
+		}
 		err = cmp.Or(err, r.addStartSettings(source, settings, provisionSeconds), r.addAutoscalerSettings(source, settings))
 		r.settings.addSettings(source.service, settings)
 	}
@@ -83,6 +86,13 @@ func (r *recording) addPodSettings(c *cluster, w *workload, settings spec.Settin
 	}
 	if ratio := formatRatio(w.size.capacity / newest.computeSaturatingUse(isSidecar)); ratio != "0" {
 		settings[spec.SidecarRatioKey] = ratio
+	}
+	if w.lacksContainerCPU() {
+		r.addUnmodelled(w.service, spec.UnmodelledCPUKey, "a container has no CPU series")
+	}
+	const colorLoadTolerance = 1.25
+	if other := c.findOtherColor(w); other != nil && float64(other.computePeakUse()) > colorLoadTolerance*float64(w.computePeakUse()) {
+		r.addUnmodelled(w.service, spec.UnmodelledCPUKey, "the other workload of a blue/green pair has had more load")
 	}
 	if _, isLimited := newest.sumLimits("cpu"); !isLimited && c.limitRanges[w.id.Namespace].cores > 0 {
 		r.addUnmodelled(w.service, spec.UnmodelledNewHostsKey, "a LimitRange gives new pods a CPU limit that the running ones lack")

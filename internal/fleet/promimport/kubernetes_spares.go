@@ -25,10 +25,12 @@ var conditionTaintPattern = regexp.MustCompile(`^(node\.(cloudprovider\.)?kubern
 // scheduler computes how many more pods the nodes can hold at the end of the window.
 type scheduler struct {
 	*cluster
-	// usableNodes accept pods, and are of the pools in which the fleet has had some.
+	// usableNodes accept pods, and are of the pools in which the fleet has had some, unless no workload selects nodes.
 	usableNodes []*usableNode
 	// demands has the workloads whose count of pods can change.
 	demands map[*workload]*demand
+	// sparePriority is the lowest priority of a service. Only the pods below it yield without harm.
+	sparePriority int
 }
 
 type usableNode struct {
@@ -78,6 +80,10 @@ func newScheduler(c *cluster, fleet *snapshot.Fleet) *scheduler {
 		}
 	}
 	s.addUsableNodes(fleet)
+	s.sparePriority = math.MaxInt
+	for _, source := range s.listSpareTakers() {
+		s.sparePriority = min(s.sparePriority, s.demands[source].priority)
+	}
 	return s
 }
 
@@ -100,16 +106,25 @@ func (s *scheduler) addUsableNodes(fleet *snapshot.Fleet) {
 	for used, zone := range zonesByNode {
 		zonesByLabel[used.labels[zoneLabel]], isUsedPool[used.describePool()] = max(zone, zonesByLabel[used.labels[zoneLabel]]), true
 	}
-	delete(zonesByLabel, "")
-	for _, candidate := range s.nodes {
+	acceptsAnyNode := !slices.ContainsFunc(s.listSpareTakers(), func(w *workload) bool {
+		return w.id.Namespace != "kube-system" && (w.manifest == nil || !w.manifest.HasPods() || s.selectsNodes(w))
+	})
+	if !acceptsAnyNode || len(fleet.Zones) > 1 {
+		delete(zonesByLabel, "")
+	}
+	var omittedNames []string
+	for name, candidate := range s.nodes {
 		zone, isUsable := zonesByNode[candidate]
-		if !isUsable && isUsedPool[candidate.describePool()] {
+		if !isUsable && (acceptsAnyNode || isUsedPool[candidate.describePool()]) {
 			zone, isUsable = zonesByLabel[candidate.labels[zoneLabel]]
 		}
 		if isUsable && candidate.acceptsPods() {
 			s.usableNodes = append(s.usableNodes, &usableNode{candidate, zone, candidate.describePool(), map[int]resources{}})
+		} else if candidate.acceptsPods() && len(candidate.taints) == 0 {
+			omittedNames = append(omittedNames, string(name))
 		}
 	}
+	s.server.warnAboutNames("nodes that give no spares, because the fleet has had no pod in their pool or zone (see --manifests)", omittedNames)
 }
 
 // computeFree returns what remains of the node once the pods below priority are preempted.
@@ -117,8 +132,9 @@ func (n *usableNode) computeFree(priority int) resources {
 	if n.freeByPriority[priority] == nil {
 		free := maps.Clone(n.allocatable)
 		for _, scheduled := range n.pods {
+			isPreempted := *scheduled.priority < priority && (!scheduled.hasUnknownPriority || priority == math.MaxInt)
 			// A DaemonSet's pod would return at once.
-			if *scheduled.priority >= priority || scheduled.workload != nil && scheduled.workload.id.kind == "DaemonSet" {
+			if !isPreempted || scheduled.workload != nil && scheduled.workload.id.kind == "DaemonSet" {
 				free.addResources(scheduled.total, -1)
 			}
 		}
@@ -174,11 +190,11 @@ func (s *scheduler) listToleratedTaints(w *workload) map[taint]bool {
 // addSpares adds a spare for each further pod of the mean request that the nodes could hold. Any service can take a
 // spare, so a node counts only if all tolerate its taints, except the cluster's own and those whose nodes are all gone.
 func (s *scheduler) addSpares(fleet *snapshot.Fleet) {
-	takers, total, podCount, priority := s.listSpareTakers(), resources{}, int64(0), math.MaxInt
+	takers, total, podCount := s.listSpareTakers(), resources{}, int64(0)
 	var tolerations []map[taint]bool
 	for _, source := range takers {
 		total.addResources(s.demands[source].request, int64(len(source.pods)))
-		podCount, priority = podCount+int64(len(source.pods)), min(priority, s.demands[source].priority)
+		podCount += int64(len(source.pods))
 		hasKnownNode := slices.ContainsFunc(source.pods, func(member *pod) bool { return s.findOrAddNode(member.node).acceptsPods() })
 		if source.id.kind != "DaemonSet" && source.id.Namespace != "kube-system" && hasKnownNode {
 			tolerations = append(tolerations, s.listToleratedTaints(source))
@@ -199,11 +215,48 @@ func (s *scheduler) addSpares(fleet *snapshot.Fleet) {
 		if index := slices.IndexFunc(candidate.taints, isUntolerated); index >= 0 {
 			untoleratedKeys = append(untoleratedKeys, string(candidate.taints[index].key))
 		} else {
-			spareCounts[candidate.zone] += int(countFitting(candidate.computeFree(priority), total, podCount, isBasicResource))
+			spareCounts[candidate.zone] += int(countFitting(candidate.computeFree(s.sparePriority), total, podCount, isBasicResource))
+		}
+	}
+	for _, source := range takers {
+		if s.demands[source].preemptionPriority > s.sparePriority && source.id.Namespace != "kube-system" {
+			s.addPreemptedRoom(source, spareCounts)
 		}
 	}
 	s.server.warnAboutNames("taints whose nodes give no spares, because some workloads may not tolerate them (see --selector)", untoleratedKeys)
 	for zone, count := range spareCounts {
 		addZoneSpares(fleet, zone, min(count, len(s.pods)*maxSparePercent/100/len(spareCounts)), "free-capacity")
 	}
+}
+
+// countExpectedGrowth returns how many more pods the workload may need: up to its autoscaler's maximum, or else as many as it has.
+func (w *workload) countExpectedGrowth() int {
+	if w.maxReplicas > 0 {
+		return int(w.maxReplicas) - len(w.currentPods)
+	}
+	return len(w.currentPods)
+}
+
+// addPreemptedRoom raises spareCounts, by zone, until the workload can grow as far as preempting other services allows.
+// Rehearsals lack the harm to those, so each service's unmodelled.host_limit excludes this room.
+func (s *scheduler) addPreemptedRoom(w *workload, spareCounts []int) {
+	own, rooms, gainedCount := s.demands[w], make([]int, len(spareCounts)), int64(0)
+	for _, candidate := range s.listEligibleNodes(w) {
+		count := countFitting(candidate.computeFree(own.preemptionPriority), own.request, 1, isBasicResource)
+		gainedCount += count - countFitting(candidate.computeFree(s.sparePriority), own.request, 1, isBasicResource)
+		rooms[candidate.zone] += int(count)
+	}
+	if gainedCount == 0 {
+		return
+	}
+	share := (w.countExpectedGrowth() + len(rooms) - 1) / len(rooms)
+	for zone, room := range rooms {
+		spareCounts[zone] = max(spareCounts[zone], min(room, share))
+	}
+}
+
+// lacksSpares reports whether spareCount limits the workload's expected growth sooner than the nodes do.
+func (s *scheduler) lacksSpares(w *workload, spareCount int) bool {
+	return s.server.options.SparePercent == 0 && w.id.kind != "DaemonSet" && w.id.Namespace != "kube-system" &&
+		spareCount < w.countExpectedGrowth() && int64(spareCount) < s.countFurtherPods(w, s.listEligibleNodes(w))
 }

@@ -9,6 +9,10 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
+func formatClass(name, fields string) string {
+	return "{apiVersion: scheduling.k8s.io/v1, kind: PriorityClass, metadata: {name: " + name + "}, " + fields + "}\n---\n"
+}
+
 func TestSparesRespectEveryLimitOfANode(t *testing.T) {
 	// The pods of web and db request one core each of the node's eight.
 	withSeries := func(series map[string]float64) func(clusterScrape) {
@@ -34,9 +38,6 @@ func TestSparesRespectEveryLimitOfANode(t *testing.T) {
 	withPlaceholder := func(s clusterScrape) {
 		withSeries(nil)(s)
 		s.addPod(testPod{"", "pause-0", "StatefulSet/pause", "n1", 0.0001, 1, -10, 999, -1})
-	}
-	formatClass := func(name, fields string) string {
-		return "{apiVersion: scheduling.k8s.io/v1, kind: PriorityClass, metadata: {name: " + name + "}, " + fields + "}\n---\n"
 	}
 	placeholder := formatStatefulSet("pause", "priorityClassName: low") + formatClass("low", "value: -10")
 	checkSituations(t, map[string]situation{
@@ -65,6 +66,19 @@ func TestSparesRespectEveryLimitOfANode(t *testing.T) {
 		"placeholder":    {withPlaceholder, placeholder, "6 spares, limit none, 7 cores"},
 		"no-preemption": {withPlaceholder, placeholder + formatStatefulSet("web", "priorityClassName: polite") + formatClass("polite", "value: 5, preemptionPolicy: Never"),
 			"6 spares, limit 6, 6 cores"},
+		"unknown-priority": {withSeries(map[string]float64{"kube_pod_info,pod=batch,node=n1,priority_class=unlisted": 1, request + "cpu,pod=batch": 6}),
+			formatStatefulSet("web", "") + formatClass("usual", "value: 5, globalDefault: true"), "0 spares, limit none, 1 cores"},
+		"preempted-service": {withSeries(map[string]float64{"kube_pod_overhead_cpu_cores,pod=db-0": 6}),
+			formatStatefulSet("web", "priorityClassName: high") + formatClass("high", "value: 5"), "1 spares, limit 1, 8 cores"},
+		"no-zone-labels": {func(s clusterScrape) {
+			s.addPod(newSteadyPod("web-0", "StatefulSet/web", "n1", 1))
+			s.addSeries(allocatable+"cpu", 8)
+			s.addSeries("kube_node_status_allocatable,node=n2,resource=cpu", 2)
+		}, formatStatefulSet("web", ""), "9 spares, limit none, 8 cores"},
+		"any-pool": {withSeries(map[string]float64{"kube_node_labels,node=n2" + zone: 1, "kube_node_status_allocatable,node=n2,resource=cpu": 4}),
+			formatStatefulSet("web", "") + formatStatefulSet("db", ""), "10 spares, limit none, 7 cores"},
+		"selected-pool": {withSeries(map[string]float64{"kube_node_labels,node=n2" + zone: 1, "kube_node_status_allocatable,node=n2,resource=cpu": 4}),
+			formatStatefulSet("web", "") + formatStatefulSet("db", "nodeSelector: {pool: a}"), "6 spares, limit none, 7 cores"},
 		"priority-in-scheduler": {withSeries(map[string]float64{"kube_pod_info,pod=batch,node=n1": 1, "kube_pod_resource_request,pod=batch,resource=cpu,priority=-1": 6}),
 			"", "6 spares, limit none, 7 cores"},
 	}, func(fleet *snapshot.Snapshot) string {

@@ -23,7 +23,9 @@ func formatPredecessorName(name string, index int) string { return fmt.Sprintf("
 // Prometheus is down it writes no staleness markers, so its queries repeat the last values for minutes.
 func (t *hostTable) fetchStaleSamples(ctx context.Context, selector string, hosts model.LabelValues) error {
 	scrapeTimes := map[int]float64{} // in Unix seconds, by sample
-	query := &rangeQuery{flag: "the scrape times of " + selector, expression: "max(timestamp(" + selector + "))", addSeries: func(stream *model.SampleStream) error {
+	// The line break ends a final comment of selector.
+	expression := "max(timestamp(" + selector + "\n))"
+	query := &rangeQuery{flag: "the scrape times of " + selector, expression: expression, addSeries: func(stream *model.SampleStream) error {
 		for sample, seconds := range t.server.listFiniteValues(stream) {
 			scrapeTimes[sample] = max(scrapeTimes[sample], seconds)
 		}

@@ -197,8 +197,14 @@ func (m *requestMetrics) buildServiceQueries() ServiceQueries {
 	}
 	// VictoriaMetrics has its own label for a bucket.
 	buckets := sumRates("le, vmrange, ", func(r calleeReport) []string { return []string{r.durations} })
+	// A native histogram has the name without _bucket. max drops those, and duplicates of replicas do not alter a quantile.
+	var natives []string
+	for _, report := range m.calleeReports {
+		natives = append(natives, fmt.Sprintf("sum by (%s) (rate(%s$selector}[5m]))", callGroup, strings.Replace(report.durations, "_bucket{", "{", 1)))
+	}
+	native := fmt.Sprintf("sum by (%s) (%s)", m.serviceGroup, strings.Join(natives, " or "))
 	buildQuantile := func(quantile float64) string {
-		return fmt.Sprintf("%v * histogram_quantile(%v, %s)", m.secondsPerUnit, quantile, buckets)
+		return fmt.Sprintf("%v * (histogram_quantile(%v, %s) >= 0 or histogram_quantile(%[2]v, %[4]s))", m.secondsPerUnit, quantile, buckets, native)
 	}
 	rate := sumRates("", func(r calleeReport) []string { return []string{r.requests} })
 	// A counter of failures may be new, and rate then extrapolates it further than that of all requests.

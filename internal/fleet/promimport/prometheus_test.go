@@ -121,9 +121,27 @@ func appendSample(request []byte, labels string, valueBits uint64, sampleTime ti
 		name, value, _ := strings.Cut(label, "=")
 		series = appendField(series, 1, appendField(appendField(nil, 1, []byte(name)), 2, []byte(strings.Trim(value, `"`))))
 	}
+	if strings.Contains(labels+",", "="+nativeHistogramName+",") {
+		return appendField(request, 1, appendField(series, 4, encodeHistogram(uint64(math.Float64frombits(valueBits)), sampleTime)))
+	}
 	sample := protowire.AppendFixed64(protowire.AppendTag(nil, 1, protowire.Fixed64Type), valueBits)
 	sample = protowire.AppendVarint(protowire.AppendTag(sample, 2, protowire.VarintType), uint64(sampleTime.UnixMilli()))
 	return appendField(request, 1, appendField(series, 2, sample))
+}
+
+// nativeHistogramName is the metric whose samples become native histograms.
+const nativeHistogramName = "istio_request_duration_milliseconds"
+
+// encodeHistogram returns a prometheus.Histogram whose only bucket, from 31.9 to 32, has count observations.
+func encodeHistogram(count uint64, sampleTime time.Time) []byte {
+	appendVarint := func(message []byte, number protowire.Number, value uint64) []byte {
+		return protowire.AppendVarint(protowire.AppendTag(message, number, protowire.VarintType), value)
+	}
+	const countField, schemaField, spansField, deltasField, timestampField, schema = 1, 4, 11, 12, 15, 8
+	span := appendVarint(appendVarint(nil, 1, protowire.EncodeZigZag(5<<schema)), 2, 1)
+	message := appendVarint(appendVarint(nil, countField, count), schemaField, protowire.EncodeZigZag(schema))
+	message = protowire.AppendBytes(protowire.AppendTag(message, spansField, protowire.BytesType), span)
+	return appendVarint(appendVarint(message, deltasField, protowire.EncodeZigZag(int64(count))), timestampField, uint64(sampleTime.UnixMilli()))
 }
 
 func writeTestFile(t *testing.T, directory, name, content string) string {
@@ -174,7 +192,7 @@ func startEmptyPrometheus(t *testing.T) string {
 	testsupport.RequireNoError(t, listener.Close())
 	process := exec.CommandContext(t.Context(), "prometheus", "--web.listen-address", address, "--query.max-samples", "5000",
 		"--storage.tsdb.path", filepath.Join(directory, "data"), "--storage.tsdb.retention.time", "100y", "--web.enable-remote-write-receiver",
-		"--config.file", writeTestFile(t, directory, "prometheus.yml", ""),
+		"--enable-feature", "native-histograms", "--config.file", writeTestFile(t, directory, "prometheus.yml", ""),
 		"--web.config.file", writeTestFile(t, directory, "web.yml", "basic_auth_users: {twin: '"+testPasswordHash+"'}"))
 	var log bytes.Buffer
 	process.Stderr = &log

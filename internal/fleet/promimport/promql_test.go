@@ -48,6 +48,7 @@ func TestTimeoutsAndSelectorsInAnySpelling(t *testing.T) {
 	} {
 		testsupport.RequireValue(runImport(t, address, func(o *Options) { o.Selector, o.QueryTimeout = selector, timeout }))
 	}
+	testsupport.RequireValue(runImport(t, address, func(o *Options) { o.UpQuery += " # a comment" }))
 	for _, selector := range []string{"service=web", `service="web"} or up{job="a"`, `service="a" or service="b"`} {
 		if _, err := runImport(t, address, func(o *Options) { o.Selector = selector }); !strings.Contains(fmt.Sprint(err), "expected label matchers") {
 			t.Errorf("--selector %s: got error %v", selector, err)
