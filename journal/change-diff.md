@@ -60,10 +60,15 @@ The target of a tenth holds for edits, but not for commits, and not in five of t
 lowers the mean. If edits of the files' other objects count too, 20% of the held-out commits need an approval. 40 edits are errors (41 with the old
 rule), most of them for a file that has `env` twice with different values.
 
+A tester's 330 hand-written edits then found that context in other files, heap sizes, references to config data and deletions in patches passed.
+On a new sample of the same repositories (6,479 edits in 1,107 commits), the rules for those changed the approvals from 488 to 487, or 7.5%.
+
 ### Options
 
 | Option | Decision |
 |---|---|
+| Cover any plain label that no selector in the diff reads | Tried, and wrong: the Service is usually in another file. An existing label now needs a descriptive name, and the import lists the selected ones. |
+| Compare resources with an imported LimitRange's bounds | Rejected. A change holds factors, and not each container's values, so any edit of resources under imported bounds needs an approval. |
 | Cover `securityContext`, service accounts, probe handlers, placement and added containers, which cause most approvals | Rejected. A staged push would notice many such faults, but the envelope bounds none, and the cluster does not follow twin's stages. |
 | Cover `image` and `env` at any path of any object | Rejected. `image` can be that of nodes, and `env` a label in a selector. |
 | A plain annotation is one that ends in `-name`, `-version` or `-hash` | Tried, and wrong: it ignored a load balancer's name and a proxy's HTTP version. |

@@ -54,14 +54,18 @@ var (
 	// chartMarkPattern matches the usual names under which a chart takes the count, size, placement and probes of pods.
 	chartMarkPattern = regexp.MustCompile(`(^|\.)(\w*[rR]eplicaCount|(min|max)Replicas|resources\.(limits|requests)|resourcesPreset|autoscaling\.enabled|` +
 		`nodeSelector|tolerations|(node|pod|podAnti)Affinity|topologySpreadConstraints|podDisruptionBudget|(liveness|readiness|startup)Probe)(\.|$)`)
-	chartImagePattern = regexp.MustCompile(`(^|\.)(image\.(repository|tag|pullPolicy)|deploy(ment)?\.replicas|ingress\.enabled|podAnnotations|fullnameOverride)(\.|$)`)
+	chartImagePattern = regexp.MustCompile(`(^|\.)(image\.(repository|tag|pullPolicy)|(deploy|deployment|spec)\.replicas|` +
+		`ingress\.(enabled|className|hosts|annotations)|pod(Annotations|Labels|SecurityContext)|(full)?nameOverride|imagePull(Policy|Secrets)|extraEnv\w*|` +
+		`serviceAccount\.create|persistence\.storageClass|terminationGracePeriodSeconds)(\.|$)`)
 )
 
 // isChartValues reports whether the file, whose fields are in content, is the input of a tool that renders objects. A pipeline's copy may have any name.
 func (f file) isChartValues(content *Workload) bool {
-	return chartFilePattern.MatchString(filepath.Base(f.path)) || strings.HasPrefix(getMember[string](f.getFirstTree(), "apiVersion"), "kustomize.config.k8s.io/") ||
+	return chartFilePattern.MatchString(filepath.Base(f.path)) || filepath.Base(filepath.Dir(f.path)) == "values" ||
+		strings.HasPrefix(getMember[string](f.getFirstTree(), "apiVersion"), "kustomize.config.k8s.io/") ||
 		slices.ContainsFunc(slices.Collect(maps.Keys(content.fields)), func(name string) bool {
-			return chartMarkPattern.MatchString(name) || chartImagePattern.MatchString(name)
+			section, isCount := strings.CutSuffix(name, ".replicas")
+			return chartMarkPattern.MatchString(name) || chartImagePattern.MatchString(name) || isCount && hasTree(content.fields, section+".image")
 		})
 }
 

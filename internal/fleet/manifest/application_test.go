@@ -38,7 +38,7 @@ func TestDiffOfAnApplicationFileReproducesItOrFails(t *testing.T) {
 func TestDiffKeepsALabelThatExtendsARemovedOne(t *testing.T) {
 	labelled := strings.Replace(testDeployment, "template:", "template:\n    metadata: {labels: {app: a, app.example/name: b}}", 1)
 	assertDiffsContain(t, []diffCase{{labelled, strings.Replace(labelled, "app: a, ", "", 1),
-		`"set":{"pod.metadata.labels.app.example/name":"b"},"unset":["pod.metadata.labels.app"]`}})
+		`"set":{"pod.metadata.labels.app.example/name":"b","pod.unmodelled_fields":"pod.metadata.labels.app"},"unset":["pod.metadata.labels.app"]`}})
 }
 
 func TestNumberThatIsTextInYAML11IsKeptOrRefused(t *testing.T) {

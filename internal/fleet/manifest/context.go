@@ -2,8 +2,12 @@ package manifest
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 
+	autoscalingv2 "k8s.io/api/autoscaling/v2"
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/api/equality"
 
@@ -36,7 +40,33 @@ func (w *Workload) findRunningID(id WorkloadID) WorkloadID {
 }
 
 // addContextSettings adds what the verdict needs for a diff of a file that lacks the workload's other objects.
-func (w *Workload) addContextSettings() {
+func (w *Workload) addContextSettings(selected labelSet) {
+	var labelNames []string
+	for name, value := range getMember[map[string]any](w.source.getTemplate(), "metadata", "labels") {
+		if selected.contains(name, value) {
+			labelNames = append(labelNames, name)
+		}
+	}
+	if slices.Sort(labelNames); len(labelNames) > 0 {
+		w.Settings[spec.SelectedLabelsKey] = spec.EncodeValue(strings.Join(labelNames, " "))
+	}
+	if w.hasPods && len(w.listNeighbors("ResourceQuota")) > 0 {
+		w.Settings[spec.QuotaKey] = "true"
+	}
+	for _, source := range w.listNeighbors("LimitRange") {
+		limitRange, _ := decodeSpec[corev1.LimitRangeSpec](source)
+		for _, item := range limitRange.Limits {
+			if item.Type == corev1.LimitTypePersistentVolumeClaim || !w.hasPods {
+				continue
+			}
+			if w.Settings[spec.DefaultedKey] = "true"; len(item.Min)+len(item.Max)+len(item.MaxLimitRequestRatio) > 0 {
+				w.Settings[spec.BoundedKey] = "true"
+			}
+		}
+	}
+	if w.hasPods && w.stopsMoreThanAStage() {
+		w.Settings[spec.BulkUpdateKey] = "true"
+	}
 	if slices.Contains(w.utilizedResources, corev1.ResourceMemory) {
 		w.Settings[spec.MemoryTargetKey] = "true"
 	}
@@ -46,6 +76,42 @@ func (w *Workload) addContextSettings() {
 	if w.isCountReset() {
 		w.Settings[spec.ManifestReplicasKey] = formatNumber(w.replicas)
 	}
+}
+
+// scalesByCustomMetrics reports whether an autoscaler may read what monitors and rules record.
+func (w *Workload) scalesByCustomMetrics() bool {
+	return len(w.listControllers("ScaledObject")) > 0 || w.Autoscaler != nil &&
+		slices.ContainsFunc(w.Autoscaler.Metrics, func(metric autoscalingv2.MetricSpec) bool { return getResourceMetric(metric).Name == "" })
+}
+
+// readScaledObjects records KEDA's target for memory. The import has its CPU target, from the autoscaler that KEDA creates.
+func (w *Workload) readScaledObjects() {
+	for _, source := range w.listControllers("ScaledObject") {
+		if slices.ContainsFunc(getMember[[]any](source.tree, "spec", "triggers"), func(trigger any) bool {
+			return getMember[string](trigger, "type") == "memory" && getMember[string](trigger, "metricType") != string(autoscalingv2.AverageValueMetricType)
+		}) {
+			w.utilizedResources = append(w.utilizedResources, corev1.ResourceMemory)
+		}
+	}
+}
+
+// strategyTypePattern's group is the prefix of the fields of a chart's workload, or of one of another kind.
+var strategyTypePattern = regexp.MustCompile(`^(.*\.|)(strategy|updateStrategy|deploymentStrategy)(\.type)?$`)
+
+// recreatesUntranslatedPods reports whether the difference edits a workload that is not translated, and whose update stops several pods together.
+func (d *difference) recreatesUntranslatedPods(after *Workload) bool {
+	for name, value := range after.fields {
+		if text, _ := value.(string); text != "Recreate" || after.sources[name].object == nil || after.sources[name].isWorkload() {
+			continue
+		}
+		if match := strategyTypePattern.FindStringSubmatch(name); match != nil {
+			count, _ := strconv.Atoi(cmp.Or(formatScalar(after.fields[match[1]+"replicas"]), formatScalar(after.fields[match[1]+"replicaCount"])))
+			if count > 1 && slices.ContainsFunc(d.ListKeys(), func(key string) bool { return strings.HasPrefix(key, match[1]) }) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // isCountReset reports whether an apply overwrites the count of an autoscaler. A controller's copy keeps its count.
@@ -135,13 +201,11 @@ func (d *difference) addContext(before, after *Workload) []string {
 	}
 	for _, current := range after.containers {
 		previous := before.findContainer(current.prefix)
-		for _, name := range after.utilizedResources {
-			addName(!current.isInit && previous.getRequest(name) != current.getRequest(name), current.prefix+"resources.requests."+string(name)+", to which the autoscaler's target refers")
-		}
+		names = append(names, listResourceConflicts(before, after, current)...)
 		// An update then does not wait for the start.
 		addName(previous.gatesReadiness() && !current.gatesReadiness() && (current.prefix == "" || !after.isMainStated), "the missing "+current.prefix+"readinessProbe")
 	}
-	addName(after.stopsMoreThanAStage() && (before.isRecreated != after.isRecreated ||
+	addName(d.recreatesUntranslatedPods(after) || after.stopsMoreThanAStage() && (before.isRecreated != after.isRecreated ||
 		!equality.Semantic.DeepEqual(before.update, after.update) || !equality.Semantic.DeepEqual(before.source.getTemplate(), after.source.getTemplate())),
 		"the update strategy, which stops more pods together than a stage")
 	isLowered := func(key string) bool { return d.Multiply[key] != 0 && d.Multiply[key] < spec.One }

@@ -141,6 +141,34 @@ func TestLoadedWorkloadHasItsContext(t *testing.T) {
 	testsupport.AssertEqual(t, "keys", [3]spec.Value{settings[spec.ResizedKey], settings[spec.MemoryTargetKey], settings[spec.ManifestReplicasKey]}, [3]spec.Value{"true", "true", "4"})
 }
 
+func TestLoadedWorkloadHasThePoliciesOfOtherFiles(t *testing.T) {
+	keys := []string{spec.SelectedLabelsKey, spec.QuotaKey, spec.DefaultedKey, spec.BoundedKey, spec.BulkUpdateKey}
+	for text, expected := range map[string]string{
+		sizedDeployment: "track,,,,",
+		sizedDeployment + formatObject("networking.istio.io/v1", "DestinationRule", "subsets: [{labels: {release: r1}}, {labels: {app: web}}]"): "release track,,,,",
+		sizedDeployment + formatObject("v1", "ResourceQuota", "hard: {limits.memory: 9Gi}"):                                                     "track,true,,,",
+		sizedDeployment + formatObject("v1", "LimitRange", "limits: [{type: Container, default: {cpu: 1}}]"):                                    "track,,true,,",
+		sizedDeployment + formatObject("v1", "LimitRange", "limits: [{type: Pod, max: {cpu: 1}}]"):                                              "track,,true,true,",
+		sizedDeployment + formatObject("v1", "LimitRange", "limits: [{type: PersistentVolumeClaim, max: {storage: 1Gi}}]"):                      "track,,,,",
+		strings.Replace(sizedDeployment, "revisionHistoryLimit: 3", "strategy: {type: Recreate}", 1):                                            "track,,,,true",
+	} {
+		var values []string
+		for _, key := range keys {
+			values = append(values, string(testsupport.RequireValue(LoadWorkloads(writeDirectory(t, text)))[WorkloadID{Name: "cart"}].Settings[key]))
+		}
+		testsupport.AssertEqual(t, fmt.Sprint(keys), strings.Join(values, ","), expected)
+	}
+}
+
+func TestDirectoryWithAKustomizationIsRefused(t *testing.T) {
+	directory := writeDirectory(t, testDeployment)
+	const kustomization = "{apiVersion: kustomize.config.k8s.io/v1beta1, kind: Kustomization, configMapGenerator: [{name: cart, envs: [cart.env]}]}"
+	testsupport.RequireNoError(t, os.WriteFile(filepath.Join(directory, "kustomization.yaml"), []byte(kustomization), 0o600))
+	if _, err := DiffFiles(directory, directory, "", nil); err == nil || !strings.Contains(err.Error(), "kustomize build") {
+		t.Errorf("the error is %v; expected one that names kustomize build", err)
+	}
+}
+
 func TestDirectoriesAreComparedAsSets(t *testing.T) {
 	store, nodePool := strings.ReplaceAll(testDeployment, "cart", "store"), "{apiVersion: karpenter.sh/v1, kind: NodePool, metadata: {name: all, namespace: other}, spec: {weight: 1}}"
 	original := writeDirectory(t, testDeployment, store, nodePool)

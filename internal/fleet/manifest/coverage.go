@@ -31,9 +31,13 @@ var (
 	// plainNamePattern matches the labels and annotations without a prefix, which Kubernetes reserves for users, and those of status,
 	// catalogs, monitoring and deployment tools.
 	plainNamePattern = regexp.MustCompile(`^[^/]*$|^(checksum|prometheus\.io|(kubectl|deployment|app|config|pv)\.kubernetes\.io|meta\.helm\.sh|` +
-		`(.*\.)?(fluxcd\.io|backstage\.io|a8r\.io|datadoghq\.com|opencontainers\.org))/|^(helm\.sh/chart|argocd\.argoproj\.io/(sync-wave|tracking-id|instance))$|` +
+		`(\w+\.)?fluxcd\.io|(.*\.)?(backstage\.io|a8r\.io|datadoghq\.com|opencontainers\.org))/|^(helm\.sh/chart|.*\.fluxcd\.io/namespace|` +
+		`argocd\.argoproj\.io/(sync-wave|tracking-id|instance))$|` +
 		`/((git|app|config|build|commit|deploy)-)?(name|change-cause|description|owner|team|contact|version|revision|commit|sha|hash|checksum|build|build-id|timestamp|` +
 		`conditions|current-metrics|neg-status)$`)
+	// descriptiveLabelPattern matches the labels that describe a release or its owner. Any other may identify pods to a selector in another file.
+	descriptiveLabelPattern = regexp.MustCompile(`(?i)version|revision|release|commit|sha|hash|checksum|build|chart|date|time|deployed|restart|` +
+		`owner|team|contact|cost|department|managed-by|datadoghq`)
 	// bookkeepingPattern matches the fields of a workload or an autoscaler that do not affect its pods, or that addContext and addResources judge.
 	bookkeepingPattern = regexp.MustCompile(`^(spec\.(revisionHistoryLimit|progressDeadlineSeconds|strategy\.type|\w+trategy\.rollingUpdate\.max\w+)|` +
 		`hpa\.(scaleTargetRef\.apiVersion|targetCPUUtilizationPercentage))$`)
@@ -41,14 +45,28 @@ var (
 	containerFieldPattern = regexp.MustCompile(`^(pod\.(?:containers|initContainers)\.[^.]+\.|)(resources|volumeMounts|\w+Probe)(?:_order$|\.|$)(.*)`)
 	probeTimePattern      = regexp.MustCompile(`^((initialDelay|period|timeout)Seconds|(failure|success)Threshold)$`)
 
-	// additiveKinds are those of which a new object takes nothing from running pods.
-	additiveKinds = []string{"Service", "ServiceAccount", "Role", "RoleBinding", "ClusterRole", "ClusterRoleBinding", "PersistentVolumeClaim", "CustomResourceDefinition"}
+	// additiveKinds are those, after their API group, of which a new object takes nothing from running pods.
+	additiveKinds = []string{
+		"/Service", "/ServiceAccount", "/PersistentVolumeClaim", "apiextensions.k8s.io/CustomResourceDefinition", "rbac.authorization.k8s.io/Role",
+		"rbac.authorization.k8s.io/RoleBinding", "rbac.authorization.k8s.io/ClusterRole", "rbac.authorization.k8s.io/ClusterRoleBinding",
+	}
+	// stableVersionPattern matches an API version that no cluster has stopped serving.
+	stableVersionPattern = regexp.MustCompile(`(^|/)v\d+$`)
 )
+
+// isAdditive is false for the account that every namespace already has, and for a Service that takes the traffic of existing addresses.
+func (o object) isAdditive() bool {
+	return slices.Contains(additiveKinds, o.group+"/"+o.kind) && (o.kind != "ServiceAccount" || o.Name != "default") &&
+		isEmpty(getMember[any](o.tree, "spec", "externalIPs"))
+}
+
+func (o object) isMonitor() bool {
+	return slices.Contains([]string{"ServiceMonitor", "PodMonitor", "PrometheusRule"}, o.kind)
+}
 
 // isInert reports whether an object only observes pods.
 func (o object) isInert() bool {
-	return slices.Contains([]string{"ServiceMonitor", "PodMonitor", "PrometheusRule"}, o.kind) ||
-		o.kind == "VerticalPodAutoscaler" && formatScalar(getMember[any](o.tree, "spec", "updatePolicy", "updateMode")) == "Off"
+	return o.isMonitor() || o.kind == "VerticalPodAutoscaler" && formatScalar(getMember[any](o.tree, "spec", "updatePolicy", "updateMode")) == "Off"
 }
 
 // addApprovals names what the envelope does not cover of a difference.
@@ -76,17 +94,16 @@ func describeUncovered(before, after *Workload, key string) string {
 	}
 	oldObject, existed := before.otherObjects[source.objectID]
 	newObject, exists := after.otherObjects[source.objectID]
-	// One in a system namespace, unless the workload refers to it, configures the cluster or its mesh.
-	isConfig := source.group == "" && (source.kind == "ConfigMap" || source.kind == "Secret") && (!strings.HasSuffix(source.Namespace, "-system") ||
-		hasReference([]any{before.source.getTemplate(), after.source.getTemplate()}, source.objectID))
+	isConfig := isConfigData(before, after, *source.object)
+	feedsAutoscaler := existed && source.isMonitor() && after.scalesByCustomMetrics()
 	switch {
-	case (!existed || oldObject.isInert()) && (!exists || newObject.isInert()) && source.isInert():
-	case exists && !existed && !isConfig && !slices.Contains(additiveKinds, source.kind):
+	case (!existed || oldObject.isInert()) && (!exists || newObject.isInert()) && source.isInert() && !feedsAutoscaler:
+	case exists && !existed && !isConfig && !source.isAdditive():
 		return "the new " + source.formatName()
-	case existed && !exists && (!isConfig || hasReference(after.source.getTemplate(), source.objectID)):
+	case existed && !exists && (!isConfig || len(after.listReferrers(source.objectID)) > 0):
 		return "the removed " + source.formatName()
 	case existed != exists:
-	case !isCovered(before, after, key, source) && (!isConfig || strings.HasPrefix(source.path, "metadata.")):
+	case !isCovered(before, after, key, source) && (!isConfig || !isConfigFieldCovered(after, oldObject, newObject, source.path)):
 		return key
 	}
 	return ""
@@ -94,22 +111,23 @@ func describeUncovered(before, after *Workload, key string) string {
 
 // isCovered judges a field of a chart's values, of a workload or its autoscaler, or of another object that is in both versions.
 func isCovered(before, after *Workload, key string, source fieldSource) bool {
-	oldValue, newValue := before.fields[key], after.fields[key]
+	oldValue, newValue, isDirective := before.fields[key], after.fields[key], strings.HasSuffix(key, patchDirective)
 	if match := podMetadataPattern.FindStringSubmatch(source.path); match != nil {
-		return plainNamePattern.MatchString(match[1]) && !slices.ContainsFunc(slices.Concat(before.neighbors, after.neighbors), func(other object) bool {
-			return strings.Contains(source.path, ".labels.") && selectsLabel(other.tree["spec"], "", match[1], []any{oldValue, newValue})
-		})
+		isLabel := strings.Contains(source.path, ".labels.") || strings.Contains(source.path, "podLabels.")
+		return !isDirective && plainNamePattern.MatchString(match[1]) && (!isLabel || isLabelCovered(before, after, match[1], oldValue, newValue))
 	}
 	switch {
 	case source.isChartValues || chartPathPattern.MatchString(source.path):
 		_, isList := cmp.Or(newValue, oldValue).([]any)
 		namesEnvironment := strings.HasSuffix("."+source.path, ".env") && !isList && (!isEmpty(oldValue) || !isEmpty(newValue)) // as in env: staging
 		return !chartMarkPattern.MatchString(source.path) && (chartConfigPattern.MatchString(source.path) || chartValuePattern.MatchString(source.path) && !namesEnvironment)
-	case source.path == "apiVersion" || softwarePathPattern.MatchString(source.path):
+	case source.path == "apiVersion":
+		return stableVersionPattern.MatchString(formatScalar(newValue)) || strings.HasPrefix(key, autoscalerPrefix) && after.Autoscaler == nil
+	case softwarePathPattern.MatchString(source.path):
 		return true
 	case strings.HasPrefix(key, autoscalerPrefix):
 		return after.Autoscaler == nil || bookkeepingPattern.MatchString(key)
-	case !source.isWorkload():
+	case !source.isWorkload() || isDirective:
 		return false
 	case key == "spec.replicas": // An apply resets a removed count to 1.
 		return before.replicas <= 1 && before.Autoscaler == nil && after.Autoscaler != nil
@@ -121,7 +139,14 @@ func isCovered(before, after *Workload, key string, source fieldSource) bool {
 	if match := containerFieldPattern.FindStringSubmatch(key); match != nil {
 		return isContainerFieldCovered(before, after, match[1], match[2], match[3])
 	}
-	return bookkeepingPattern.MatchString(key) || isEmpty(oldValue) && isEmpty(newValue)
+	// In a patch, an empty list replaces that of the base.
+	return bookkeepingPattern.MatchString(key) || isEmpty(oldValue) && isEmpty(newValue) && (after.hasSelector || newValue == nil)
+}
+
+// isLabelCovered judges a plain label of the pods. A value is nil if that version lacks the label.
+func isLabelCovered(before, after *Workload, name string, oldValue, newValue any) bool {
+	selected := listSelectedLabels(slices.Concat(before.neighbors, after.neighbors))
+	return (oldValue == nil || descriptiveLabelPattern.MatchString(name)) && !selected.contains(name, oldValue) && !selected.contains(name, newValue)
 }
 
 func isContainerFieldCovered(before, after *Workload, prefix, field, member string) bool {
@@ -129,8 +154,8 @@ func isContainerFieldCovered(before, after *Workload, prefix, field, member stri
 	switch section, name, _ := strings.Cut(member, "."); field {
 	case "resources": // addResources translates those of running containers.
 		resource := corev1.ResourceName(name)
-		return name == "" && section != "claims" || slices.Contains(measuredResources, resource) &&
-			(!current.isInit || section == "requests" || keepsLimit(previous.getLimit(resource), current.getLimit(resource)))
+		return slices.Contains([]string{"", "requests", "limits"}, section) && (name == "" || slices.Contains(measuredResources, resource) &&
+			(!current.isInit || section == "requests" || keepsLimit(previous.getLimit(resource), current.getLimit(resource))))
 	case "volumeMounts":
 		return reflect.DeepEqual(before.listStorageMounts(previous), after.listStorageMounts(current))
 	default:
@@ -149,25 +174,6 @@ func (w *Workload) listStorageMounts(source container) (mounts []corev1.VolumeMo
 		}
 	}
 	return mounts
-}
-
-// selectsLabel reports whether a selector in tree, which is the member field of its parent, has the label name with any of values.
-func selectsLabel(tree any, field, name string, values []any) bool {
-	if items, isList := tree.([]any); isList {
-		return slices.ContainsFunc(items, func(item any) bool { return selectsLabel(item, field, name, values) })
-	}
-	members := getMember[map[string]any](tree)
-	value, isText := members[name].(string)
-	if isText && slices.Contains([]string{"selector", "matchLabels", "labels"}, field) && slices.Contains(values, any(value)) ||
-		field == "matchExpressions" && members["key"] == any(name) {
-		return true
-	}
-	for memberField, member := range members {
-		if memberField != "metadata" && selectsLabel(member, memberField, name, values) {
-			return true
-		}
-	}
-	return false
 }
 
 // isEmpty is true for a missing value, and for an empty list or mapping.

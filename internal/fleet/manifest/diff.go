@@ -64,8 +64,8 @@ func DiffFiles(oldPath, newPath, service string, checkEdit EditChecker) (*spec.C
 	var oldObjects, newObjects []object
 	var oldErr, newErr error
 	if info, err := os.Stat(newPath); err == nil && info.IsDir() {
-		oldObjects, oldErr = loadDirectory(oldPath)
-		newObjects, newErr = loadDirectory(newPath)
+		oldObjects, oldErr = loadRenderedDirectory(oldPath)
+		newObjects, newErr = loadRenderedDirectory(newPath)
 	} else {
 		var oldFile, newFile file
 		oldFile, oldErr = loadFile(oldPath)

@@ -53,7 +53,8 @@ func diffWorkload(before, after *Workload) (*difference, error) {
 	return d, d.preserveCoveredFields(before, after)
 }
 
-// abbreviateObjects replaces the keys of an object with its digest if they may exceed the limits of a change, as those of a schema do.
+// abbreviateObjects replaces the keys of an object with its digest if they may exceed the limits of a change, as those of a schema do,
+// or if a push would take one for a member of another.
 func (d *difference) abbreviateObjects(before, after *Workload) {
 	const maxKeyCount, maxKeyDepth, maxKeyBytes, maxValueBytes, maxValueDepth = 100, 16, 512, 32 << 10, 32
 	keysByObject, isTooLarge := map[objectID][]string{}, map[objectID]bool{}
@@ -62,7 +63,7 @@ func (d *difference) abbreviateObjects(before, after *Workload) {
 			id := source.objectID
 			keysByObject[id] = append(keysByObject[id], key)
 			isTooLarge[id] = isTooLarge[id] || len(keysByObject[id]) > maxKeyCount || strings.Count(key, ".") >= maxKeyDepth || len(key) > maxKeyBytes ||
-				len(value) > maxValueBytes || measureDepth(after.fields[key]) > maxValueDepth
+				len(value) > maxValueBytes || measureDepth(after.fields[key]) > maxValueDepth || value != "" && hasDottedSibling(after.otherObjects[id], source.path)
 		}
 	}
 	for id, keys := range keysByObject {
@@ -77,6 +78,12 @@ func (d *difference) abbreviateObjects(before, after *Workload) {
 		prefix := cmp.Or(after.otherObjects[id].prefix, before.otherObjects[id].prefix)
 		d.Set[prefix+"sha256"] = spec.EncodeValue(fmt.Sprintf("%x", sha256.Sum256([]byte(spec.EncodeValue(after.otherObjects[id].tree)))))
 	}
+}
+
+// hasDottedSibling reports whether path is a key of config data whose name another extends by a dot, as config.yaml extends config.
+func hasDottedSibling(source object, path string) bool {
+	section, key, _ := strings.Cut(path, ".")
+	return slices.ContainsFunc(slices.Collect(maps.Keys(getMember[map[string]any](source.tree, section))), func(name string) bool { return strings.HasPrefix(name, key+".") })
 }
 
 func measureDepth(tree any) (depth int) {

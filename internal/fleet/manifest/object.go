@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -79,11 +80,65 @@ func (o object) newFieldSet() *fieldSet {
 			}
 		}
 	}
+	for _, name := range []string{"ownerReferences", "finalizers"} { // They decide when the object is deleted.
+		if value := getMember[any](o.tree, "metadata", name); !isEmpty(value) {
+			tree["metadata."+name] = value
+		}
+	}
 	if o.omitsNamespace {
 		tree[omittedNamespacePath] = true
 	}
 	convertFileModes(getMember[any](tree, "spec", "template", "spec", "volumes"))
+	// Kubernetes requires the selector of a workload, so one without it is a patch, in which a default overrides the base.
+	switch hasSelector := getMember[any](tree, "spec", "selector") != nil; {
+	case hasSelector && (o.isWorkload() || o.kind == "Service" && o.group == ""):
+		tree["spec"] = mapLeaves(o.kind, tree["spec"], func(path string, value any) (any, bool) {
+			return value, !defaultPattern.MatchString(path + "=" + formatScalar(value))
+		})
+	case o.isWorkload() && tree["spec"] != nil:
+		tree["spec"] = mapLeaves(o.kind, tree["spec"], func(path string, value any) (any, bool) {
+			if value == nil && !strings.HasSuffix(path, ".creationTimestamp") {
+				return map[string]any{patchDirective: "delete"}, true
+			}
+			return value, true
+		})
+	}
 	return newFieldSet(tree, true)
+}
+
+// patchDirective is the field with which a strategic merge patch deletes or replaces one of its base, as null does.
+const patchDirective = "$patch"
+
+// defaultPattern matches a field that states the API server's default, as the kind, the path below spec without list items, and the value.
+var defaultPattern = regexp.MustCompile(`^Service\.(type=ClusterIP|sessionAffinity=None|ports\.protocol=TCP|(in|ex)ternalTrafficPolicy=Cluster)$|` +
+	`^\w+\.(minReadySeconds=0|podManagementPolicy=OrderedReady|template\.spec\.(restartPolicy=Always|dnsPolicy=ClusterFirst|schedulerName=default-scheduler|` +
+	`host(Network|PID|IPC)=false|enableServiceLinks=true|(c|initC)ontainers\.(ports\.protocol=TCP|\w+Probe\.httpGet\.scheme=HTTP|` +
+	`terminationMessage(Path=/dev/termination-log|Policy=File))))$`)
+
+// mapLeaves returns a copy of tree in which convert has replaced or dropped each member that is no list or mapping. Paths have no list items.
+func mapLeaves(path string, tree any, convert func(path string, value any) (converted any, isKept bool)) any {
+	switch tree := tree.(type) {
+	case []any:
+		items := slices.Clone(tree)
+		for index, item := range items {
+			items[index] = mapLeaves(path, item, convert)
+		}
+		return items
+	case map[string]any:
+		members := map[string]any{}
+		for name, member := range tree {
+			switch member.(type) {
+			case []any, map[string]any:
+				members[name] = mapLeaves(path+"."+name, member, convert)
+			default:
+				if converted, isKept := convert(path+"."+name, member); isKept {
+					members[name] = converted
+				}
+			}
+		}
+		return members
+	}
+	return tree
 }
 
 // convertFileModes replaces the octal file modes of volumes with the numbers that Kubernetes reads.
@@ -135,25 +190,10 @@ func mayShareNamespace(a, b WorkloadID) bool {
 	return a.Namespace == b.Namespace || a.Namespace == "" || b.Namespace == ""
 }
 
-// hasReference reports whether a tree of a workload names the ConfigMap or Secret id.
-func hasReference(tree any, id objectID) bool {
-	if items, isList := tree.([]any); isList {
-		return slices.ContainsFunc(items, func(item any) bool { return hasReference(item, id) })
-	}
-	for name, member := range getMember[map[string]any](tree) {
-		// The fields are configMap, configMapRef, configMapKeyRef, their equivalents for secrets, and secretName.
-		isReference := strings.HasPrefix(strings.ToLower(name), strings.ToLower(id.kind))
-		if isReference && cmp.Or(getMember[string](member), getMember[string](member, "name")) == id.Name || hasReference(member, id) {
-			return true
-		}
-	}
-	return false
-}
-
 // usesObject reports whether the workload is the target of another object or else has its name, or refers to it.
 func (w *Workload) usesObject(workloadID WorkloadID, other object) bool {
 	return mayShareNamespace(workloadID, other.WorkloadID) &&
-		(workloadID.Name == cmp.Or(other.getTargetName(), other.Name) || (other.kind == "ConfigMap" || other.kind == "Secret") && hasReference(w.source.getTemplate(), other.objectID))
+		(workloadID.Name == cmp.Or(other.getTargetName(), other.Name) || hasReference(w.source.getTemplate(), other.objectID))
 }
 
 // nameObjects returns the prefix of each object's keys: its kind and name, with its group and namespace where

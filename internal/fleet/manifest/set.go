@@ -28,6 +28,7 @@ func readWorkloads(objects []object, mainNames map[WorkloadID]string) (workloads
 			workload := workloads.findOrAdd(current.WorkloadID)
 			workload.neighbors = objects
 			err = cmp.Or(err, current.wrapError(workload.readPods(*current, mainNames[current.WorkloadID])))
+			workload.readScaledObjects()
 		}
 	}
 	for _, current := range objects {
@@ -93,6 +94,17 @@ func loadDirectory(root string) (objects []object, err error) {
 	return objects, err
 }
 
+// loadRenderedDirectory is loadDirectory, but refuses a kustomization, which decides what is applied, and reads files of other types.
+func loadRenderedDirectory(root string) ([]object, error) {
+	objects, err := loadDirectory(root)
+	for _, current := range objects {
+		if strings.HasPrefix(filepath.Base(current.file), "kustomization.") {
+			return nil, spec.Errorf(current.file, 0, "a directory with a kustomization is not applied as it is; diff the output of `kustomize build`")
+		}
+	}
+	return objects, err
+}
+
 // LoadWorkloads reads a manifest file, or the YAML and JSON files of a directory at any depth. A workload is also
 // listed under the name of the controller's copy that runs its pods, and its Settings have the keys of its context.
 func LoadWorkloads(root string) (Workloads, error) {
@@ -100,15 +112,16 @@ func LoadWorkloads(root string) (Workloads, error) {
 	if err != nil {
 		return nil, err
 	}
-	workloads, _, err := readWorkloads(slices.DeleteFunc(objects, func(current object) bool { return !current.hasType() }), nil)
+	workloads, others, err := readWorkloads(slices.DeleteFunc(objects, func(current object) bool { return !current.hasType() }), nil)
 	delete(workloads, WorkloadID{})
+	selected := listSelectedLabels(others)
 	for _, id := range listNamedWorkloads(workloads, nil) {
 		workload := workloads[id]
 		// Kubernetes requires a selector, so an object without one is a patch of the one without a namespace.
 		if base := workloads[WorkloadID{Name: id.Name}]; id.Namespace != "" && base != nil && base.hasPods && workload.hasPods && !workload.hasSelector {
 			err = cmp.Or(err, spec.Errorf(root, 0, "workload %q: %v", id.Name, errDefinedTwice))
 		}
-		workload.addContextSettings()
+		workload.addContextSettings(selected)
 		if running := workload.findRunningID(id); workloads[running] == nil {
 			workloads[running] = workload
 		}

@@ -23,6 +23,14 @@ const (
 	MemoryTargetKey = "hpa.memory_target"
 	// ResizedKey is true if the pods do not run with the resources of their manifest.
 	ResizedKey = "pod.resized"
+	// QuotaKey is true under a ResourceQuota. DefaultedKey is true under a LimitRange, and BoundedKey if that has bounds.
+	QuotaKey     = "pod.has_quota"
+	DefaultedKey = "pod.has_default_resources"
+	BoundedKey   = "pod.has_resource_bounds"
+	// SelectedLabelsKey holds the names of the pod's labels that other objects select, separated by spaces.
+	SelectedLabelsKey = "pod.selected_labels"
+	// BulkUpdateKey is true if an update may stop more pods together than a stage.
+	BulkUpdateKey = "pod.has_bulk_update"
 	// ManifestReplicasKey holds the count that the workload's manifest states.
 	ManifestReplicasKey = "pod.manifest_replicas"
 )

@@ -56,6 +56,7 @@ func (e *Evaluation) addClusterContext(unverified *unverifiedList, group *scenar
 		unverified.addKeys(name, keys, formatReason("its pods do not run with the resources of the manifest, as under a VerticalPodAutoscaler or a LimitRange",
 			riskOverload, "import the manifests that are applied, with all requests and limits stated"))
 	}
+	addObjectContext(unverified, name, group.Edit, keys, getStated)
 	// A memory request defaults to the limit.
 	editsMemory := before.MemoryLimit != after.MemoryLimit || before.MemoryCost != after.MemoryCost ||
 		slices.ContainsFunc(keys, func(key string) bool { return strings.HasSuffix(key, "resources.requests.memory") })
@@ -63,8 +64,17 @@ func (e *Evaluation) addClusterContext(unverified *unverifiedList, group *scenar
 		unverified.addKeys(name, keys, formatReason("the service's autoscaler has a target for memory, which the rehearsal does not simulate",
 			riskMemoryScaling, remedyMemoryTarget))
 	}
+	mayEditPods := editsResources || slices.ContainsFunc(keys, config.IsOpaque)
+	// A diff that edits the strategy has judged the new one.
+	editsStrategy := slices.ContainsFunc(group.Edit.ListKeys(), func(key string) bool {
+		return spec.CoversKey("spec.strategy", key) || spec.CoversKey("spec.updateStrategy", key)
+	})
+	if mayEditPods && !editsStrategy && getStated(spec.BulkUpdateKey) == "true" {
+		unverified.addKeys(name, keys, formatReason("the update strategy of its manifest stops more pods together than a stage",
+			"at each update, the service may fail requests until the new pods are ready", "use a rolling update whose maxUnavailable is at most 25%"))
+	}
 	applied := group.Edit.Set[spec.AppliedReplicasKey]
-	if applied == "" && after.Autoscaler.Enabled && (editsResources || slices.ContainsFunc(keys, config.IsOpaque)) {
+	if applied == "" && after.Autoscaler.Enabled && mayEditPods {
 		applied = getStated(spec.ManifestReplicasKey)
 	}
 	if applied != "" && parseNumber(applied) < float64(before.Replicas) {
@@ -74,10 +84,33 @@ func (e *Evaluation) addClusterContext(unverified *unverifiedList, group *scenar
 	}
 }
 
+// addObjectContext adds the keys of edit on which a selector, a ResourceQuota or a LimitRange of the imported manifests acts. keys are its effective ones.
+func addObjectContext(unverified *unverifiedList, service string, edit spec.Edit, keys []string, getStated func(key string) spec.Value) {
+	labelNames, _ := getStated(spec.SelectedLabelsKey).Decode().(string)
+	for name := range strings.FieldsSeq(labelNames) {
+		if key := "pod.metadata.labels." + name; slices.Contains(edit.ListKeys(), key) {
+			unverified.addKeys(service, []string{key}, formatReason("a selector in the imported manifests reads that label",
+				"from the first stage on, new pods may get no requests, or other policies", "remove the label from the selector first, and import again"))
+		}
+	}
+	removesResource := slices.ContainsFunc(edit.Unset, isResourceKey)
+	// The direction of a limit that stays opaque is unknown.
+	mayRaiseResource := edit.Set[spec.CPURequestKey] != "" || edit.Set[spec.MemoryRequestKey] != "" || edit.Multiply["memory_limit"] > spec.One ||
+		hasResourceEdit(edit) && edit.Multiply["cpu_cost"] != 0 && edit.Multiply["cpu_cost"] < spec.One ||
+		slices.ContainsFunc(edit.ListKeys(), func(key string) bool { return strings.Contains(key, "resources.limits.") })
+	if getStated(spec.QuotaKey) == "true" && (removesResource || mayRaiseResource) || getStated(spec.DefaultedKey) == "true" && removesResource ||
+		getStated(spec.BoundedKey) == "true" && hasResourceEdit(edit) {
+		unverified.addKeys(service, keys, formatReason("a ResourceQuota or LimitRange of its namespace may refuse or alter the new resources",
+			"from the first stage on, the service may get no new pods, or smaller ones, while the update removes old ones", "none; compare the resources with that object"))
+	}
+}
+
+func isResourceKey(key string) bool {
+	return strings.Contains(key, "resources.requests.") || strings.Contains(key, "resources.limits.")
+}
+
 // hasResourceEdit reports whether edit has the keys to which a diff translates a container's resources.
 func hasResourceEdit(edit spec.Edit) bool {
 	return edit.Multiply["memory_limit"] != 0 || edit.Multiply[spec.InjectedRequestKey] != 0 || edit.Multiply["cpu_cost"] != 0 && edit.Multiply["autoscaler.target_cpu"] != 0 ||
-		slices.ContainsFunc(edit.ListKeys(), func(key string) bool {
-			return strings.Contains(key, "resources.requests.") || strings.Contains(key, "resources.limits.")
-		})
+		slices.ContainsFunc(edit.ListKeys(), isResourceKey)
 }

@@ -23,6 +23,18 @@ func TestEditIsJudgedInTheContextOfItsCluster(t *testing.T) {
 		{autoscaled, "image: next, pod.applied_replicas: 12", ""},
 		{autoscaled, "image: next, pod.applied_replicas: 2", "cuts 12 pods to 2"},
 		{autoscaled + "pod.manifest_replicas: 2", "image: next", "cuts 12 pods to 2"},
+		{fixed + "pod.selected_labels: app version", "pod.metadata.labels.version: v2", "reads that label"},
+		{fixed + "pod.selected_labels: app version", "pod.metadata.labels.build: b2", ""},
+		{fixed + "pod.has_bulk_update: true", "image: next", "stops more pods"},
+		{fixed + "pod.has_bulk_update: true", "spec.strategy.type: RollingUpdate", ""},
+		{fixed + "pod.has_bulk_update: true", "replicas: 13", ""},
+		{fixed + "pod.has_quota: true", "image: next, resources.requests.cpu: 0.1", ""},
+		{fixed + "pod.has_quota: true", "resources.requests.cpu: 1, pod.cpu_request: 1", "ResourceQuota"},
+		{fixed + "pod.has_quota: true", "image: next}, multiply: {memory_limit: 2", "ResourceQuota"},
+		{fixed + "pod.has_default_resources: true", "resources.requests.cpu: 1, pod.cpu_request: 1", ""},
+		{fixed + "pod.has_default_resources: true", "image: next}, unset: [resources.limits.memory], multiply: {", "LimitRange"},
+		{fixed + "pod.has_resource_bounds: true", "image: next", ""},
+		{fixed + "pod.has_resource_bounds: true", "resources.requests.cpu: 0.1", "LimitRange"},
 		{fixed, "pod.unmodelled_fields: pod.hostNetwork", "covers it: pod.hostNetwork"},
 	} {
 		fleet := newShop(t, 12, 0.2, "imported: {db: {"+test.imported+"}}")

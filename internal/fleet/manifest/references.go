@@ -1,0 +1,123 @@
+package manifest
+
+import (
+	"cmp"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// visitMappings calls visit for each mapping in tree, with the name of the field that holds it or its list.
+// It skips metadata, which neither selects nor refers to an object.
+func visitMappings(tree any, field string, visit func(field string, members map[string]any)) {
+	for _, item := range getMember[[]any](tree) {
+		visitMappings(item, field, visit)
+	}
+	members := getMember[map[string]any](tree)
+	if members != nil {
+		visit(field, members)
+	}
+	for name, member := range members {
+		if name != "metadata" {
+			visitMappings(member, name, visit)
+		}
+	}
+}
+
+// labelSet holds the names and values of labels. A nil value stands for any.
+type labelSet map[[2]any]bool
+
+func (s labelSet) contains(name string, value any) bool {
+	return s[[2]any{name, nil}] || s[[2]any{name, formatScalar(value)}]
+}
+
+// listSelectedLabels returns the labels that the selectors of objects read.
+func listSelectedLabels(objects []object) labelSet {
+	labels := labelSet{}
+	for _, current := range objects {
+		visitMappings(current.tree["spec"], "", func(field string, members map[string]any) {
+			switch field {
+			case "matchExpressions":
+				labels[[2]any{formatScalar(members["key"]), nil}] = true
+			case "selector", "matchLabels", "labels":
+				for name, value := range members {
+					if text, isText := value.(string); isText {
+						labels[[2]any{name, text}] = true
+					}
+				}
+			}
+		})
+	}
+	return labels
+}
+
+// referencePatterns match the fields that name an object of each kind, such as configMapKeyRef, imagePullSecrets and credentialName.
+var referencePatterns = map[string]*regexp.Regexp{
+	"ConfigMap": regexp.MustCompile(`(?i)configmap`), "Secret": regexp.MustCompile(`(?i)secret|credential|certificate`),
+}
+
+// listReferences returns the mappings in tree that name the ConfigMap or Secret id.
+func listReferences(tree any, id objectID) (references []map[string]any) {
+	pattern := referencePatterns[id.kind]
+	if pattern == nil || id.group != "" {
+		return nil
+	}
+	visitMappings(tree, "", func(field string, members map[string]any) {
+		for name, member := range members {
+			if text, isText := member.(string); isText && text == id.Name &&
+				(pattern.MatchString(name) || name == "name" && (pattern.MatchString(field) || members["kind"] == any(id.kind))) {
+				references = append(references, members)
+			}
+		}
+	})
+	return references
+}
+
+func hasReference(tree any, id objectID) bool { return len(listReferences(tree, id)) > 0 }
+
+// listReferrers returns the objects that name the ConfigMap or Secret id.
+func (w *Workload) listReferrers(id objectID) (referrers []object) {
+	for _, other := range slices.AppendSeq(slices.Clone(w.neighbors), maps.Values(w.otherObjects)) {
+		if mayShareNamespace(other.WorkloadID, id.WorkloadID) && hasReference(other.tree["spec"], id) {
+			referrers = append(referrers, other)
+		}
+	}
+	return referrers
+}
+
+// requiresKey reports whether an object has a reference to a key of the ConfigMap or Secret id that is not optional.
+func (w *Workload) requiresKey(id objectID, key string) bool {
+	hasKey := func(item any) bool { return getMember[string](item, "key") == key }
+	return slices.ContainsFunc(w.listReferrers(id), func(referrer object) bool {
+		return slices.ContainsFunc(listReferences(referrer.tree["spec"], id), func(reference map[string]any) bool {
+			return !getMember[bool](reference, "optional") && (hasKey(reference) || slices.ContainsFunc(getMember[[]any](reference, "items"), hasKey))
+		})
+	})
+}
+
+// platformNamespacePattern matches the namespaces of the controllers of a cluster, its mesh and its ingress.
+var platformNamespacePattern = regexp.MustCompile(`-system$|^(kube|knative|openshift)-|ingress|^linkerd$`)
+
+// isConfigData reports whether source is a ConfigMap or Secret that the pods may read, and not one that configures a controller or a chart.
+func isConfigData(before, after *Workload, source object) bool {
+	if source.group != "" || referencePatterns[source.kind] == nil {
+		return false
+	}
+	referrers := slices.Concat(before.listReferrers(source.objectID), after.listReferrers(source.objectID))
+	if slices.ContainsFunc(referrers, func(other object) bool { // Flux renders objects from these.
+		return hasReference([]any{getMember[any](other.tree, "spec", "valuesFrom"), getMember[any](other.tree, "spec", "postBuild")}, source.objectID)
+	}) {
+		return false
+	}
+	return slices.ContainsFunc(referrers, object.isWorkload) ||
+		!platformNamespacePattern.MatchString(source.Namespace) && mayShareNamespace(cmp.Or(after.source.WorkloadID, before.source.WorkloadID), source.WorkloadID)
+}
+
+// isConfigFieldCovered judges the field at path of a ConfigMap or Secret that is in both versions.
+func isConfigFieldCovered(after *Workload, oldObject, newObject object, path string) bool {
+	section, key, _ := strings.Cut(path, ".")
+	isKept := slices.ContainsFunc([]string{"data", "stringData", "binaryData"}, func(section string) bool { return getMember[any](newObject.tree, section, key) != nil })
+	// The API server refuses an edit of an immutable object.
+	return section != "metadata" && !getMember[bool](oldObject.tree, "immutable") && (isKept || key == "" || !after.requiresKey(newObject.objectID, key))
+}
