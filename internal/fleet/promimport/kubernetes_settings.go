@@ -3,6 +3,7 @@ package promimport
 import (
 	"cmp"
 	"maps"
+	"strings"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -75,6 +76,14 @@ func (r *recording) addPodSettings(c *cluster, w *workload, settings spec.Settin
 	}
 	if w.isResized || w.differsFromManifest() {
 		settings[spec.ResizedKey] = "true"
+	}
+	for name := range c.freeQuotas[w.id.Namespace] {
+		if resource := strings.TrimPrefix(string(name), "limits_"); resource == "cpu" || resource == "memory" {
+			settings[spec.QuotaKey] = "true"
+		}
+	}
+	if c.limitRanges[w.id.Namespace].cores > 0 {
+		settings[spec.DefaultedKey] = "true"
 	}
 	// Flagger runs the pod template of NAME as NAME-primary.
 	if primary := c.workloads[workloadID{objectID{Namespace: w.id.Namespace, Name: w.id.Name + "-primary"}, w.id.kind}]; primary != nil && w.id.kind != "StatefulSet" {

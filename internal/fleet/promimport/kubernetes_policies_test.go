@@ -1,0 +1,33 @@
+package promimport
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+func TestResourcePoliciesOfANamespaceAreImported(t *testing.T) {
+	withSeries := func(names ...string) func(clusterScrape) {
+		return func(s clusterScrape) {
+			s.addNode("n1", map[string]float64{"cpu": 8})
+			s.addPod(newSteadyPod("web-0", "StatefulSet/web", "n1", 1))
+			for index, name := range names {
+				s.addSeries(name, float64(4-index))
+			}
+		}
+	}
+	withQuota := func(resource string) func(clusterScrape) {
+		name := "kube_resourcequota,resourcequota=a,resource=" + resource
+		return withSeries(name+",type=hard", name+",type=used")
+	}
+	checkSituations(t, map[string]situation{
+		"memory-quota": {withQuota("limits.memory"), "", `quota "true", defaults ""`},
+		"cpu-quota":    {withQuota("requests.cpu"), "", `quota "true", defaults ""`},
+		"secret-quota": {withQuota("secrets"), "", `quota "", defaults ""`},
+		"limit-range":  {withSeries("kube_limitrange,resource=cpu,type=Container,constraint=default"), "", `quota "", defaults "true"`},
+	}, func(fleet *snapshot.Snapshot) string {
+		return fmt.Sprintf("quota %q, defaults %q", fleet.Config.Imported["web"][spec.QuotaKey], fleet.Config.Imported["web"][spec.DefaultedKey])
+	})
+}
