@@ -79,6 +79,7 @@ Wrong rollouts on the real traces, with seeds from 7000000:
 | Crash loop in one service, of 200; completed | 16; 9 | 14; 0 | |
 | Late hang in one service, of 200; completed | 53; 47 | 54; 47 | |
 
+At 40,000 hosts, 1 of 200 harmless fleet-wide rollouts was wrong. The old rule was not run on those seeds; it had 18 of 1,000 on others, at 38cd0704.
 The other counts of harmful values did not change. Where a crash loop completed, the rollout now mostly waits for an operator, which still counts as wrong.
 
 The first run with `desired_hosts` reversed 8 of the 1,000. Scaled-down hosts of earlier stages left the comparison group, while those of the stage still counted as lost.
