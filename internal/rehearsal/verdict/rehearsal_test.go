@@ -55,6 +55,11 @@ func rehearseChange(t *testing.T, fleet *rehearsal.Fleet, change *spec.Change, s
 		}
 	}
 	result.Assessment = verdict.Assess(result.verdicts)
+	for _, key := range result.Unverified {
+		if !strings.Contains(key.Reason, ". Risk: ") || !strings.Contains(key.Reason, ". Remedy: ") {
+			t.Errorf("the reason %q lacks a risk or a remedy; build it with formatReason", key.Reason)
+		}
+	}
 	if decoded, err := verdict.AssessEncoded(encoded); err != nil || !reflect.DeepEqual(decoded, result.Assessment) {
 		t.Errorf("assessment from JSON is %+v with error %v, expected %+v", decoded, err, result.Assessment)
 	}
