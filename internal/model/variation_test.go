@@ -11,8 +11,12 @@ import (
 func TestLoadJitterCoversItsRangeEvenly(t *testing.T) {
 	fleet := newChainFleet(t, "defaults: {"+noControllers+"}")
 	var utilizations []float64
-	for replicate := range 8 {
-		utilizations = append(utilizations, fleet.executeRun(model.RunSpec{Replicate: replicate, LoadJitter: true}).getUtilization("web", hour))
+	measureUtilization := func(replicate int) float64 {
+		return fleet.executeRun(model.RunSpec{Replicate: replicate, LoadJitter: true}).getUtilization("web", hour)
+	}
+	expectBetween(t, "utilization at the highest load", measureUtilization(model.StressReplicate), 0.435, 0.44)
+	for index := range 8 {
+		utilizations = append(utilizations, measureUtilization(model.StressReplicate+1+index))
 	}
 	slices.Sort(utilizations)
 	for index, utilization := range utilizations {
