@@ -108,3 +108,23 @@ func TestStageIsRehearsedWithImportedDrift(t *testing.T) {
 		testsupport.AssertEqual(t, fmt.Sprint("repair.startup_grace in stage ", index), values["repair.startup_grace"].Value, "5m")
 	}
 }
+
+func TestImportedSizeIsComparedWithPushedReplicas(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	formatSize := func(addedCount int) string {
+		return fmt.Sprint(spec.DesiredReplicasKey, ": ", hostsPerService+addedCount)
+	}
+	c.storeImport(getNextImportTime().Add(-importInterval), formatSize(0))
+	change := fmt.Sprintf("set: {replicas: %d}", hostsPerService+2)
+	c.revertRollout(c.completeChange(change))
+	c.storeImport(getNextImportTime(), formatSize(0))
+	c.assertImportedDrift("")
+	c.completeChange(change)
+	c.storeImport(getNextImportTime(), formatSize(2))
+	c.assertImportedDrift("")
+	c.storeImport(getNextImportTime(), formatSize(1))
+	c.assertImportedDrift(fmt.Sprintf("api has replicas = %d instead of %d", hostsPerService+1, hostsPerService+2))
+	c.runCommand("config", "adopt", "api")
+	c.assertImportedDrift("")
+	c.assertCommitted("replicas", api.ConfigValue{Value: spec.EncodeValue(hostsPerService + 1), Origin: spec.OriginPushed})
+}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/kobaltline/twin/api"
@@ -17,7 +18,7 @@ import (
 
 // listImportedDrift returns a setting for each result of drift.FindImported, with the imported Value and the committed one as Old.
 func listImportedDrift(view *ledger.View, recording *rollout.Recording, service string) (drifted []rollout.Setting) {
-	fleet, imported := &recording.Config, recording.Config.Imported[service]
+	fleet, imported := &recording.Config, recording.Config.SelectObserved(service)
 	if len(imported) == 0 {
 		return nil
 	}
@@ -49,7 +50,7 @@ func listImportedDrift(view *ledger.View, recording *rollout.Recording, service 
 // listDecidedKeys returns the public imported keys of service to which setting gives a value, directly or through an effect.
 func listDecidedKeys(fleet *spec.FleetConfig, service string, setting rollout.Setting) (keys []string) {
 	affectedKeys := fleet.ListAffectedKeys(setting.Key)
-	for key, value := range fleet.Imported[service] {
+	for key, value := range fleet.SelectObserved(service) {
 		if (rollout.ContainsKey(setting.Key, key) || slices.Contains(affectedKeys, key)) && !setting.IsSecret && value != spec.RedactedValue {
 			keys = append(keys, key)
 		}
@@ -89,7 +90,8 @@ func listExpectations(fleet *spec.FleetConfig, service string, config rollout.Se
 // resolveSettings returns the values of a service with settings. They lack all effects if the import contradicts a pushed host limit.
 func resolveSettings(fleet *spec.FleetConfig, service string, settings []rollout.Setting) map[string]spec.Setting {
 	edits := mix.ListEdits(settings)
-	values, err := fleet.ResolveValues(service, spec.Inferred{}, edits...)
+	observedCount, _ := strconv.Atoi(string(fleet.Imported[service][spec.DesiredReplicasKey])) // Without a pushed count, any is expected.
+	values, err := fleet.ResolveValues(service, spec.Inferred{Replicas: observedCount}, edits...)
 	if err != nil {
 		values = map[string]spec.Setting{}
 		for _, edit := range edits {

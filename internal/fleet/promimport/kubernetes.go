@@ -126,6 +126,8 @@ type workload struct {
 	isKnative, isResized bool
 
 	autoscaler
+	// desiredCount is spec.replicas, or 0 if the exporter omits it.
+	desiredCount int64
 	// scalingDoubt, unless it is empty, says why autoscaler may not be what scales the workload.
 	scalingDoubt string
 	// These are nil if --manifests lacks them.

@@ -50,7 +50,7 @@ func (a *autoscaler) scalesOnlyByMemory() bool {
 	return len(a.metrics) > 0 && !a.hasMetric(func(m scalingMetric) bool { return m.name != "memory" })
 }
 
-// listAutoscalerQueries returns the queries that fill c.autoscalers, and those for vertical autoscalers.
+// listAutoscalerQueries returns the queries that fill c.autoscalers, and those for desired counts and vertical autoscalers.
 func (c *cluster) listAutoscalerQueries(offset scrapeOffset) (queries []inventoryQuery) {
 	addQuery := func(expression string, update func(*autoscaler, model.Metric, float64)) {
 		queries = append(queries, inventoryQuery{autoscalerLabel, offset.applyTo(autoscalerPrefix + expression), func(labels model.Metric, value float64) {
@@ -72,6 +72,14 @@ func (c *cluster) listAutoscalerQueries(offset scrapeOffset) (queries []inventor
 			container := cmp.Or(labels["exported_container"], labels["container"])
 			a.metrics = append(a.metrics, scalingMetric{labels["metric_name"], labels["metric_target_type"], container, value})
 		})
+	}
+	for kind, metric := range map[model.LabelValue]string{"Deployment": "kube_deployment_spec_replicas", "StatefulSet": "kube_statefulset_replicas"} {
+		label := strings.ToLower(string(kind))
+		queries = append(queries, inventoryQuery{label, offset.applyTo(metric + "{$selector}"), func(labels model.Metric, count float64) {
+			if target := c.workloads[workloadID{getObjectID(labels, model.LabelName(label)), kind}]; target != nil {
+				target.desiredCount = int64(count)
+			}
+		}})
 	}
 	// Since version 2.9, kube-state-metrics reports vertical autoscalers only as custom resources.
 	for _, prefix := range []string{"kube_", "kube_customresource_"} {
@@ -181,6 +189,8 @@ func (r *recording) addAutoscalerSettings(w *workload, settings spec.Settings) e
 	settings["autoscaler.enabled"] = spec.EncodeValue(w.maxReplicas > 0 && !w.scalesOnlyByMemory())
 	if doubt := w.describeScalingDoubt(); doubt != "" {
 		r.addUnmodelled(w.service, spec.UnmodelledAutoscalerKey, doubt)
+	} else if w.maxReplicas == 0 && w.desiredCount > 0 {
+		settings[spec.DesiredReplicasKey] = spec.EncodeValue(w.desiredCount)
 	}
 	if w.maxReplicas == 0 {
 		return nil
@@ -285,7 +295,7 @@ func (r *recording) addBehaviorSettings(w *workload, settings spec.Settings) (er
 	if seconds := down.StabilizationWindowSeconds; seconds != nil {
 		err = setMeasurement(settings, "autoscaler.scale_down_window", float64(*seconds))
 	}
-	if upTolerance == defaultTolerance {
+	if w.upTolerance == nil && up.Tolerance == nil { // The controller manager's own value is assumed, not observed.
 		return err
 	}
 	return cmp.Or(err, setMeasurement(settings, "autoscaler.tolerance", min(upTolerance, 1)))

@@ -80,6 +80,28 @@ func TestScaledObjectSetsTheScaleDownWindow(t *testing.T) {
 	})
 }
 
+func TestImportReportsTheValuesThatAPushCanContradict(t *testing.T) {
+	withSeries := func(owner string, series map[string]float64) func(clusterScrape) {
+		return func(s clusterScrape) {
+			s.addPod(newSteadyPod("web-0", owner, "n1", 2))
+			s.addSeries("kube_replicaset_owner,replicaset=web-1,owner_kind=Deployment,owner_name=web", 1)
+			for name, value := range series {
+				s.addSeries(name, value)
+			}
+		}
+	}
+	const autoscaler, statefulSetCount = "kube_horizontalpodautoscaler_spec_", "kube_statefulset_replicas,statefulset=web"
+	checkSituations(t, map[string]situation{
+		"statefulset": {withSeries("StatefulSet/web", map[string]float64{statefulSetCount: 3}), "", "replicas 3, tolerance "},
+		"deployment":  {withSeries("ReplicaSet/web-1", map[string]float64{"kube_deployment_spec_replicas,deployment=web": 2, statefulSetCount: 3}), "", "replicas 2, tolerance "},
+		"autoscaled": {withSeries("StatefulSet/web", map[string]float64{statefulSetCount: 3, autoscaler + "max_replicas,horizontalpodautoscaler=web": 9,
+			autoscaler + "behavior_scale_up_tolerance,horizontalpodautoscaler=web": 0.1}), "", "replicas , tolerance 0.1"},
+	}, func(fleet *snapshot.Snapshot) string {
+		observed := fleet.Config.SelectObserved("web")
+		return fmt.Sprintf("replicas %s, tolerance %s", observed["replicas"], observed["autoscaler.tolerance"])
+	})
+}
+
 func TestStartThatTheModelLacksIsReported(t *testing.T) {
 	const started, ready = "kube_pod_container_state_started", "kube_pod_status_ready_time"
 	createdAt := float64(testStart.Unix() - 600)
