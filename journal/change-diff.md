@@ -60,8 +60,8 @@ The target of a tenth holds for edits, but not for commits, and not in five of t
 lowers the mean. If edits of the files' other objects count too, 20% of the held-out commits need an approval. 40 edits are errors (41 with the old
 rule), most of them for a file that has `env` twice with different values.
 
-A tester's 330 hand-written edits then found that context in other files, heap sizes, references to config data and deletions in patches passed.
-On a new sample of the same repositories (6,479 edits in 1,107 commits), the rules for those changed the approvals from 488 to 487, or 7.5%.
+A tester's 350 hand-written edits then found that context in other files, heap sizes, references to config data and deletions in patches passed.
+On a new sample of the same repositories (6,479 edits in 1,107 commits), the rules for those changed the approvals from 488 to 483, or 7.5%.
 
 ### Options
 

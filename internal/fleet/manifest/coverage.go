@@ -36,8 +36,8 @@ var (
 		`/((git|app|config|build|commit|deploy)-)?(name|change-cause|description|owner|team|contact|version|revision|commit|sha|hash|checksum|build|build-id|timestamp|` +
 		`conditions|current-metrics|neg-status)$`)
 	// descriptiveLabelPattern matches the labels that describe a release or its owner. Any other may identify pods to a selector in another file.
-	descriptiveLabelPattern = regexp.MustCompile(`(?i)version|revision|release|commit|sha|hash|checksum|build|chart|date|time|deployed|restart|` +
-		`owner|team|contact|cost|department|managed-by|datadoghq`)
+	descriptiveLabelPattern = regexp.MustCompile(`(?i)version|revision|commit|checksum|timestamp|deployed|restarted|costcenter|datadoghq|` +
+		`(^|[^a-z])(release|sha|hash|build|chart|date|time|owner|team|contact|cost|department|managed-by)([^a-z]|$)`)
 	// bookkeepingPattern matches the fields of a workload or an autoscaler that do not affect its pods, or that addContext and addResources judge.
 	bookkeepingPattern = regexp.MustCompile(`^(spec\.(revisionHistoryLimit|progressDeadlineSeconds|strategy\.type|\w+trategy\.rollingUpdate\.max\w+)|` +
 		`hpa\.(scaleTargetRef\.apiVersion|targetCPUUtilizationPercentage))$`)
@@ -120,7 +120,10 @@ func isCovered(before, after *Workload, key string, source fieldSource) bool {
 	case source.isChartValues || chartPathPattern.MatchString(source.path):
 		_, isList := cmp.Or(newValue, oldValue).([]any)
 		namesEnvironment := strings.HasSuffix("."+source.path, ".env") && !isList && (!isEmpty(oldValue) || !isEmpty(newValue)) // as in env: staging
-		return !chartMarkPattern.MatchString(source.path) && (chartConfigPattern.MatchString(source.path) || chartValuePattern.MatchString(source.path) && !namesEnvironment)
+		return !chartMarkPattern.MatchString(source.path) && keepsGeneratedObjects(source.path, oldValue, newValue) &&
+			(chartConfigPattern.MatchString(source.path) || chartValuePattern.MatchString(source.path) && !namesEnvironment)
+	case strings.HasPrefix(source.path, "metadata.labels."):
+		return oldValue == nil && source.kind != "Namespace" && !strings.Contains(source.path, "/")
 	case source.path == "apiVersion":
 		return stableVersionPattern.MatchString(formatScalar(newValue)) || strings.HasPrefix(key, autoscalerPrefix) && after.Autoscaler == nil
 	case softwarePathPattern.MatchString(source.path):
@@ -143,6 +146,15 @@ func isCovered(before, after *Workload, key string, source fieldSource) bool {
 	return bookkeepingPattern.MatchString(key) || isEmpty(oldValue) && isEmpty(newValue) && (after.hasSelector || newValue == nil)
 }
 
+// keepsGeneratedObjects is false if the field at path is a kustomization's list of ConfigMaps or Secrets, and loses one.
+func keepsGeneratedObjects(path string, oldValue, newValue any) bool {
+	return !strings.HasSuffix(path, "Generator") || !slices.ContainsFunc(getMember[[]any](oldValue), func(oldItem any) bool {
+		return !slices.ContainsFunc(getMember[[]any](newValue), func(newItem any) bool {
+			return getMember[string](newItem, "name") == getMember[string](oldItem, "name")
+		})
+	})
+}
+
 // isLabelCovered judges a plain label of the pods. A value is nil if that version lacks the label.
 func isLabelCovered(before, after *Workload, name string, oldValue, newValue any) bool {
 	selected := listSelectedLabels(slices.Concat(before.neighbors, after.neighbors))
@@ -160,7 +172,9 @@ func isContainerFieldCovered(before, after *Workload, prefix, field, member stri
 		return reflect.DeepEqual(before.listStorageMounts(previous), after.listStorageMounts(current))
 	default:
 		isRemoved := !map[string]probe{"livenessProbe": current.liveness, "startupProbe": current.startup, "readinessProbe": current.readiness}[field].exists
-		return (isRemoved || probeTimePattern.MatchString(member)) && !tightensProbes(previous, current)
+		repeatsLiveness := field == "startupProbe" && !previous.startup.exists && previous.liveness.exists &&
+			reflect.DeepEqual(previous.liveness.handler, current.startup.handler) && member != "terminationGracePeriodSeconds"
+		return (isRemoved || repeatsLiveness || probeTimePattern.MatchString(member)) && !tightensProbes(previous, current)
 	}
 }
 

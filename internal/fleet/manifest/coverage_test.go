@@ -70,8 +70,8 @@ func TestDiffReportsANewlyMissingCPURequest(t *testing.T) {
 func assertUnmodelledFields(t *testing.T, oldText, newText, expected string) {
 	t.Helper()
 	change, err := computeDiff(t, oldText, newText, "cart")
-	if err != nil {
-		t.Errorf("%v for %s", err, newText)
+	if err != nil || change == nil {
+		t.Errorf("there is no change, and the error is %v, for %s", err, newText)
 	} else if actual := change.GetEdit("cart", "").Set[spec.UnmodelledFieldsKey]; strings.Trim(string(actual), `"`) != expected {
 		t.Errorf("the unmodelled fields are %q; expected %q for %s", actual, expected, newText)
 	}

@@ -73,8 +73,7 @@ func (o object) newFieldSet() *fieldSet {
 	}
 	for _, section := range []string{"labels", "annotations"} {
 		for name, value := range getMember[map[string]any](o.tree, "metadata", section) {
-			// Meshes and policies select a namespace by labels without a prefix too.
-			if prefix, suffix, hasPrefix := strings.Cut(name, "/"); !plainNamePattern.MatchString(name) || !hasPrefix && o.kind == "Namespace" && section == "labels" {
+			if prefix, suffix, hasPrefix := strings.Cut(name, "/"); !plainNamePattern.MatchString(name) || !hasPrefix && section == "labels" && o.isSelectedBy(name) {
 				// With its dots, router.tls.options would be a member of router.tls. No such name has a colon.
 				tree["metadata."+section+"."+strings.TrimSuffix(prefix+"/"+strings.ReplaceAll(suffix, ".", ":"), "/")] = value
 			}
@@ -104,6 +103,11 @@ func (o object) newFieldSet() *fieldSet {
 		})
 	}
 	return newFieldSet(tree, true)
+}
+
+// isSelectedBy reports whether a controller may select the object by a label without a prefix, as meshes do with namespaces, and routers with routes.
+func (o object) isSelectedBy(label string) bool {
+	return o.kind == "Namespace" || (o.kind == "Ingress" || strings.HasSuffix(o.kind, "Route")) && !descriptiveLabelPattern.MatchString(label)
 }
 
 // patchDirective is the field with which a strategic merge patch deletes or replaces one of its base, as null does.

@@ -93,7 +93,7 @@ func (w *Workload) translateProbes(source container) {
 func tightensProbes(before, after container) bool {
 	listLimits := func(c container) []float64 { // 0 is no limit.
 		return []float64{
-			cmp.Or(c.startup, c.liveness).getDeadline(), c.startup.timeout, c.liveness.getFailureSeconds(), c.liveness.timeout,
+			cmp.Or(c.startup, c.liveness).getDeadline(), cmp.Or(c.startup, c.liveness).timeout, c.liveness.getFailureSeconds(), c.liveness.timeout,
 			c.readiness.failureThreshold, c.readiness.timeout,
 		}
 	}

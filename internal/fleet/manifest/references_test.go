@@ -22,10 +22,12 @@ func formatPods(labels, podFields, containerFields string) string {
 }
 
 func TestLabelThatMayIdentifyPodsNeedsAnApproval(t *testing.T) {
-	text := formatPods("tier: front, app.kubernetes.io/version: v1, team: a", "", "")
+	text := formatPods("tier: front, app.kubernetes.io/version: v1, team: a, shard: s1, git-sha: c1", "", "")
 	assertEditsNeedApprovals(t, []editCase{
 		{text, "front", "back", "pod.metadata.labels.tier"},
 		{text, "tier: front, ", "", "pod.metadata.labels.tier"},
+		{text, "s1", "s2", "pod.metadata.labels.shard"},
+		{text, "c1", "c2", ""},
 		{text, "version: v1", "version: v2", ""},
 		{text, "team: a", "team: b, zone: c", ""},
 		{"{replicaCount: 2, podLabels: {tier: front}}", "front", "back", "podLabels.tier"},
@@ -57,7 +59,13 @@ func TestConfigDataThatOthersNeedIsNotCovered(t *testing.T) {
 func TestObjectThatActsOnRunningPodsIsNotCovered(t *testing.T) {
 	plain, rule := formatPods("", "", ""), formatObject("monitoring.coreos.com/v1", "PrometheusRule", "interval: 1m")
 	scaled := plain + formatObject("keda.sh/v1alpha1", "ScaledObject", "scaleTargetRef: {name: cart}") + "\n---\n"
+	const route = "{apiVersion: route.openshift.io/v1, kind: Route, metadata: {name: cart, labels: {shard: public}}}"
+	const kustomization = "{apiVersion: kustomize.config.k8s.io/v1beta1, kind: Kustomization, configMapGenerator: [{name: first, literals: [A=1]}, {name: second}]}"
 	assertEditsNeedApprovals(t, []editCase{
+		{route, "public", "internal", "route.cart.metadata.labels.shard"},
+		{route, "public", "public, app: cart", ""},
+		{kustomization, "A=1", "A=2", ""},
+		{kustomization, ", {name: second}", "", "configMapGenerator"},
 		{plain, plain, plain + formatObject("serving.knative.dev/v1", "Service", ""), "the new Service cart"},
 		{plain, plain, plain + formatObject("v1", "Service", "externalIPs: [192.0.2.1]"), "the new Service cart"},
 		{plain, plain, plain + "{apiVersion: v1, kind: ServiceAccount, metadata: {name: default}}", "the new ServiceAccount default"},
@@ -80,6 +88,15 @@ func TestStatedDefaultIsNoEdit(t *testing.T) {
 		{stated, "hostNetwork: false", "hostNetwork: true", "pod.hostNetwork"},
 		{stated, "TCP", "UDP", "ports"},
 		{formatPods("", "initContainers: [{name: wait}]", ""), "name: wait", "name: wait, restartPolicy: Always", "pod.initContainers.wait.restartPolicy"},
+	})
+}
+
+func TestStartupProbeThatRepeatsTheLivenessProbeIsCovered(t *testing.T) {
+	text := formatPods("", "", "livenessProbe: {grpc: {port: 1}, initialDelaySeconds: 60}")
+	assertEditsNeedApprovals(t, []editCase{
+		{text, "liveness", "startupProbe: {grpc: {port: 1}, failureThreshold: 30}, liveness", ""},
+		{text, "liveness", "startupProbe: {grpc: {port: 2}, failureThreshold: 30}, liveness", "startupProbe.grpc.port"},
+		{text, "liveness", "startupProbe: {grpc: {port: 1}, failureThreshold: 4}, liveness", "startupProbe.grpc.port"},
 	})
 }
 
