@@ -3,10 +3,13 @@ package promimport
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func formatClass(name, fields string) string {
@@ -101,4 +104,20 @@ func TestLargestRequestLetsAllPodsFit(t *testing.T) {
 	}, func(fleet *snapshot.Snapshot) string {
 		return fmt.Sprintf("%s %s", fleet.Config.Imported["web"][spec.MaxCPURequestKey], fleet.Config.Imported["web"][spec.MaxMemoryRequestKey])
 	})
+}
+
+func TestSmallWorkloadHasSparesBesideALargeOne(t *testing.T) {
+	url := startPrometheusWith(t, func(minute int) map[string]float64 {
+		s := clusterScrape{minute, "shop", map[string]float64{}}
+		s.addNode("n1", map[string]float64{"cpu": 16})
+		s.addPod(newSteadyPod("web-0", "StatefulSet/web", "n1", 1))
+		s.addPod(newSteadyPod("db-0", "StatefulSet/db", "n1", 1))
+		s.addSeries("kube_pod_overhead_cpu_cores,pod=db-0", 11)
+		return s.values
+	})
+	result := testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset = PresetKubernetes }))
+	if !strings.Contains(fmt.Sprint(result.Coverage.Warnings), "more room on the nodes") {
+		t.Fatalf("the warnings %q omit that web has more room than spares", result.Coverage.Warnings)
+	}
+	knownbug.Expect(t, "small-workload-lacks-spares", len(result.Snapshot.Spares) == 0, "three more pods of web fit, and the fleet has no spare")
 }
