@@ -23,56 +23,63 @@ type testSeries struct {
 	getValue  func(second int) float64
 }
 
-// startPrometheus returns the URL of a real Prometheus that has series, and the time of their second 0.
-func startPrometheus(t *testing.T, series []testSeries) (url string, appliedAt time.Time) {
+// formatSeries returns series in the text format, with times in units of 1/ticksPerSecond seconds.
+func formatSeries(series []testSeries, appliedAt time.Time, ticksPerSecond int64) string {
+	var text strings.Builder
+	for _, s := range series {
+		for second := -600; second <= s.endSecond; second += 15 {
+			fmt.Fprintln(&text, s.name, s.getValue(second), (appliedAt.Unix()+int64(second))*ticksPerSecond)
+		}
+	}
+	return text.String()
+}
+
+// startStore returns the URL of a process of program, whose flag addressFlag takes the address.
+func startStore(t *testing.T, program, addressFlag string, arguments ...string) (url string) {
+	listener := transporttest.Listen(t)
+	testsupport.RequireNoError(t, listener.Close())
+	url = "http://" + listener.Addr().String()
+	process := exec.CommandContext(t.Context(), program, append(arguments, addressFlag, listener.Addr().String())...)
+	testsupport.RequireNoError(t, process.Start())
+	t.Cleanup(func() { _ = process.Wait() })
+	testsupport.WaitUntil(t, program+" is ready", func() bool {
+		response, err := http.Get(url + "/-/ready")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
+	return url
+}
+
+// startPrometheus returns the URL of a real Prometheus that has series, and the time of their second 0. Each rule is a YAML mapping.
+func startPrometheus(t *testing.T, series []testSeries, rules ...string) (url string, appliedAt time.Time) {
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("this test needs Debian's prometheus package")
 	}
 	directory, appliedAt := t.TempDir(), time.Now().Add(-4*time.Hour).Truncate(time.Second)
-	var text strings.Builder
-	for _, s := range series {
-		for second := -600; second <= s.endSecond; second += 15 {
-			fmt.Fprintln(&text, s.name, s.getValue(second), appliedAt.Unix()+int64(second))
-		}
-	}
 	samplePath, configPath, dataDirectory := filepath.Join(directory, "samples"), filepath.Join(directory, "config"), filepath.Join(directory, "data")
-	testsupport.RequireNoError(t, os.WriteFile(samplePath, []byte(text.String()+"# EOF\n"), 0o600))
-	testsupport.RequireNoError(t, os.WriteFile(configPath, nil, 0o600))
+	testsupport.RequireNoError(t, os.WriteFile(samplePath, []byte(formatSeries(series, appliedAt, 1)+"# EOF\n"), 0o600))
+	testsupport.RequireNoError(t, os.WriteFile(configPath, []byte("rule_files: [rules]"), 0o600))
+	testsupport.RequireNoError(t, os.WriteFile(filepath.Join(directory, "rules"), fmt.Appendf(nil, "groups: [{name: all, rules: [%s]}]", strings.Join(rules, ", ")), 0o600))
 	testsupport.RequireValue(exec.Command("promtool", "tsdb", "create-blocks-from", "openmetrics", samplePath, dataDirectory).Output())
-	listener := transporttest.Listen(t)
-	testsupport.RequireNoError(t, listener.Close())
-	url = "http://" + listener.Addr().String()
-	process := exec.CommandContext(t.Context(), "prometheus", "--web.listen-address", listener.Addr().String(), "--storage.tsdb.path", dataDirectory, "--config.file", configPath)
-	testsupport.RequireNoError(t, process.Start())
-	t.Cleanup(func() { _ = process.Wait() })
-	testsupport.WaitUntil(t, "Prometheus is ready", func() bool {
-		response, err := http.Get(url + "/-/ready")
-		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
-	})
-	return url, appliedAt
+	return startStore(t, "prometheus", "--web.listen-address", "--storage.tsdb.path", dataDirectory, "--config.file", configPath), appliedAt
 }
 
-func TestOnlySamplesFromAfterTheApplyAreEvidence(t *testing.T) {
-	// Each host fails half of its requests from the apply on. The samples of b end before it, and those of c early in the bake.
-	var series []testSeries
+// listFailingSeries returns hosts that fail half of their requests from the apply on. The samples of b end before it, and those of c early in the bake.
+func listFailingSeries() (series []testSeries) {
 	for host, endSecond := range map[string]int{"a": 120, "b": -15, "c": 45} {
 		labels := fmt.Sprintf(`{instance="%s:80"}`, host)
 		series = append(series,
-			testSeries{"requests_total" + labels, endSecond, func(second int) float64 { return float64(600 + second) }},
-			testSeries{"failures_total" + labels, endSecond, func(second int) float64 { return float64(1000 + max(0, second)/15*15/2) }},
+			testSeries{"requests_total" + labels, endSecond, func(second int) float64 { return float64(2 * (600 + second)) }},
+			testSeries{"failures_total" + labels, endSecond, func(second int) float64 { return float64(1000 + max(0, second)) }},
 			testSeries{"errors:ratio" + labels, endSecond, func(second int) float64 { return min(0.5, float64(max(0, second))) }},
 		)
 	}
-	url, appliedAt := startPrometheus(t, series)
-	for _, errorRate := range []string{
-		`errors:ratio`,
-		`max by (host) (label_replace({__name__=~"errors:.*"}, "host", "$1", "instance", "(.*):.*")) # a comment`,
-		`errors:ratio offset 30s`,
-		`avg_over_time(errors:ratio[10m])`,
-		`max_over_time(sum by (instance) (errors:ratio)[10m:15s])`,
-		`sum by (instance) (rate(failures_total[5m])) / sum by (instance) (rate(requests_total[5m]))`,
-		`-(-errors:ratio) - (errors:ratio offset 10m)`,
-	} {
+	return series
+}
+
+// assertCurrentEvidence reads queries on listFailingSeries at the end of a bake of 2 minutes.
+func assertCurrentEvidence(t *testing.T, url string, appliedAt time.Time, queries ...string) {
+	t.Helper()
+	for _, errorRate := range queries {
 		query := newQuery(spec.Signals{Prometheus: url, ErrorRate: errorRate})
 		query.BaselineAt, query.AppliedAt, query.Now, query.Bake = appliedAt, appliedAt.Add(time.Second), appliedAt.Add(121*time.Second), 2*time.Minute
 		result := testsupport.RequireValue(query.ReadSignals(t.Context()))
@@ -81,6 +88,75 @@ func TestOnlySamplesFromAfterTheApplyAreEvidence(t *testing.T) {
 		}
 		testsupport.AssertEqual(t, errorRate+": missing hosts", result.IsMissing, map[string]bool{"b": true, "c": true})
 	}
+}
+
+var promQLQueries = []string{
+	`errors:ratio`,
+	`max by (host) (label_replace({__name__=~"errors:.*"}, "host", "$1", "instance", "(.*):.*")) # a comment`,
+	`errors:ratio offset 30s`,
+	`avg_over_time(errors:ratio[10m])`,
+	`max_over_time(sum by (instance) (errors:ratio)[10m:15s])`,
+	`min_over_time(errors:ratio[10m:1s])`,
+	`min_over_time((rate(failures_total[5m]) / rate(requests_total[5m]))[5m:])`,
+	`rate(sum by (instance) (failures_total)[10m:2m]) / rate(sum by (instance) (requests_total)[10m:2m])`,
+	`sum by (instance) (rate(failures_total[5m])) / sum by (instance) (rate(requests_total[5m]))`,
+	`-(-errors:ratio) - (errors:ratio offset 10m)`,
+}
+
+func TestOnlySamplesFromAfterTheApplyAreEvidence(t *testing.T) {
+	url, appliedAt := startPrometheus(t, listFailingSeries())
+	assertCurrentEvidence(t, url, appliedAt, promQLQueries...)
+}
+
+func TestVictoriaMetricsGivesTheSameEvidence(t *testing.T) {
+	if _, err := exec.LookPath("victoria-metrics"); err != nil {
+		t.Skip("this test needs Debian's victoria-metrics package")
+	}
+	// The store moves a query within latencyOffset of the present back by up to as much.
+	url, appliedAt := startStore(t, "victoria-metrics", "-httpListenAddr", "-storageDataPath", t.TempDir(), "-search.latencyOffset=5m"), time.Now().Add(-6*time.Minute).Truncate(time.Second)
+	response, err := http.Post(url+"/api/v1/import/prometheus", "text/plain", strings.NewReader(formatSeries(listFailingSeries(), appliedAt, 1000)))
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, response.Body.Close())
+	testsupport.WaitUntil(t, "the samples are searchable", func() bool {
+		source := testsupport.RequireValue(newStore(url))
+		source.isVictoriaMetrics = true
+		vector, _ := source.fetchVector(t.Context(), `last_over_time({instance!=""}[1h])`, appliedAt, nil)
+		return len(vector) == len(listFailingSeries())
+	})
+	assertCurrentEvidence(t, url, appliedAt, promQLQueries...)
+	assertCurrentEvidence(t, url, appliedAt,
+		`(sum(rate(failures_total)) by (instance) default 0) / sum(rate(requests_total)) by (instance)`,
+		`WITH (total(m) = sum(increase(m[5m])) by (instance)) total(failures_total) / total(requests_total)`,
+		`median_over_time(errors:ratio[1h:5m]) if requests_total`,
+		`min_over_time(sum(errors:ratio) by (instance))`,
+	)
+}
+
+func TestRecordedSamplesAreOnlyAsCurrentAsTheirInputs(t *testing.T) {
+	series := listFailingSeries()
+	// The rules go on for all hosts. Their window of 10 minutes dilutes the errors of a to a tenth.
+	for _, host := range []string{"a", "b", "c"} {
+		for _, format := range []string{`ratio{instance="%s:80"}`, `rate{instance="%s:80",kind="failed"}`, `rate{instance="%s:80",kind="all"}`} {
+			series = append(series, testSeries{fmt.Sprintf(format, host), 120, func(second int) float64 {
+				return map[bool]float64{true: 2, false: float64(max(0, second)) / 1200}[strings.Contains(format, "all")]
+			}})
+		}
+	}
+	url, appliedAt := startPrometheus(t, series,
+		`{record: rate, expr: "rate(failures_total[10m]) # a comment", labels: {kind: failed}}`,
+		`{record: rate, expr: "rate(requests_total[10m])", labels: {kind: all}}`,
+		`{record: ratio, expr: 'rate{kind="failed"} / ignoring (kind) rate{kind="all"}'}`,
+		`{record: "errors:ratio", expr: "rate(metric_of_another_store[1m])"}`,
+		`{alert: ratio, expr: "up == 0"}`,
+	)
+	assertCurrentEvidence(t, url, appliedAt,
+		`ratio`,
+		`max by (instance) (ratio{instance=~".*:80"}) * 1`,
+		`ratio offset 15s + 0`,
+		`avg_over_time(ratio[5m] offset 1s)`,
+		`sum by (instance) (rate{kind!="all"}) / sum by (instance) (rate{kind="all"})`,
+		`errors:ratio`,
+	)
 }
 
 func TestDesiredSizeAddsTheDecreasesOfAllSeries(t *testing.T) {

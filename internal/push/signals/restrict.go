@@ -1,6 +1,7 @@
 package signals
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -9,8 +10,12 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 )
 
-// historicOffset is the smallest offset that selects a past baseline. A smaller one allows for a delay of the ingestion.
-const historicOffset = 10 * time.Minute
+const (
+	// historicOffset is the smallest offset that selects a past baseline. A smaller one allows for a delay of the ingestion.
+	historicOffset = 10 * time.Minute
+	// defaultStep stands for the step of a store's configuration, which a query may omit or refer to.
+	defaultStep = time.Minute
+)
 
 // sampleLimits bounds the samples that a query may use, as durations before its evaluation time.
 type sampleLimits struct {
@@ -26,10 +31,26 @@ func (l sampleLimits) subtractOffset(offset time.Duration) sampleLimits {
 	return sampleLimits{subtract(l.maxRange), subtract(l.maxAge)}
 }
 
+// splitSubquery divides maxRange between the window of a subquery and the ranges of its expression, which each step evaluates.
+// It returns the subquery's new window and step, and the limits of the expression. A step of 0 is the default one.
+func (l sampleLimits) splitSubquery(window, step, offset time.Duration) (newWindow, newStep time.Duration, inner sampleLimits) {
+	maxRange := l.subtractOffset(offset).maxRange
+	newWindow, newStep = min(window, max(time.Millisecond, maxRange/2).Truncate(time.Millisecond)), step
+	if newWindow < window {
+		// A rate needs several steps.
+		newStep = min(cmp.Or(step, defaultStep), max(time.Millisecond, newWindow/4).Truncate(time.Millisecond))
+	}
+	return newWindow, newStep, sampleLimits{maxRange: maxRange - newWindow, maxAge: l.maxAge}
+}
+
+func parsePromQL(query string) (parser.Expr, error) {
+	return parser.NewParser(parser.Options{EnableExperimentalFunctions: true}).ParseExpr(query)
+}
+
 // restrictQuery returns a query whose result depends only on samples within limits. A store evaluates
 // a selector to a sample up to five minutes old, and a range to whatever it holds, under the query's own time.
 func restrictQuery(query string, limits sampleLimits) (string, error) {
-	expression, err := parser.NewParser(parser.Options{EnableExperimentalFunctions: true}).ParseExpr(query)
+	expression, err := parsePromQL(query)
 	if err == nil {
 		return promQLRestriction{sampleLimits: limits}.restrict(expression).String(), nil
 	}
@@ -57,8 +78,9 @@ func (r promQLRestriction) restrict(expression parser.Expr) parser.Expr {
 		return r.restrictCall(node)
 	case *parser.SubqueryExpr:
 		if node.OriginalOffset < historicOffset && node.Timestamp == nil {
-			node.Range = min(node.Range, r.subtractOffset(node.OriginalOffset).maxRange)
-			node.Expr = promQLRestriction{r.sampleLimits, true}.restrict(node.Expr)
+			inner := promQLRestriction{isInSubquery: true}
+			node.Range, node.Step, inner.sampleLimits = r.splitSubquery(node.Range, node.Step, node.OriginalOffset)
+			node.Expr = inner.restrict(node.Expr)
 		}
 	case *parser.AggregateExpr:
 		node.Expr = r.restrict(node.Expr)
@@ -100,16 +122,23 @@ func isHistoricSelector(selector *parser.VectorSelector) bool {
 	return selector.OriginalOffset >= historicOffset || selector.Timestamp != nil
 }
 
-// requireRecentSample returns `(expression and last_over_time(selector[maxAge]))`.
+// requireRecentSample returns `(expression and last_over_time(selector[maxAge]))`. In a subquery that holds
+// at the query's own time, and each step needs a sample within maxRange too.
 func (r promQLRestriction) requireRecentSample(expression parser.Expr, selector *parser.VectorSelector) parser.Expr {
 	if isHistoricSelector(selector) {
 		return expression
 	}
-	recent := &parser.MatrixSelector{VectorSelector: selector, Range: r.subtractOffset(selector.OriginalOffset).maxAge}
+	limits := r.subtractOffset(selector.OriginalOffset)
 	if r.isInSubquery {
 		pinned := *selector
-		pinned.StartOrEnd, recent.VectorSelector = parser.END, &pinned
+		pinned.StartOrEnd = parser.END
+		expression, selector = filterBySample(expression, selector, limits.maxRange), &pinned
 	}
+	return filterBySample(expression, selector, limits.maxAge)
+}
+
+func filterBySample(expression parser.Expr, selector *parser.VectorSelector, maxAge time.Duration) parser.Expr {
+	recent := &parser.MatrixSelector{VectorSelector: selector, Range: maxAge}
 	filter := &parser.Call{Func: parser.Functions["last_over_time"], Args: parser.Expressions{recent}}
 	return &parser.ParenExpr{Expr: &parser.BinaryExpr{Op: parser.LAND, LHS: expression, RHS: filter}}
 }
@@ -126,7 +155,7 @@ func (e rawExpression) AppendString(text []byte) []byte { return append(text, e.
 func (r metricsQLRestriction) restrict(expression metricsql.Expr) metricsql.Expr {
 	switch node := expression.(type) {
 	case *metricsql.MetricExpr, *metricsql.RollupExpr:
-		restricted, filter := r.restrictRollup(node)
+		restricted, filter := r.restrictRollup(node, 0)
 		return appendFilter(restricted, filter)
 	case *metricsql.FuncExpr:
 		filter, rollupIndex := "", metricsql.GetRollupArgIdx(node)
@@ -134,7 +163,7 @@ func (r metricsQLRestriction) restrict(expression metricsql.Expr) metricsql.Expr
 			if index != rollupIndex {
 				node.Args[index] = r.restrict(argument)
 			} else if !isAbsenceFunction(node.Name) {
-				node.Args[index], filter = r.restrictRollup(argument)
+				node.Args[index], filter = r.restrictRollup(argument, maxSampleAge)
 			}
 		}
 		return appendFilter(node, filter)
@@ -149,23 +178,25 @@ func (r metricsQLRestriction) restrict(expression metricsql.Expr) metricsql.Expr
 }
 
 // restrictRollup takes a selector or a subquery, with or without a range. filter is empty unless it selects the recent series of a selector.
-func (r metricsQLRestriction) restrictRollup(expression metricsql.Expr) (restricted metricsql.Expr, filter string) {
+// defaultWindow is the range that the store assumes if the expression has none.
+func (r metricsQLRestriction) restrictRollup(expression metricsql.Expr, defaultWindow time.Duration) (restricted metricsql.Expr, filter string) {
 	rollup, isRollup := expression.(*metricsql.RollupExpr)
 	if !isRollup {
 		rollup = &metricsql.RollupExpr{Expr: expression}
 	}
-	const stepMillis = 60_000 // It matters only for a duration in steps.
-	offset := time.Duration(rollup.Offset.Duration(stepMillis)) * time.Millisecond
+	offset, window := convertMetricsQLDuration(rollup.Offset), cmp.Or(convertMetricsQLDuration(rollup.Window), defaultWindow)
 	if offset >= historicOffset || rollup.At != nil {
 		return expression, ""
 	}
-	limits := r.subtractOffset(offset)
-	if rollup.Window.Duration(stepMillis) > limits.maxRange.Milliseconds() {
-		rollup.Window = newMetricsQLDuration(limits.maxRange)
-	}
-	if _, isSelector := rollup.Expr.(*metricsql.MetricExpr); !isSelector {
-		rollup.Expr = metricsQLRestriction{r.sampleLimits, true}.restrict(rollup.Expr)
+	if _, isSelector := rollup.Expr.(*metricsql.MetricExpr); !isSelector || rollup.ForSubquery() {
+		window, step, inner := r.splitSubquery(window, convertMetricsQLDuration(rollup.Step), offset)
+		rollup.Window, rollup.Step = newMetricsQLDuration(window), newMetricsQLDuration(step)
+		rollup.Expr = metricsQLRestriction{inner, true}.restrict(rollup.Expr)
 		return rollup, ""
+	}
+	limits := r.subtractOffset(offset)
+	if window > limits.maxRange || window == 0 && r.isInSubquery {
+		rollup.Window = newMetricsQLDuration(limits.maxRange)
 	}
 	recent := metricsql.RollupExpr{Expr: rollup.Expr, Window: newMetricsQLDuration(limits.maxAge), Offset: rollup.Offset}
 	if r.isInSubquery {
@@ -174,7 +205,15 @@ func (r metricsQLRestriction) restrictRollup(expression metricsql.Expr) (restric
 	return rollup, fmt.Sprintf("last_over_time(%s)", recent.AppendString(nil))
 }
 
+// convertMetricsQLDuration returns 0 for nil, and newMetricsQLDuration nil for 0.
+func convertMetricsQLDuration(duration *metricsql.DurationExpr) time.Duration {
+	return time.Duration(duration.Duration(defaultStep.Milliseconds())) * time.Millisecond
+}
+
 func newMetricsQLDuration(duration time.Duration) *metricsql.DurationExpr {
+	if duration == 0 {
+		return nil
+	}
 	parsed, _ := metricsql.Parse(fmt.Sprint(duration.Milliseconds(), "ms")) // A whole number of milliseconds always parses.
 	result, _ := parsed.(*metricsql.DurationExpr)
 	return result

@@ -45,6 +45,7 @@ func TestSignalsNeedTrafficAndASecondReading(t *testing.T) {
 	expected := map[string]health.Reading{"a": {IsKnown: true, Before: 10_000, After: 250_000}, "b": {IsKnown: true}, "c": {}, "d": {}, "e": {}}
 	testsupport.AssertEqual(t, "error rates", result.ErrorRates, expected)
 	testsupport.AssertEqual(t, "missing hosts", result.IsMissing, map[string]bool{"d": true, "e": true})
+	testsupport.AssertEqual(t, "IsStalled of d and e", []bool{result.IsStalled["d"], result.IsStalled["e"]}, []bool{true, false})
 }
 
 func TestHostHasOneRateOfAllItsRequests(t *testing.T) {
@@ -122,9 +123,9 @@ func TestRestrictionKeepsEachDialect(t *testing.T) {
 	for query, expected := range map[string]string{
 		`histogram_count(rate({"http.duration"}[5m]))`: `histogram_count((rate({__name__="http.duration"}[2m]) and last_over_time({__name__="http.duration"}[1m])))`,
 		`a - a offset 1w`:               `(a and last_over_time(a[1m])) - a offset 1w`,
-		`sum(rate(a)) default 0`:        `sum((rate(a) and last_over_time(a[60000ms]))) default 0`,
+		`sum(rate(a)) default 0`:        `sum((rate(a[120000ms]) and last_over_time(a[60000ms]))) default 0`,
 		`rate(a[5m] offset 30s) if b`:   `(rate(a[90000ms] offset 30s) and last_over_time(a[30000ms] offset 30s)) if (b and last_over_time(b[60000ms]))`,
-		`median_over_time(sum(a)[5m:])`: `median_over_time(sum((a and last_over_time(a[60000ms] @ end())))[120000ms:])`,
+		`median_over_time(sum(a)[5m:])`: `median_over_time(sum((a[60000ms] and last_over_time(a[60000ms] @ end())))[60000ms:15000ms])`,
 	} {
 		actual, err := restrictQuery(query, sampleLimits{maxRange: 2 * time.Minute, maxAge: time.Minute})
 		testsupport.AssertEqual(t, query, []any{actual, err}, []any{expected, nil})

@@ -20,6 +20,8 @@ type store struct {
 	promapi.Client
 	// clockLead is how far the store's clock was ahead of this server's in the last response, or 0.
 	clockLead time.Duration
+	// isVictoriaMetrics is true once a response has had that server's header.
+	isVictoriaMetrics bool
 }
 
 func newStore(address string) (*store, error) {
@@ -29,10 +31,15 @@ func newStore(address string) (*store, error) {
 
 // Do fails for a response that may lack series. Thanos and Mimir then send a warning, and VictoriaMetrics sets isPartial.
 func (s *store) Do(ctx context.Context, request *http.Request) (*http.Response, []byte, error) {
+	if s.isVictoriaMetrics {
+		// It otherwise evaluates a recent query at an earlier time (-search.latencyOffset), and labels the result with the requested one.
+		request.URL.RawQuery = strings.TrimPrefix(request.URL.RawQuery+"&nocache=1", "&")
+	}
 	response, body, err := s.Client.Do(ctx, request)
 	if err != nil {
 		return response, body, err
 	}
+	s.isVictoriaMetrics = response.Header.Get("X-Server-Hostname") != ""
 	if sentAt, err := http.ParseTime(response.Header.Get("Date")); err == nil {
 		s.clockLead = max(0, time.Until(sentAt))
 	}
