@@ -16,7 +16,7 @@ In fleet-wide rollouts, a fifth of the values that doubled one service's CPU com
 | **Rewrite the query:** shorten each range to the time since the apply, and filter each selector by `last_over_time` | It works for any expression, and a long window no longer dilutes errors with older samples. It reads each selector twice. |
 
 The MetricsQL parser alone was the first choice, since the import has it. It refuses `histogram_count`, which native histograms need, and prints dotted names
-in a form that is not PromQL. So Prometheus's parser comes first. The PromQL path is tested on a real Prometheus, and the MetricsQL path only by its text.
+in a form that is not PromQL. So Prometheus's parser comes first. Both paths are tested on real stores.
 
 A sample from after the apply is not enough: a source that stalls a second later would cover the whole bake. So the last reading needs one from the second half.
 With a slow scrape that sample may not exist yet, so the stage waits up to 2 minutes instead of repeating. An agent applies the same rule to its health check.
@@ -24,6 +24,18 @@ With a slow scrape that sample may not exist yet, so the stage waits up to 2 min
 A store whose clock is ahead would return samples from before the apply, so queries follow the `Date` of its responses. One that is behind returns too few, which is safe.
 
 Treating one host without samples as a missing service was rejected without a trial: among 3,000 services, some new host is always waiting for its first scrape.
+
+## What real stores showed
+
+A tester (a model) ran the first version with real agents, Prometheus 2.42 and VictoriaMetrics 1.79. The value failed half of the requests, and bakes took 8 s.
+
+| Finding | Fix | Rejected |
+|---|---|---|
+| On VictoriaMetrics the value completed. It evaluates a recent query 30 s early, under the requested time. | Send `nocache=1` once a response has its header `X-Server-Hostname`. A proxy that drops the header leaves the 30 s. | Sending it to every store, since a strict one may refuse an unknown parameter. |
+| It completed on recording rules whose inputs had stalled. Without a stall, 49 points of errors measured as 3. | Put the rules' expressions into the query, if they reproduce most hosts at the baseline. That costs as much as a query without rules. | Waiting for the rule's window after the apply, which triples a default stage and delays the reversal. |
+| The first steps of a subquery, and MetricsQL's `rate(x)`, used samples from before the apply. A shortened subquery could have no step. | Divide the time since the apply between the subquery and its expression. | |
+| A stopped store started a second stage and then reversed a harmless value. | Wait 15 minutes if no host of a service has samples. | Waiting without a limit, which leaves a value on hosts that nothing checks. |
+| With `desired_hosts`, the eviction of all four hosts of the first stage, of eight, completed. | Count such evictions like vanished hosts. Harmless reversals stayed at 16 of 3,000 rollouts to one service, and 2 of 400 to 4,000 hosts (seeds from 8000000). | |
 
 ## Host lifecycles
 
@@ -90,6 +102,7 @@ They no longer do. That fix was made on these seeds, so the last column is not a
 | Test | Replacement |
 |---|---|
 | `TestDoubledCPUOfOneServiceAmongThousandsIsReversed` demanded a reversal on the first host, which no rule can give | `TestSecondSampleDecidesOnTheCPUOfOneServiceAmongThousands` demands it on the second. |
+| The case "no signals" of `TestStageWithoutEvidenceIsRepeatedOnceAtItsSize` | `TestStageWaitsFifteenMinutesForItsStore` demands the same two canaries and reversal, after the timeouts. |
 | The four tests of series by port and rank | `TestHostHasOneRateOfAllItsRequests` |
 | `TestServiceWithoutSeriesGivesNoEvidence` | `TestServiceWithoutSeriesNeedsAnExemptionOrAnApproval` |
 | `TestEvictionsInAllStagesReverseTheLastOne` and `TestScaleDownOfTheLastStageReversesNothing` | The same, with desired sizes. Without those, each has inputs whose right answer is the opposite one. |

@@ -99,7 +99,7 @@ type Evidence struct {
 // Losses counts the lost hosts of CohortEarlier, also those lost before the current stage, which Totals lacks.
 type Losses struct {
 	Count int64
-	// AbruptCount counts those among them whose agents did not shut down, and ReimagedCount those that have returned without the value.
+	// AbruptCount counts those among them that vanished or are known to be evicted, and ReimagedCount those that have returned without the value.
 	AbruptCount, ReimagedCount int64
 	// ControlStoppedCount counts the lost hosts of CohortOther whose agents shut down, and ControlReimagedCount
 	// those of its other hosts that were reimaged during the stage.

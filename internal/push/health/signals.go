@@ -32,6 +32,9 @@ func (c *SampleCoverage) AddHost(cohort Cohort, hasSamples bool) {
 	}
 }
 
+// HasSamples reports whether any host has samples. If none has, the cause is their source rather than the value.
+func (c *SampleCoverage) HasSamples() bool { return c.sampledCounts != [cohortCount]int{} }
+
 // IsMissing reports whether the stage has changed the service, and no samples show the effect. The hosts of other services
 // cannot make up for that. One host without samples among others that have them is ordinary, and the next stage tests a second.
 func (c *SampleCoverage) IsMissing() bool {

@@ -194,6 +194,9 @@ func (t *Turnover) CountEarlierLosses(scaledDown []int, excess spec.Ratio) (loss
 	pastCount := max(0, int64((excess+spec.One/2)/spec.One))
 	losses.Count, losses.AbruptCount = losses.Count+pastCount, losses.AbruptCount+min(pastCount, past.AbruptCount)
 	losses.ReimagedCount += min(pastCount, past.ReimagedCount)
+	if t.Desired.IsKnown && control.stoppedCount == 0 {
+		losses.AbruptCount = losses.Count // These shutdowns are evictions, which have spared the comparison group.
+	}
 	// Shutdowns that do not spare a comparison group are a scale-down, even if nothing else shows that yet.
 	if control.stoppedCount > 0 || control.hostCount == 0 {
 		updated, control = updated.omitStoppedHosts(), control.omitStoppedHosts()

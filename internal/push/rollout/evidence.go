@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -17,9 +16,6 @@ const (
 	MinStartupMillis = 2000
 	minCPUMillicores = 20
 )
-
-// sampleTimeout is how long after its bake a stage waits for the next scrape of its hosts.
-const sampleTimeout = 2 * spec.Minute
 
 // Measurement is the worst result of one check of the current stage.
 type Measurement struct {
@@ -44,7 +40,7 @@ type assessment struct {
 	// isProven is true if at least half of the hosts that got the value are healthy with it, in the
 	// current stage and in all stages together.
 	isProven bool
-	// unmonitoredService is the first service for which health.SampleCoverage.IsMissing is true, or "".
+	// unmonitoredService is the first changed service or caller whose samples the rollout must wait for, or "".
 	unmonitoredService string
 	// knownHosts holds, by name, the hosts of a catch-up stage that are known to be healthy, failing or down.
 	knownHosts map[string]health.Host
@@ -74,6 +70,8 @@ type evidenceBuilder struct {
 	latestRemaining stageEvidence
 	// unsampled holds the healthy hosts of the current stage that are no evidence, because their series lack current samples.
 	unsampled hostSet
+	// sampleTimeout is how long after its bake the stage waits for them.
+	sampleTimeout spec.Duration
 	// These become those of the assessment.
 	unmonitoredService string
 	knownHosts         map[string]health.Host
@@ -153,7 +151,7 @@ func (b *evidenceBuilder) assessStage(watched []*serviceInventory, confirmedCoun
 	result := assessment{Judgment: health.JudgeStage(b.stage, evidence), stage: b.stage, knownHosts: b.knownHosts, watched: watched, evidence: evidence}
 	result.suspects, result.excessLosses = encodeSuspects(result.Suspects, watched), b.excessLosses
 	result.unmonitoredService = b.unmonitoredService
-	if result.Cause == health.CheckEvidence && result.Decision > health.DecisionPass && b.unsampled.count > 0 && b.stage.Elapsed < b.stage.Bake+sampleTimeout {
+	if b.mustAwaitSamples(&result.Judgment) {
 		result.Decision = health.DecisionPause
 	}
 	if b.stage.IsRepeat && b.hasUnresolvedDoubt() {
@@ -209,7 +207,11 @@ func (b *evidenceBuilder) addService(evidence *health.Evidence, service *service
 		b.deferSharedRestarts(service)
 	}
 	b.dropDisturbedControls(service)
-	b.requireSamples(service)
+	if evidence.IsCaller {
+		b.requireCallerSamples(service)
+	} else {
+		b.requireSamples(service)
+	}
 	scaledDown := b.assessTurnover(evidence, service)
 	for index, entry := range b.entries {
 		host, member := &service.hosts[index], &b.turnover.Members[index]
@@ -241,37 +243,6 @@ func (b *evidenceBuilder) addService(evidence *health.Evidence, service *service
 		if !isLost || isRecentLoss && (!isScaledDown || entry.Cohort != health.CohortEarlier) {
 			evidence.AddHost(entry, b.stage.Bake)
 		}
-	}
-}
-
-// requireSamples takes the evidence from the stage's hosts that have no error rate, and sets unsampled and unmonitoredService.
-func (b *evidenceBuilder) requireSamples(service *serviceInventory) {
-	_, isApproved := slices.BinarySearch(b.Rollout.UnmonitoredServices, service.name)
-	if !b.Policy.Signals.RequiresSeries(service.name) || isApproved || !service.hasListedHost {
-		return
-	}
-	// A service without any series waits for them. That is no reason to reverse.
-	hasSeries := b.Signals.Err != nil || slices.ContainsFunc(service.hosts, func(host observedHost) bool {
-		_, found := b.Signals.ErrorRates[host.record.Name]
-		return found
-	})
-	var coverage health.SampleCoverage
-	for index := range b.entries {
-		entry, name := &b.entries[index], service.hosts[index].record.Name
-		if entry.State != health.StateHealthy {
-			continue
-		}
-		_, hasSamples := b.Signals.ErrorRates[name]
-		hasSamples = hasSamples && !b.Signals.IsMissing[name]
-		coverage.AddHost(entry.Cohort, hasSamples)
-		if entry.Cohort == health.CohortStage && hasSeries && !entry.ErrorRate.IsKnown {
-			if entry.State = health.StateUnknown; !hasSamples && b.Signals.Err == nil {
-				b.unsampled.addHost(name, "")
-			}
-		}
-	}
-	if coverage.IsMissing() {
-		b.unmonitoredService = cmp.Or(b.unmonitoredService, service.name)
 	}
 }
 
@@ -448,11 +419,10 @@ func (b *evidenceBuilder) describeCause(check health.Check, measurement Measurem
 	if b.broken.count > 0 {
 		text += fmt.Sprintf("; the config file is unusable on %v", b.broken)
 	}
-	if b.unsampled.count > 0 {
-		text += fmt.Sprintf("; the policy's signals have no current sample of %v", b.unsampled)
-	}
 	if b.Signals != nil && b.Signals.Err != nil {
 		text += fmt.Sprintf("; the policy's signals are missing: %v", b.Signals.Err)
+	} else if b.unsampled.count > 0 {
+		text += fmt.Sprintf("; the policy's signals have no current sample of %v", b.unsampled)
 	}
 	return text
 }

@@ -106,13 +106,19 @@ type Signals struct {
 	ReadAt       controller.Millis
 	ErrorRates   map[string]health.Reading
 	IsMissing    map[string]bool
+	IsStalled    map[string]bool
 	DesiredSizes map[string]health.DesiredSize
 	// Err is set if a query has no complete result.
 	Err error
 }
 
+func (s *Signals) hasSamples(host string) bool {
+	_, hasSeries := s.ErrorRates[host]
+	return hasSeries && !s.IsMissing[host]
+}
+
 func (s *Signals) describeMissingSamples(service string) string {
-	text := fmt.Sprintf("the policy's signals: no updated host of service %q has a current sample", service)
+	text := fmt.Sprintf("the policy's signals: no current sample shows the effect on service %q", service)
 	if s.Err != nil {
 		return fmt.Sprintf("%s: %v", text, s.Err)
 	}

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -12,7 +13,7 @@ import (
 
 // exportSeries gives each host whose name starts with prefix a series without errors.
 func (f *testFleet) exportSeries(prefix string) {
-	f.Signals = &Signals{ErrorRates: map[string]health.Reading{}, IsMissing: map[string]bool{}}
+	f.Signals = &Signals{ErrorRates: map[string]health.Reading{}, IsMissing: map[string]bool{}, IsStalled: map[string]bool{}}
 	for name := range f.agents {
 		if strings.HasPrefix(name, prefix) {
 			f.Signals.ErrorRates[name] = health.Reading{IsKnown: true}
@@ -21,7 +22,7 @@ func (f *testFleet) exportSeries(prefix string) {
 }
 
 func (f *testFleet) stopSamples(host string) {
-	f.Signals.ErrorRates[host], f.Signals.IsMissing[host] = health.Reading{}, true
+	f.Signals.ErrorRates[host], f.Signals.IsMissing[host], f.Signals.IsStalled[host] = health.Reading{}, true, true
 }
 
 func TestServiceWithoutSeriesNeedsAnExemptionOrAnApproval(t *testing.T) {
@@ -33,7 +34,7 @@ func TestServiceWithoutSeriesNeedsAnExemptionOrAnApproval(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newTestFleet(t, 6)
 			f.exportSeries("api")
-			f.expectRun(1000, "0s stage 6", `no updated host of service "web" has a current sample`)
+			f.expectRun(1000, "0s stage 6", `no current sample shows the effect on service "web"`)
 			exempt(f)
 			f.runFor(1000)
 			testsupport.AssertEqual(t, "outcome and IsReversing", []any{f.Rollout.Outcome, f.Rollout.IsReversing}, []any{OutcomeComplete, false})
@@ -55,7 +56,7 @@ func TestSamplesOfOtherServicesAreNoEvidence(t *testing.T) {
 	for index := range 12 {
 		f.stopSamples(fmt.Sprint("web", index))
 	}
-	f.expectRun(1000, "0s stage 6", `no updated host of service "web" has a current sample`)
+	f.expectRun(1000, "0s stage 6", `no current sample shows the effect on service "web"`)
 }
 
 func TestOneHostWithoutSamplesStopsNoRollout(t *testing.T) {
@@ -102,4 +103,81 @@ func TestReportFromBeforeARestoreIsNoEvidence(t *testing.T) {
 		f.isFrozen[name], f.agents[name].Reports[0].ClockMillis = true, int64(spec.Hour)
 	}
 	f.expectRun(130, "132s stage 1", "")
+}
+
+func TestStageWaitsFifteenMinutesForItsStore(t *testing.T) {
+	for name, startOutage := range map[string]func(*testFleet){
+		"signals are missing: refused": func(f *testFleet) { f.Signals = &Signals{Err: errors.New("refused")} },
+		"no current sample of host": func(f *testFleet) {
+			for host := range f.agents {
+				f.stopSamples(host)
+			}
+		},
+	} {
+		for _, isRecovered := range []bool{true, false} {
+			f := newTestFleet(t, 1, 6)
+			f.exportSeries("")
+			startOutage(f)
+			f.expectRun(1000, "0s stage 1", name)
+			if isRecovered {
+				f.exportSeries("")
+				f.expectRun(10, "1000s stage 6", "")
+			} else {
+				f.runFor(1075)
+				testsupport.AssertEqual(t, name+": IsReversing and listed hosts", []any{f.Rollout.IsReversing, len(f.Records)}, []any{true, 2})
+			}
+		}
+	}
+}
+
+func TestFailingHostsReverseDuringAnOutageOfTheStore(t *testing.T) {
+	f := newTestFleet(t, 1, 6)
+	f.Signals, f.onApply = &Signals{Err: errors.New("refused")}, func(host string) { f.failHost(host, true) }
+	f.runFor(20)
+	testsupport.AssertEqual(t, "IsReversing", f.Rollout.IsReversing, true)
+}
+
+func TestCallerWhoseSamplesHaveEndedHoldsTheStage(t *testing.T) {
+	for _, hasAgents := range []bool{true, false} {
+		for name, release := range map[string]func(*testFleet){
+			"one sample":      func(f *testFleet) { delete(f.Signals.IsMissing, "web3") },
+			"exemption":       func(f *testFleet) { f.Policy.Signals.ExemptServices = []string{"web"} },
+			"never had rates": func(f *testFleet) { clear(f.Signals.IsStalled) },
+		} {
+			t.Run(fmt.Sprint(name, " with hasAgents ", hasAgents), func(t *testing.T) {
+				f := newTestFleet(t, 3)
+				f.exportSeries("")
+				f.Rollout.Services = []string{"api"}
+				f.Limits.Services["api"] = ServiceLimits{Limits: f.Limits.Services["api"].Limits, Callers: []string{"web"}}
+				for index := range 12 {
+					host := fmt.Sprint("web", index)
+					if f.stopSamples(host); !hasAgents {
+						delete(f.agents, host)
+					}
+				}
+				f.expectRun(1000, "0s stage 3", `no current sample shows the effect on service "web"`)
+				release(f)
+				f.expectRun(10, "1000s stage 3", "")
+			})
+		}
+	}
+}
+
+func TestEvictionOfAFewEarlierHostsReversesUnlessOthersLeftToo(t *testing.T) {
+	for cause, expected := range map[string]bool{"the value": true, "a scale-down": false, "a drain": false} {
+		f := newTestFleet(t, 4, 1, 7)
+		f.Rollout.Services, f.Policy.MaxServicePercent = []string{"api"}, 100*spec.One
+		f.runFor(150)
+		f.removeHosts("stopped agent", func(record HostRecord) bool { return record.Stage == 0 })
+		f.setDesiredSizes(nil)
+		switch control := f.findLastControl(); cause {
+		case "a scale-down":
+			f.setDesiredSizes(f.countRemovedHosts())
+		case "a drain":
+			delete(f.agents, control)
+			f.isStopped[control] = true
+		}
+		f.runFor(1000)
+		testsupport.AssertEqual(t, cause+": IsReversing and HasEnded", []bool{f.Rollout.IsReversing, f.Rollout.HasEnded()}, []bool{expected, true})
+	}
 }

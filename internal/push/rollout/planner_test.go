@@ -87,7 +87,6 @@ func TestStageWithoutEvidenceIsRepeatedOnceAtItsSize(t *testing.T) {
 		"vanished":      func(f *testFleet, host string) { delete(f.agents, host) },
 		"never healthy": func(f *testFleet, host string) { f.failHost(host, false) },
 		"frozen":        func(f *testFleet, host string) { f.isFrozen[host] = true },
-		"no signals":    func(f *testFleet, _ string) { f.Signals = &Signals{Err: errors.New("refused")} },
 		"reimaged": func(f *testFleet, host string) {
 			f.Records[host], _ = ApplyReport(f.Rollout, f.Records[host], Report{})
 		},
