@@ -184,6 +184,23 @@ var haltBugs = map[string]func(*testing.T){
 		f.revertRollouts("A")
 		f.requireFiles("mode=old later=1")
 	},
+	"revert-with-omission-meets-missed-revert": func(t *testing.T) {
+		f := newFleet(t, "mode=old", 6)
+		f.pushValues("O", "other=1", atOnce)
+		f.setHostsConnected(false, "h5")
+		f.pushValues("A", "mode=halted", atOnce)
+		f.haltRollout("A")
+		f.connectAgents()
+		f.pushValues("F", "mode=fix", atOnce)
+		f.setHostsConnected(false, "h5")
+		f.revertRollouts("O")
+		testsupport.RequireNoError(t, f.revertRollout("F"))
+		f.waitUntil("the revert of F", func() bool { return f.statuses["F"] == plan.StatusReversing })
+		f.connectAgents()
+		f.requireFiles("mode=halted", "h5", "mode=fix other=1")
+		f.resumeRollout("A")
+		f.requireFiles("mode=halted")
+	},
 	"halt-of-older-rollout-deadlocks-fix": func(t *testing.T) {
 		f := newFleet(t, "mode=old", 6)
 		f.pushValues("A", "mode=halted", atOnce)
