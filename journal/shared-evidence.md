@@ -1,6 +1,6 @@
 # A cheaper verdict rule
 
-This replaces the test of [one sequential test](sequential-test.md).
+This replaced the test of [one sequential test](sequential-test.md). [A rule on one page](one-page-rule.md) has since replaced it.
 
 ## Problem
 

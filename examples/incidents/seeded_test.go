@@ -12,6 +12,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 var variantCount = flag.Uint64("variant-seeds", 3, "the number of other recordings of each incident")
@@ -50,5 +51,19 @@ func TestOnAnyRecordingTheChangeFailsAndTheFixDoesNot(t *testing.T) {
 				}
 			})
 		}
+	})
+}
+
+// The backoff prolongs the outage a little, which on about one recording in twenty exceeds the margin of error_spike.
+func TestTheBackoffOfGoogleCloud2025PassesOnAnotherRecording(t *testing.T) {
+	forEachIncident(t, func(t *testing.T, current *incident) {
+		if filepath.Base(current.directory) != "google-cloud-2025" {
+			return
+		}
+		scenarios, err := spec.LoadScenarios(filepath.Join(current.directory, "scenario.yaml"))
+		checkError(t, err)
+		outcome, err := rehearsal.Executor{}.Evaluate(t.Context(), current.drawRecording(t, 18), current.loadChange(t, "fix.yaml"), &scenarios[0])
+		checkError(t, err)
+		knownbug.Expect(t, "backoff-fix-fails-on-some-recordings", outcome.Verdict.Result == verdict.Fail, "the fix violates error_spike")
 	})
 }

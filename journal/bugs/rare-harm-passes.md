@@ -1,4 +1,4 @@
-# rare-harm-passes
+# rare-harm-passes (open)
 
 - Found by a developer, with `twin bench accuracy --seed 30000 --fleets 32 --random 50 --harmless 30`.
 - Got: 10 of 349 harmful changes pass, 3 of them with five margins or more.
@@ -30,3 +30,6 @@
 - Still open: A finite sample cannot exclude harm that it lacks. In one scenario, harm in a fifth of the replicates is absent from four with a chance of 41%, and from twelve with 7%.
   Expected failure: TestHarmThatTheScreeningPairsLackIsBlocked.
 - Test: TestSevereHarmThatFourPairsLackIsBlocked, TestHarmIsFoundWhereTheFirstPairsFaultMissesTheService, TestHarmThatTheFirstPairLacksIsBlocked, TestSequentialTestDecidesRepeatingScores.
+- Attempts under [model version 7](../one-page-rule.md): Every scenario has a pair with the highest load. A shorter timeout under a `slowdown` gets twelve pairs, after an outage in 14 of 32 pairs was absent from the first four
+  (TestATimeoutThatOnlySomeDelaysReachIsBlocked). Keeping a subject open after any score above 5 changed no result on 40 fleets.
+  The limit stays: harm in a fifth of the replicates, which does not depend on the load, is absent from two pairs with a chance of 64%.
