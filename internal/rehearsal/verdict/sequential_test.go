@@ -124,8 +124,12 @@ func TestAnEstimateAgreesWithFloatingPoint(t *testing.T) {
 }
 
 func TestHarmThatTheScreeningPairsLackIsBlocked(t *testing.T) {
-	test := runSequentialTest(1, 0, repeatScores(0, 0, 0, 0, 20))
-	knownbug.Expect(t, "rare-harm-passes", test.getOutcome() == plainPass, "an outage in every fifth replicate passes")
+	for _, period := range []int{3, 4, 5} {
+		t.Run(fmt.Sprint("period ", period), func(t *testing.T) {
+			test := runSequentialTest(1, 0, repeatScores(append(make([]float64, period-1), 20)...))
+			knownbug.Expect(t, "rare-harm-passes", test.getOutcome() == plainPass, fmt.Sprintf("an outage in one of %d replicates passes", period))
+		})
+	}
 }
 
 func TestImprovementsOfOtherServicesDoNotHideHarm(t *testing.T) {

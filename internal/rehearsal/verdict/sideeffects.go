@@ -119,8 +119,17 @@ func (t *trial) describeApproval(subject Subject) string {
 	case sideEffectOfFix:
 		cause, remedy = "but it also ends other harm", "first give the service more headroom; otherwise this is the price of the fix"
 	case sideEffectOfAddedHosts:
-		cause, remedy = "as a side effect of its added hosts", "add fewer hosts, add spares to the fleet, or let callers reload their host lists without a restart"
+		cause, remedy = "as a side effect of its added hosts", "add fewer hosts, add spares to the fleet, give the harmed service and its callees more headroom, "+
+			"or let callers reload their host lists without a restart"
 	case noSideEffect:
 	}
-	return formatReason(fmt.Sprintf("the change violates %s in %s, %s", subject.Check, t.source.Name, cause), t.describeRisk(subject), remedy)
+	source, violated := "the change", string(subject.Check)
+	if subject.Service != NoService {
+		violated += " of " + t.getServiceName(subject.Service)
+	}
+	if t.hasReference() {
+		source = "together with earlier pushes, the change"
+		remedy = "undo earlier steps, or make the current config the reference with `twin config export >fleet.yaml`"
+	}
+	return formatReason(fmt.Sprintf("%s violates %s in %s, %s", source, violated, t.source.Name, cause), t.describeRisk(subject), remedy)
 }

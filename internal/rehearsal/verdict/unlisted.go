@@ -1,6 +1,8 @@
 package verdict
 
 import (
+	"strings"
+
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
@@ -18,7 +20,12 @@ func (e *Evaluation) checkUnlistedHosts() (violations []Violation) {
 		}
 		current := &scenario.Effect{Service: effect.Service}
 		before, after := e.countUnlistedHosts(current, effect.Before), e.countUnlistedHosts(effect, effect.After)
-		if limit := max(before, e.acceptedLimits[Subject{effect.Service, CheckUnlistedHosts}]); after > limit {
+		// An existing excess excuses neither a shorter list, nor a smallest size that exceeds the list by more.
+		excused, exceedsAlways := before, effect.After.Autoscaler.Enabled && effect.After.Autoscaler.MinHosts > max(effect.Before.Autoscaler.MinHosts, effect.After.MaxBackends)
+		if exceedsAlways || effect.After.MaxBackends < effect.Before.MaxBackends {
+			excused = 0
+		}
+		if limit := max(excused, e.acceptedLimits[Subject{effect.Service, CheckUnlistedHosts}]); after > limit {
 			violations = append(violations, Violation{Check: CheckUnlistedHosts, Service: e.getServiceName(effect.Service), Control: before, Candidate: after, Limit: limit})
 		}
 	}
@@ -51,10 +58,12 @@ func assumesMaxHosts(prepared *model.Prepared, effect *scenario.Effect) bool {
 	return origin == spec.OriginInferred || origin == spec.OriginDefault
 }
 
-// describeUnknownGrowth returns a reason if edit limits the backends of a service whose largest size is unknown.
+// describeUnknownGrowth returns a reason if edit shortens the backend list, or alters the autoscaler, of a service that has such
+// a list and whose largest size is unknown.
 func describeUnknownGrowth(prepared *model.Prepared, edit modelledEdit) string {
 	before, after := edit.Before.MaxBackends, edit.After.MaxBackends
-	if edit.builtInKey != "max_backends" || after == 0 || before > 0 && after > before || !edit.After.Autoscaler.Enabled || !assumesMaxHosts(prepared, edit.Effect) {
+	isExposed := edit.builtInKey == "max_backends" && (before == 0 || after < before) || strings.HasPrefix(edit.builtInKey, "autoscaler.")
+	if !isExposed || after == 0 || !edit.After.Autoscaler.Enabled || !assumesMaxHosts(prepared, edit.Effect) {
 		return ""
 	}
 	return formatReason("the fleet does not state how far the service can grow",

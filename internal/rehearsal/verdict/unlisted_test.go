@@ -24,10 +24,14 @@ func TestAServiceMustNotBeAbleToOutgrowItsBackendList(t *testing.T) {
 		{config: scaled + "120, max_backends: 90", edit: "max_backends: 100"},
 		{config: scaled + "120, max_backends: 90", edit: "max_backends: 0"},
 		{config: scaled + "120, max_backends: 90", edit: "drain_time: 4m"},
+		{config: scaled + "120, max_backends: 90", edit: "autoscaler.min_hosts: 90"},
+		{config: scaled + "120, max_backends: 70", edit: "autoscaler.min_hosts: 72", unlistedCount: 50},
+		{config: scaled + "120, max_backends: 90", edit: "max_backends: 80, autoscaler.max_hosts: 100", unlistedCount: 20},
 		{config: fixed + ", max_backends: 62", edit: "replicas: 64", unlistedCount: 2},
 		{config: fixed + ", max_backends: 90", edit: scaled + "100", unlistedCount: 10},
 		{config: fixed, edit: "max_backends: 90"},
 		{config: "autoscaler.enabled: true", edit: "max_backends: 90", isUnverified: true},
+		{config: fixed + ", max_backends: 90", edit: "autoscaler.enabled: true", isUnverified: true},
 	} {
 		fleet := newShop(t, 60, 0.5, "keys: {slots: {effects: {max_backends: 2 * value}}}\n"+
 			"services: {db: {load_shedding: true, startup_time: 30s, "+test.config+"}}")
