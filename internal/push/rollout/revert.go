@@ -92,8 +92,10 @@ func (h *reconciler) planRevert(group []*Rollout, keys []string) (settings map[s
 			reverts = append(reverts, h.getRollout(fallback.Rollout))
 		}
 	}
+	// The rehearsal of an omission assumes that the host has got every other revert.
+	lacksRevert := slices.ContainsFunc(h.heldReverts.listRollouts(), func(r *Rollout) bool { return r.HasEnded() && !slices.Contains(group, r) })
 	isOmitted := func(id string) bool {
-		return slices.ContainsFunc(reverts, func(r *Rollout) bool {
+		return !lacksRevert && slices.ContainsFunc(reverts, func(r *Rollout) bool {
 			return slices.Contains(r.OmittedRollouts, id) && (h.host.HasOmission || slices.ContainsFunc(r.OmittedRollouts, h.isStopped))
 		})
 	}

@@ -317,8 +317,8 @@ func TestRevertOfAnAbortedRolloutGivesARehearsedState(t *testing.T) {
 
 func TestHostsGetOnlyRehearsedStates(t *testing.T) {
 	// In the further histories, a revert omits rollouts on a host that is still joining, and on one that gets back an aborted value.
-	// In the last, a host that is still joining under a halt holds the values of an aborted rollout.
-	for _, seed := range append(listModelSeeds(5), 400234, 700340, 55001360) {
+	// In the third, a host that is still joining under a halt holds the values of an aborted rollout. In the last two, an omission meets a missed revert.
+	for _, seed := range append(listModelSeeds(5), 400234, 700340, 55001360, 55001927, 55002480) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			seeds := drawOperationSeeds(seed)
