@@ -2,6 +2,7 @@ package gate
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -174,4 +175,58 @@ func TestFilesWithCommentsAndEscapesArePushedAndReverted(t *testing.T) {
 	c.revertRollout(id)
 	testsupport.AssertEqual(t, "reverted JSON", c.readHostFile("api-0000", "config.json"), commented)
 	testsupport.AssertEqual(t, "reverted YAML", c.readHostFile("api-0002", "config.yaml"), "threads: 16\nurl: \"http://a\"\n")
+}
+
+func TestNewHostGetsTheOldValueOfAMemberAfterTheRevertsOfItsRemovalAndItsPush(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	const original = `{"db": {"max": 5}}`
+	c.startAgentsWithFile("config.json", original, listHosts("api")...)
+	c.completeChange("set: {marker: 1}")
+	push, removal := c.completeChange("set: {db.max: 7}"), c.completeChange("unset: [db]")
+	images := map[string]string{"api-old": original, "api-own": `{"db": {"max": 6}}`, "api-pushed": `{"db": {"max": 7}}`, "api-removed": "{}"}
+	for host, image := range images {
+		c.joinHost(host, image)
+	}
+	c.revertRollout(removal)
+	c.waitForValue("db", `{"max":7}`, slices.Collect(maps.Keys(images))...)
+	c.revertRollout(push)
+	for host, expected := range map[string]string{"api-0000": "5", "api-old": "5", "api-own": "6", "api-pushed": "5", "api-removed": "5"} {
+		testsupport.AssertEqual(t, "db of "+host, c.readValue(host, "db"), `{"max":`+expected+"}")
+	}
+}
+
+// Two hosts skip a halted rollout through a fix. The fix's revert is rehearsed without that rollout for the one that has got another revert.
+func TestRevertOfAFixGivesARehearsedConfigToAHostThatMissedAnotherRevert(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	halted := c.completeChange("set: {mode: first}")
+	other := c.completeChange("set: {threads: 8}")
+	c.runCommand("halt", halted)
+	const host = "api-new"
+	c.startAgent(host, "api")
+	c.startAgent("api-connected", "api")
+	c.waitUntil("the new hosts are behind", func() bool { return c.getStatus().BehindCount == 2 })
+	fix := c.completeChange("set: {mode: fixed}")
+	c.waitForValue("threads", "8", host)
+	c.agents[host].Stop()
+	delete(c.agents, host)
+	c.revertRollout(other)
+	c.completeChange("set: {marker: 1}")
+	c.runCommand("halt", "--all") // It stops the catch-up, and not the revert that follows it.
+	c.startAgent(host, "api")
+	c.waitForAgents()
+	c.runCommand("rollout", "revert", fix)
+	c.waitForValue("mode", `"first"`, listHosts("api")...)
+	c.waitUntil("the revert has reached the host, or waits for it", func() bool {
+		return c.readValue(host, "mode") == "" || c.getRollout(fix).Status.IsFinal() || strings.Contains(c.getRollout(fix).WaitingFor, host)
+	})
+	c.runCommand("rollout", "resume", halted)
+	c.runCommand("rollout", "resume", "--all")
+	c.waitForStatus(fix, api.RolloutReverted)
+	c.waitForValue("threads", "16", host)
+	c.waitForValue("mode", `"first"`, host)
+	for _, reload := range c.readReloads(host) {
+		if reload.Config["mode"] == nil && string(reload.Config["threads"]) == "8" {
+			t.Errorf("%s has loaded the value of rollout %s without that of %s, which preceded it", host, other, halted)
+		}
+	}
 }

@@ -174,7 +174,10 @@ func (h *reconciler) observeNewKey(key string, previous *HostConfig) KeyState {
 		parent := h.host.Keys[parentKey]
 		original := parent.Original.getMember(parentKey, key)
 		isOverwritten := normalizeValue(string(original)) != normalizeValue(string(h.decodeHeldValue(parentKey).text.getMember(parentKey, key)))
-		if _, isKnown := previous.Keys[parentKey]; isOverwritten && (isKnown || held.original == "") {
+		_, isKnown := previous.Keys[parentKey]
+		// A joining host takes the original of a removed mapping from the other hosts, where it includes the members that were pushed before.
+		isPushedEarlier := !isKnown && isPushed && h.host.JoinRevision != 0 && !h.hasWritten(key) && len(h.listSettingHistory(setting)) > 1
+		if isOverwritten && (isKnown || held.original == "") && !isPushedEarlier {
 			return KeyState{Original: original, Rollout: parent.Rollout, HasDrifted: parent.HasDrifted, IsWriteLost: parent.IsWriteLost, RestoreHaltCount: parent.RestoreHaltCount}
 		}
 	}
