@@ -123,8 +123,7 @@ func writeConfig(output io.Writer, config api.Config) {
 }
 
 func writeHostDifferences(output io.Writer, differences api.HostDifferences, maxHostCount int) {
-	writeHosts := func(title string, count int, hosts []api.HostDifference) {
-		importCount := len(slices.DeleteFunc(slices.Clone(hosts), func(host api.HostDifference) bool { return !host.IsImported }))
+	writeHosts := func(title string, count, importCount int, hosts []api.HostDifference) {
 		var subjects []string
 		if count > importCount {
 			subjects = append(subjects, english.Plural(count-importCount, "host", ""))
@@ -139,6 +138,6 @@ func writeHostDifferences(output io.Writer, differences api.HostDifferences, max
 			fmt.Fprintf(output, "  %v\n", host)
 		}
 	}
-	writeHosts("DRIFT on %s; `twin config adopt SERVICE` keeps their values:", differences.DriftCount, differences.Drift)
-	writeHosts("Behind the desired config: %s", differences.BehindCount, differences.Behind)
+	writeHosts("DRIFT on %s; `twin config adopt SERVICE` keeps their values:", differences.DriftCount, differences.ImportedDriftCount, differences.Drift)
+	writeHosts("Behind the desired config: %s", differences.BehindCount, 0, differences.Behind)
 }

@@ -128,3 +128,16 @@ func TestImportedSizeIsComparedWithPushedReplicas(t *testing.T) {
 	c.assertImportedDrift("")
 	c.assertCommitted("replicas", api.ConfigValue{Value: spec.EncodeValue(hostsPerService + 1), Origin: spec.OriginPushed})
 }
+
+func TestImportedValueOfOneZoneIsNoDrift(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	c.completeChange("set: {repair.startup_grace: 10m}")
+	c.completeChange("zones: [east-1], set: {repair.startup_grace: 20m}")
+	c.storeImport(getNextImportTime(), "repair.startup_grace: 20m")
+	c.assertImportedDrift("")
+	c.completeChange("zones: [east-1], set: {repair.startup_grace: 30m}")
+	c.assertImportedDrift("")
+	c.storeImport(getNextImportTime(), "repair.startup_grace: 20m")
+	c.assertImportedDrift(`api has repair.startup_grace = "20m" instead of "10m"`)
+	testsupport.AssertEqual(t, "services with imported drift", c.getStatus().ImportedDriftCount, 1)
+}

@@ -71,7 +71,17 @@ func listExpectations(fleet *spec.FleetConfig, service string, config rollout.Se
 	if len(changeTimes) == 0 {
 		return nil
 	}
-	variants := [][]rollout.Setting{committed}
+	variants, zones := [][]rollout.Setting{committed}, map[string]bool{}
+	for _, setting := range config.Committed {
+		for _, key := range listDecidedKeys(fleet, service, setting) {
+			if changedAt, isDecided := changeTimes[key]; isDecided && setting.Zone != "" {
+				changeTimes[key] = slices.MaxFunc([]time.Time{changedAt, setting.CommittedAt}, time.Time.Compare)
+				if !zones[setting.Zone] {
+					variants, zones[setting.Zone] = append(variants, slices.Collect(maps.Values(config.ResolveHost("", setting.Zone)))), true
+				}
+			}
+		}
+	}
 	for _, layer := range config.Layers {
 		if layer.Rollout != "" && len(layer.Hosts) > 0 {
 			variants = append(variants, slices.Concat(committed, layer.Settings))
@@ -113,6 +123,7 @@ func (d *hostDirectory) compareImport(service string, differences *api.HostDiffe
 	}
 	if len(difference.Keys) > 0 {
 		differences.DriftCount++
+		differences.ImportedDriftCount++
 		differences.Drift = append(differences.Drift, difference)[:min(differences.DriftCount, maxNamedHostCount)]
 	}
 }

@@ -117,7 +117,7 @@ func TestPlaybackFollowsAChangedURL(t *testing.T) {
 
 func TestDriftWarningNamesItsServicesAndItsImport(t *testing.T) {
 	keys := []api.KeyDifference{{Key: "threads", Desired: new(spec.Value("4")), Held: new(spec.Value("8"))}}
-	status := api.Status{Replicas: []api.Replica{}, Workers: []api.Worker{}, HostDifferences: api.HostDifferences{DriftCount: 2, Drift: []api.HostDifference{
+	status := api.Status{Replicas: []api.Replica{}, Workers: []api.Worker{}, HostDifferences: api.HostDifferences{DriftCount: 2, ImportedDriftCount: 1, Drift: []api.HostDifference{
 		{Host: "a1", Service: "web", Keys: keys}, {Host: "imported.yaml", Service: "cart", Keys: keys, IsImported: true},
 	}}}
 	tab := openBrowser(t)

@@ -13,7 +13,7 @@ import (
 
 // Expectation describes a key whose value a rollout, a revert or an adoption has decided.
 type Expectation struct {
-	// Values holds the committed value, and then those that unfinished and aborted rollouts have given to some hosts.
+	// Values holds the committed value, and then those of single zones, and those that unfinished and aborted rollouts have given to some hosts.
 	Values []spec.Value
 	// ChangedAt is the time of the last completion, revert or adoption of the key.
 	ChangedAt time.Time

@@ -27,6 +27,7 @@ export interface Config extends HostDifferences {
 export interface HostDifferences {
   drift?: HostDifference[];
   drift_count?: number;
+  imported_drift_count?: number;
   behind?: HostDifference[];
   behind_count?: number;
 }

@@ -11,7 +11,7 @@ function describeHost({ host, service, imported: isImported, keys = [], error }:
 
 export function HostDifferenceNotices({ differences }: { differences: HostDifferences }) {
   const { drift = [], drift_count: driftCount = 0, behind = [], behind_count: behindCount = 0 } = differences;
-  const importCount = drift.filter(({ imported }) => imported).length;
+  const importCount = differences.imported_drift_count ?? 0;
   const driftSubjects = [
     driftCount > importCount && formatCount(driftCount - importCount, "host"),
     importCount > 0 && formatCount(importCount, "imported service"),
