@@ -1,12 +1,17 @@
 package gate
 
 import (
+	"encoding/json"
+	"fmt"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
 )
@@ -78,5 +83,47 @@ func TestNewImageGetsARepairTimeoutFromBeforeTheUpgradeNested(t *testing.T) {
 	u.waitUntil("the new host has joined", func() bool { return strings.Contains(u.readHostFile("web-new", "config.json"), "10m") })
 	for _, host := range []string{u.hosts["web"][0], "web-new"} {
 		testsupport.AssertEqual(t, "repair of "+host, u.readValue(host, "repair"), `{"startup_timeout":"10m"}`)
+	}
+}
+
+func TestOrderRevealsNoNameWithinASecretValue(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	const oldContent = "api_tokens:\n  hunter9: 1\n"
+	const newContent = "api_tokens:\n  added: 2\n  hunter9: 1\nusers:\n  - \"tokens\":\n      \"hunter2\":\n        \"b\": 1\n        \"a\": 2\n      \"hunter1\": 3\n"
+	c.startAgentsWithFile("config.yaml", oldContent, listHosts("api")...)
+	id := c.completeDiff(oldContent, newContent)
+	testsupport.AssertEqual(t, "pushed file", c.readHostFile("api-0000", "config.yaml"), newContent)
+	rehearsalID := c.getRollout(id).Rehearsal
+	for _, path := range []string{"/v1/history", "/v1/rollouts/" + id, "/v1/rehearsals/" + rehearsalID, "/v1/rehearsals/" + rehearsalID + "/input"} {
+		if document := c.getDocument(path); strings.Contains(document, "hunter") {
+			t.Errorf("GET %s has a name within the secret value: %s", path, document)
+		}
+	}
+	c.revertRollout(id)
+	changePath := c.Directory.Join("change.yaml")
+	repeated := clustertest.RunJSON[api.Rehearsal](c, c.Cluster, 0, "rehearse", changePath).ID
+	c.runCommand("approve", repeated, "--reason", "test")
+	c.runCommand("rollout", "start", repeated, "--change", changePath, "--dry-run")
+
+	var input api.RehearsalInput
+	testsupport.RequireNoError(t, json.Unmarshal([]byte(c.getDocument("/v1/rehearsals/"+rehearsalID+"/input")), &input))
+	c.Client = c.Client.WithToken(strings.TrimSpace(c.runCommand("token", "create", "--name", "other", "--role", "proposer")))
+	change := spec.NewChange(spec.ServiceSet{Names: []string{"web"}}, spec.Edit{Set: spec.Settings{"threads": "8"}})
+	change.Order = input.Change.Order
+	_, err := client.Call[api.Rehearsal](t.Context(), c.Client, http.MethodPost, "/v1/rehearsals", api.RehearsalRequest{Change: change})
+	if !strings.Contains(fmt.Sprint(err), "only its submitter") {
+		t.Errorf("the reuse of another submitter's order has the error %v", err)
+	}
+}
+
+func TestLaterDeclarationHidesTheOrderOfAValue(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	failed := c.rehearseChange("services: [api], set: {mode: [{hunter2: 1, hunter1: 2}], first_load: 1000, second_load: 1000}, order: {/mode/0: [hunter2, hunter1]}")
+	c.runCommand("suggest", failed.ID)
+	c.declareModeSecret()
+	for _, suffix := range []string{"/input", "/suggestions"} {
+		if document := c.getDocument("/v1/rehearsals/" + failed.ID + suffix); strings.Contains(document, "hunter") {
+			t.Errorf("%s has a name within the secret value: %s", suffix, document)
+		}
 	}
 }

@@ -137,6 +137,9 @@ func (a *startAttempt) checkIntendedChange(ctx context.Context, view *ledger.Vie
 		unsealed, _ := unsealValue(view, key, value) // The start refuses an unknown reference.
 		return unsealed
 	})
+	if file.Order, err = unsealOrder(view, file.Order); err != nil {
+		return err
+	}
 	pinned := a.change.Envelope
 	for _, stated := range []spec.Envelope{pinned, {CPUCost: pinned.CPUCost}, {StartupTime: pinned.StartupTime}, {}} {
 		file.Envelope = stated

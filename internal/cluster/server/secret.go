@@ -116,6 +116,10 @@ func (s *Server) sealSecrets(ctx context.Context, fleet *spec.FleetConfig, chang
 	fleet = fleet.UpgradeControllers(change)
 	change = fleet.RemovePreviousSecrets(change)
 	caller, _ := ctx.Value(callerKey{}).(ledger.Token)
+	change, err := s.sealOrder(ctx, fleet, change, caller.Name)
+	if err != nil {
+		return nil, err
+	}
 	var secrets []ledger.Secret
 	indexes := map[ledger.Secret]int{}
 	mapValues(change, func(key string, value spec.Value) spec.Value {
@@ -129,11 +133,7 @@ func (s *Server) sealSecrets(ctx context.Context, fleet *spec.FleetConfig, chang
 	if len(secrets) == 0 {
 		return change, nil
 	}
-	var references []string
-	err := s.callLedger(ctx, func(ctx context.Context) (err error) {
-		references, err = s.ledger.SaveSecrets(ctx, secrets)
-		return err
-	})
+	references, err := s.saveSecrets(ctx, secrets)
 	if err != nil {
 		return nil, err
 	}
@@ -145,18 +145,32 @@ func (s *Server) sealSecrets(ctx context.Context, fleet *spec.FleetConfig, chang
 	}), nil
 }
 
+func (s *Server) saveSecrets(ctx context.Context, secrets []ledger.Secret) (references []string, err error) {
+	err = s.callLedger(ctx, func(ctx context.Context) (err error) {
+		references, err = s.ledger.SaveSecrets(ctx, secrets)
+		return err
+	})
+	return references, err
+}
+
 // authorizeReferences returns an error if change refers to another submitter's secret value, unless the caller is an operator.
 // Any viewer can read a reference, and could otherwise confirm a guess of its value, or push that to another service.
 func authorizeReferences(ctx context.Context, view *ledger.View, change *spec.Change) (err error) {
 	caller, _ := ctx.Value(callerKey{}).(ledger.Token)
-	mapValues(change, func(key string, value spec.Value) spec.Value {
+	authorizeValue := func(key string, value spec.Value) spec.Value {
 		if mix.IsSecretReference(value) && !api.Role(caller.Role).Includes(api.RoleOperator) {
 			if secret, found := view.GetSecret(string(value)); found && secret.Submitter != caller.Name {
 				err = api.Errorf(api.CodeForbidden, "only its submitter or an operator may reuse the secret value of %s, or compare a change file with it", key)
 			}
 		}
 		return value
-	})
+	}
+	mapValues(change, authorizeValue)
+	for _, names := range change.Order {
+		if reference, found := spec.FindOrderReference(names); found {
+			authorizeValue(orderSecretKey, reference)
+		}
+	}
 	return err
 }
 
@@ -165,11 +179,19 @@ func unsealValue(view *ledger.View, key string, value spec.Value) (spec.Value, e
 	if !mix.IsSecretReference(value) {
 		return value, nil
 	}
-	secret, found := view.GetSecret(string(value))
-	if !found || secret.Key != key {
-		return value, api.Errorf(api.CodeGateRefused, "%s is not a reference to a value of %s in this cluster; rehearse the change with the value itself", value, key)
+	secret, err := getSecretValue(view, key, value)
+	if err != nil {
+		return value, err
 	}
-	return secret.Value.Decode(), nil
+	return secret.Decode(), nil
+}
+
+func getSecretValue(view *ledger.View, key string, reference spec.Value) (rollout.Value, error) {
+	secret, found := view.GetSecret(string(reference))
+	if !found || secret.Key != key {
+		return "", api.Errorf(api.CodeGateRefused, "%s is not a reference to a value of %s in this cluster; rehearse the change with the value itself", reference, key)
+	}
+	return secret.Value, nil
 }
 
 // authorizeChunk refuses a chunk with a value that has become secret since it was stored. Its digest rules out

@@ -222,6 +222,7 @@ func (f *FleetConfig) RedactControllers(controllers map[ControllerName]Controlle
 func (f *FleetConfig) RedactChange(change *Change) *Change {
 	redacted := f.RemovePreviousSecrets(change).MapEdits(f.UpgradeControllers(change).RedactEdit)
 	redacted.Controllers = f.RedactControllers(change.Controllers)
+	redacted.Order, _ = f.SplitOrder(change)
 	return redacted.WithDigest(change.Digest())
 }
 

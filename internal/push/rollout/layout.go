@@ -28,7 +28,7 @@ func (h *reconciler) addLayout() {
 			h.permit.NestedKeys = append(h.permit.NestedKeys, key)
 		}
 	}
-	if len(ordered) == 0 {
+	if len(ordered) == 0 || h.host.IsController { // An order can name the members of a secret of the hosts.
 		return
 	}
 	slices.SortFunc(ordered, func(a, b *Rollout) int { return cmp.Compare(a.Sequence, b.Sequence) })

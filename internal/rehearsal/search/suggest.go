@@ -3,6 +3,7 @@ package search
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -191,6 +192,11 @@ func RedactSuggestions(fleet *spec.FleetConfig, document api.Suggestions) api.Su
 		suggestion := &document.Suggestions[index]
 		suggestion.Change = fleet.RemovePreviousSecrets(suggestion.Change)
 		suggestion.Change.Controllers = fleet.RedactControllers(suggestion.Change.Controllers)
+		suggestion.Change.Order, _ = fleet.SplitOrder(suggestion.Change)
+		maps.DeleteFunc(suggestion.Change.Order, func(_ string, names []string) bool {
+			_, isReference := spec.FindOrderReference(names)
+			return isReference
+		})
 		var secretKeys []string
 		for _, edit := range fleet.RedactChange(suggestion.Change).Edits {
 			for key, value := range edit.Set {
