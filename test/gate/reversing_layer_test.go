@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
@@ -20,8 +21,14 @@ func TestStageMustPassWithoutTheValuesOfAnUnfinishedRevert(t *testing.T) {
 	c.waitForAgents()
 	minimum := c.waitForStatus(c.pushChange("set: {autoscaler.min_hosts: 3}", "rollout: [{budget: 1, bake: 0s}]"), api.RolloutComplete).ID
 	c.writeFile("reloads-block", "")
-	dependent := c.pushChange("set: {autoscaler.enabled: true, autoscaler.target_cpu: 5}", "rollout: [{budget: 1, bake: 0s}]")
+	rehearsalID := c.rehearseChange("services: [api], set: {autoscaler.enabled: true, autoscaler.target_cpu: 5}, rollout: [{budget: 1, bake: 0s}]").ID
+	c.runCommand("approve", rehearsalID, "--reason", "test")
+	// The halt must precede the first stage, after which the revert would fail its rehearsal. Without a worker, no stage starts.
+	worker := c.ListProcesses(pki.RoleWorker)[0]
+	worker.Kill()
+	dependent := c.startRollout(rehearsalID)
 	c.runCommand("halt", dependent)
+	testsupport.RequireNoError(t, worker.Start())
 	c.runCommand("rollout", "revert", minimum)
 	c.runCommand("halt", minimum)
 	testsupport.RequireNoError(t, os.Remove(marker))
