@@ -148,7 +148,9 @@ func (c *Checker) identifyRollouts(host *Host, changed []string, file Document) 
 			delivered = append(delivered, change.ID)
 		}
 		change = c.changes[host.file[leaf]]
-		if change != nil && change.status == "reversing" && c.Now-change.reversedAt >= permitLifetime && host.written[leaf] == change.ID &&
+		// A host that has left the zone of a value loses it in a catch-up, and not through the revert.
+		isInZone := func(edit Edit) bool { return edit.Path == leaf && (edit.Zone == "" || edit.Zone == host.Zone) }
+		if change != nil && slices.ContainsFunc(change.Edits, isInZone) && change.status == "reversing" && c.Now-change.reversedAt >= permitLifetime && host.written[leaf] == change.ID &&
 			!change.wasAborted && slices.Contains(change.Services, host.Service) && !slices.Contains(withdrawn, change.ID) {
 			withdrawn = append(withdrawn, change.ID)
 		}
