@@ -74,6 +74,7 @@ func (w *world) addHost(host checker.Host, image checker.Document) *agent {
 func (w *world) removeHost(a *agent) {
 	w.recordEvent("leave", a.Name)
 	a.isConnected, w.agents = false, slices.DeleteFunc(w.agents, func(other *agent) bool { return other == a })
+	a.machine = nil // Its process applies no permit that has already arrived.
 	w.check.MoveHost(a.Host, "")
 	for _, s := range w.servers {
 		s.mirror.State.SetPresence(a.Name, "", plan.PresenceAbsent)

@@ -1,0 +1,169 @@
+# Push core: whole configs and one write path
+
+**No server uses this design yet.** Its packages, its ledger commands, its simulator and its migration exist beside the old code. [The switch](#what-the-switch-needs) is listed below.
+
+## The problem
+
+Ledger version 3 derives a host's config key by key from the history of rollouts. Any subset of that history can occur on a host, so the code enumerates the rehearsed ones.
+That caused about a quarter of the 862 recorded bugs; the reconciler has 93 methods and six permit paths. Its rules are in the apply function, so each fix needs a ledger version.
+The gate starves too: in a compressed day, a quarter of the changes never started, no fleet-wide rollout finished, and one slow stage blocked all others.
+
+## The design
+
+**Every write is a whole config that has passing verdicts or is committed**, apart from the host's own values and edits. Planning reads no ended rollout.
+
+| Package | Job |
+|---|---|
+| `push/revision` | Immutable paths, configs and revisions. A revision gives each host of a service a config: a default, and overrides by zone and host. |
+| `push/plan` | `State`, a server's copy of the records, and the rules. They return a `Decision`, or an `Answer` to an agent. |
+| `push/gate` | The leader's step function: the phases of stages, rollbacks, and the queue of steps that need verdicts |
+| `push/records` | Encodes decisions for the ledger, and keeps a `State` equal to it through a list of changed keys |
+| `push/permit` | Answers a `PermitRequest` of the released protocol |
+| `push/migration` | Converts version 3, as one decision |
+| `store/ledger/push_*.go` | `commit_decision` and `record_reports`. Records are opaque. Apply checks versions, verdicts, halts and host counts. |
+
+### Rules
+
+1. **Capture** (`capturePaths`). A start commits the hosts' values of its new or drifted paths. A strict majority of the verified hosts sets the default, or else `fleet.yaml` does; other hosts get overrides.
+   An adoption is the same function. A host that missed the capture keeps its values in `Host.Own`, which replace the captured ones for it. Nothing is inferred from an image.
+2. **Copy** (`commitTargets`). A commit copies the rollout's paths from `After`, a revert from `Before`, and an abort from `After` for the hosts that hold them. A revert is refused if those paths have changed since.
+3. **Desired config** (`resolveHost`). It is the committed config plus each forward rollout whose values the host holds.
+4. **One write path** (`planWrite`). The sources of the differing leaves decide which halts, budgets and bakes apply. A value without a rollout has the limits of its path's last one.
+5. **A write without verdicts has exactly the committed config** (`convertToRollback`). These are rollbacks and joins. Neither gives a host a stopped value that it has not had.
+6. **Two mixes** (`ListRequiredMixes`). A stage and a commit need the live mix after them, and the committed mix with only their rollout. A catch-up needs the first, and a start the second.
+   So does the revert of an ended rollout, unless the related services have the config and the `fleet.yaml` of its end.
+7. **Permits are planned again** (`replanWrite`). An assignment holds only while the host's generation and the planned changes are the same. The reply waits until the ledger has the values that the write replaces.
+8. **Candidates** (`planCandidate`). A forward stage takes hosts that are current or unhealthy. A host is in one stage at a time, but a rollback preempts.
+9. **A failed catch-up** stops its sources in that service until its hosts report that they are healthy with their zone's committed values, or an operator resumes.
+
+A host joins, outside the budgets, only while the committed config is the one of its arrival. A controller's agent always joins, and gets no secret of the hosts.
+An unverified host of a service with a secret gets nothing. A host that moves loses the values that twin pushed for its previous service.
+
+### The gate
+
+All decisions compare and swap one record, `Progress`, which also holds the leader and the clock of the bakes. Any server can plan an operator's command.
+A start and a rehearsed revert are stored as queued, and the leader takes them, so `--queue` is only `Request.WaitsForLocks`.
+
+- Claims get hosts and budgets in the order in which they became due, and keep them while they wait for their rehearsal.
+- Two steps conflict if both have modelled keys in services that can affect each other, or if one changes a service's committed config and the other reads it.
+  A step is rehearsed once no earlier one conflicts, so steps never void each other. A start conflicts with nothing, because every stage rehearses its committed mix again.
+- A new recording or an intervention voids a pass once. Either could as well have come directly after the step. Only a new scenario, or an operator's change of the step's own committed config, always voids it.
+- One catch-up step serves all services whose writes have equal sources. After a failure, each is rehearsed alone.
+
+In a connected call graph all modelled steps conflict, so they are still serial. For batching, `startRehearsal` would take the reserved steps that block each other, and `buildLiveMix` their writes together.
+
+| Order of budgets | Completions in two simulated hours, with 20 fleet-wide and 180 narrow rollouts |
+|---|---|
+| Strictly as they became due | 4: a narrow rollout waits for a bake of every fleet-wide one before each stage |
+| A narrow rollout may go first at every other turn of its service (chosen) | 75 |
+| Narrow rollouts always first | Not measured; the mutation shows that it starves the wide ones |
+
+### Rejected: one rollout per service
+
+The prototype gave these median minutes for a single-service rollout, at 200 changes a day on the generated 40,000 hosts:
+
+| Fleet-wide share | 0% | 3% | 5% | 10% |
+|---|---|---|---|---|
+| Path locks (chosen) | 30 | 30 | 30 | 30 |
+| Service locks | 30 | 120 | 1,735 | Unbounded queue |
+
+That model gave shared budgets to small rollouts first, which is why strict order was a wrong first guess.
+
+### What users lose
+
+- Catch-ups and commits need a worker. So does a revert after a change of a related service, and every revert of a migrated rollout that had ended.
+- A rollback also withdraws other unfinished rollouts from its hosts, until their next stages. A running rollout is rehearsed at its next step after a revert, not at once.
+- A path stays managed after its revert, until `twin config release`. New and reimaged hosts then get the captured default. **For a key that differs on every host, that is no value**, unless `fleet.yaml` has one.
+- A host that lacks a halted rollout's value gets nothing, even if it is new. Two zones cannot have concurrent rollouts of one path.
+- After a restore, a host that misses a revert shows drift.
+
+Six past bugs therefore have another safe outcome than their present tests expect: `catch-up-uses-other-rollouts-budget`, `revert-writes-halted-value`, `halt-keeps-fix-from-reimaged-host`,
+`reverted-rollout-overrides-fleet-yaml`, `concurrent-reverts-leave-failing-config` and `revert-after-restore-skips-absent-host`.
+
+## Evidence
+
+The Python prototype passed 2,000 unused seeds with 55,677 writes and 43 past bugs, and each of 11 removed rules failed. It had no secrets, controllers, `fleet.yaml`, files or `max_active_hosts`.
+It estimated 2,600 lines for the rules and the migration. They have 5,300 with the gate, the records and the permits, and the ledger commands 490.
+
+```sh
+go test ./test/pushsim -run Random -first-seed 200000 -seeds 4000 -timeout 0   # with -seeds 1, a violation prints its history
+go test ./test/pushsim -run EachRemoved -mutation-seeds 600 -v -timeout 0
+go test ./test/pushsim -run '^$' -bench TwoHundred -benchtime 1x               # -hosts, -services
+```
+
+| Check | Result |
+|---|---|
+| Seeds from 200,000 and 300,000 that no rule was fitted to, of 60 operations each | 9,000, with no fault of the rules. Seed 201623 showed one of the checker, and 301939 one of the simulator; both are fixed. |
+| The 5,000 seeds before those | Three faults of the rules, so expect more. The goal of 20,000 clean seeds is open. |
+| Past bugs | The 43, and `revert-with-omission-meets-missed-revert`, which is open in the old code |
+| Removed rules | All 31 fail: 22 within 600 seeds, and 9 only in a named case |
+
+The benchmark has 40,000 hosts, 3,000 services and 200 rollouts, of which 20 are fleet-wide, for a simulated hour with instant rehearsals. These are from one run, on three cores of a saturated machine:
+
+| Measure | Median | p99 | Longest |
+|---|---|---|---|
+| `gate.Step` | 8 ms | 760 ms | 1.7 s |
+| Encoding, applying and syncing a decision | 0.7 ms | 160 ms | 340 ms |
+
+An agent's request took 0.19 ms with its commit, the largest decision 178 KiB, and the heap 255 MiB. A step delays a rollback by its duration. A fleet-wide start resolves every host again,
+and each plan counts all open writes again, which was half of the gate's time before it was tuned. 470,000 hosts were not run, and need both to be incremental.
+
+The simulator substitutes Raft, relays, workers and the health checks, and repeats the order of `agent/apply.go` without its goroutines. After a restore, its checker judges no budget of a change and no final file.
+The checker takes a rollout's locked paths, and the configs of aborts and adoptions, from the product. It excuses a host's own values, so it can miss a wrong `unset`.
+
+### What the simulator found
+
+| Fault of an earlier draft | Rule now |
+|---|---|
+| A value that the capture missed counted as drift, so a host or a controller never got the rollout. Capturing it at the stage fixed only hosts that had one. | `Host.Own` |
+| Pushed values of an image then counted as own ones. | Only a disk that has reported before has own values. |
+| A host that differed in another zone's key never held a rollout, and was staged forever. | Holding compares only the paths that the rollout sets for that host. |
+| A host that cannot write alternated between a catch-up and a stage forever. Remembering the failed leaves then blocked smaller writes. | `Host.Failed` holds whole writes. |
+| A failed catch-up freed its budget before its bake ended. | It keeps it. |
+| A reimaged host's presence arrived before its report, and ended its failure. | Recovery needs a report. |
+| A completed fix ended a failure, and its revert spread the failing value again. | A wholly replaced source stays stopped. |
+| A commit ended the permits of a catch-up that had just passed, repeatedly. | It waits for them. |
+| A host that had moved counted in its previous service. | A presence names its service. |
+
+My own wrong guess: the first 800 seeds restored nothing, because a store without an applied position installs no backup. Only a halt that was not in force showed it.
+
+### The migration
+
+`internal/store/ledger/testdata/record_history.py` recorded three histories: of a6dcb8e, of 5bbaea3b, and of the upgrade between them. A test pins their replay to the releases' own records.
+Every state of the second, and every 23rd of the first, converts without an override. The final states continue in the simulator with no write, and their reverts restore each host's first values.
+The conversion repeats the bake of each running rollout's last stage, and keeps the 1,000 latest ended rollouts revertible.
+
+## What the switch needs
+
+The three parts share only `records.Mirror`, behind one mutex, and the `plan.Recording` of part B. `test/pushsim/server_test.go` and `operator_test.go` show each call.
+
+### A. The leader, the agents and stage health
+
+1. Replace `supervisor/driver.go` with a loop around `gate.Step`, `EncodeDecision` and `Ledger.CommitDecision`. Map `ErrNeedsVerdicts` to its outcome. If `Sync` replaces the `State`, set the recording and the presences again.
+2. Feed `SetPresence`. Keep a host connected for the reconnect timeout, or a short outage lets a rollout complete without it. Derive `PresenceLost` from the lifecycles. Send `Output.Invitations`.
+3. Implement `Config.JudgeStage` from `rollout/evidence.go`, on `plan.Stage`. Suspects, CPU costs, startup times and the count of inconclusive stages need a record. A second inconclusive stage must fail, unless a halt sealed it.
+   `pusher.auto_rollback: false` is `JudgementPending`. The surveys' stage number is now the decision's.
+4. Let the pusher choose: `selectStageHosts` takes services in turn, and calls no pusher. A suspect service's second sample is missing too.
+5. Answer permits with `permit.AnswerRequest` and `Ledger.RecordReports`, and void the replies of refused reports. Compute `Trust` as `verifyService` and `mayClaimOtherService` do, which needs the previous record.
+6. Add a disk ID to `PermitRequest`; the presence's can belong to another request. The agent must read all keys again after a write and before its next request, because a mapping's value contains its members'. Stand-in hosts must too.
+7. Call `RemoveHosts` for hosts that no recording lists. Until then, one that has left keeps a rollout without a passed stage from completing.
+
+### B. Rehearsals
+
+1. Build `plan.Recording`: the groups of the call graph, each service's digest, given values, imported ones from `FleetConfig.SelectObserved`, and the inert and secret paths. Secrets by name pattern, and declassified ones, are not handled.
+2. Turn a `plan.Mix` into a derived snapshot and a change, in `push/mix`, and answer `gate.Rehearsal`. A mix has real secret values: replace them with references. `Path` has lost the escape of a key; take it from `fleet.yaml`.
+3. Recorded effects need the times at which hosts had each value. Read them from the `revision`, `permit` and `closed_stage` records, which have no reader or retention yet.
+4. Set `Request.FixedServices`, and use `Mix.References`. A key that `fleet.yaml` restates does not move them yet. Measured CPU costs and startup times have no place.
+5. Add the controls that rule 6 lacks: without the keys that live controllers get only at a commit, and a commit's live mix with the hosts that will catch up. The empty service holds platform keys and controller upgrades; only the migration's test has one.
+6. Report an alarm, a quarantine or a changed old value of a `multiply` as `Result.Failure`. Follow renamed zones, and halt a rollout whose service is retired.
+7. Then batch.
+
+### C. Commands, documents and the upgrade
+
+1. Route start, revert, abort, adopt and resume to the methods of `plan.Decision`, with a retry on `ErrConflict`. A start now returns before its verdicts; wait for its status. Add `--queue`, `--dry-run` on `ListRequiredMixes`, and `twin config release` with the event `released`.
+2. Keep the admission checks that the apply function made: the rehearsal, approvals and their consumption, the recording's age, and who may supersede. `Request.Details` holds what they need.
+3. Build `rollout show`, `rollout list`, `status`, `config show`, `config export` and the metrics from `State`, `ListDrift`, `ListBehind` and `Gate.DescribeWait`. Redact secrets, and show no `Layout`. Adopting an imported value is not built.
+   Ended rollouts have no index by time, fleet-wide halts are not indexed under new rollouts, and pruning must keep the snapshots of `Stage.Evidence`.
+4. Upgrade: once every server has this release, refuse the old push commands, wait 4 s for permits, and commit `migration.Convert`. Halts must work throughout. It converts no baselines, no details of rollouts and no closed stages.
+   Split that decision if it exceeds 16 MiB; its size at scale is unmeasured. Test it on the stopped histories of the ledger's random push model, and by a rolling upgrade under load.
+5. Move the old apply code to `ledger/legacy`, with `HaltRecord` and `ScanHostConfigs`, so that `store` imports nothing from `push`. Delete the reconciler, and write the operators' page.
