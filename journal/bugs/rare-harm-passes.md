@@ -33,3 +33,6 @@
 - Attempts under [model version 7](../one-page-rule.md): Every scenario has a pair with the highest load. A shorter timeout under a `slowdown` gets twelve pairs, after an outage in 14 of 32 pairs was absent from the first four
   (TestATimeoutThatOnlySomeDelaysReachIsBlocked). Keeping a subject open after any score above 5 changed no result on 40 fleets.
   The limit stays: harm in a fifth of the replicates, which does not depend on the load, is absent from two pairs with a chance of 64%.
+- A tester's seed 551200 (8 fleets) had one severe miss, which needed an approval only for other scenarios: 5.9 margins, whose first four scores were 0, 0.76, 0 and 0.84.
+  Four pairs now clear a subject with three standard errors, not two (TestSevereHarmWithLowScoresInFourPairsIsBlocked). Sixteen common-sense changes of that fleet then took 328 pairs, not 322.5.
+- Two screening pairs lose an outage in every third or fourth replicate that begins after them, which the four of model version 6 found. TestHarmThatTheScreeningPairsLackIsBlocked has both.

@@ -175,3 +175,9 @@ func TestMildHarmThatTheOracleFindsIsNoPlainPass(t *testing.T) {
 	testsupport.AssertEqual(t, "label", finding.Label, oracle.Harmful)
 	testsupport.AssertEqual(t, "plain pass", failure == nil && len(outcome.Unverified) == 0, false)
 }
+
+// No score of the first four pairs is above 1.2, and the oracle finds a mean of 5.9.
+func TestSevereHarmWithLowScoresInFourPairsIsBlocked(t *testing.T) {
+	outcome := rehearseFields(t, 551207, "surge-entry-points", "services: all, multiply: {retry_budget: 2.396}")
+	testsupport.AssertEqual(t, "failed scenario", outcome.BlockedBy, "surge-entry-points")
+}

@@ -72,6 +72,7 @@ func TestSequentialTestDecidesRepeatingScores(t *testing.T) {
 		{"exactly the margin", []float64{1}, 0, 12, plainPass},
 		{"just over the margin", []float64{1.05}, 0, 32, failure},
 		{"over the margin only after four pairs", []float64{0.9, 0.9, 0.9, 0.9, 1.4, 1.4}, 0, 32, approval},
+		{"severe harm after four uneven scores below the margin", []float64{0, 0.76, 0, 0.84, 9, 0, 16, 9}, 0, 32, failure},
 		{"one accident", padScores(50), 0, 32, plainPass},
 		{"three accidents", padScores(0, 9, 9, 0, 0, 9), 0, 32, plainPass},
 		{"the example of docs/verdicts.md", []float64{3, 7, 3, 7}, 0, 4, failure},
