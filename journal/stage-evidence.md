@@ -97,6 +97,19 @@ The other counts of harmful values did not change. Where a crash loop completed,
 The first run with `desired_hosts` reversed 8 of the 1,000. Scaled-down hosts of earlier stages left the comparison group, while those of the stage still counted as lost.
 They no longer do. That fix was made on these seeds, so the last column is not a test on new data.
 
+## Late hangs in one of many services
+
+Hosts were assumed to vanish at a rate of 10% per stage, which stood for scale-downs. With shutdown notices, the other services of a fleet-wide rollout show the real rate of abrupt losses.
+A loss now also counts if it would reverse a rollout to that service alone, and is significant among all services at four times the others' rate. No other variant was tried.
+
+| Rollouts to 4,000 hosts, with seeds from 7000000 | Before | After |
+|---|---|---|
+| Late hang in one service, of 200; completed | 54; 47 | 21; 21 |
+| Harmless, of 1,000 | 3 | 3 |
+| Harmless without shutdown notices, of 300 | 23 | 24 |
+
+On seeds from 100000, the wrong late hangs fell from 49 to 17 of 200. The remaining ones were not analyzed.
+
 ## Replaced tests
 
 | Test | Replacement |

@@ -12,6 +12,8 @@ const (
 	minFailureRate = one / 2000
 	// minLossRate is the same for hosts that vanish within a stage. Small autoscaled services lose that many.
 	minLossRate = one / 10
+	// abruptRateFactor allows for the variation among services in the share of hosts that vanish without a notice.
+	abruptRateFactor = 4
 	// stageWeight is the number of stages in which a service takes part under the default policy.
 	stageWeight = 4
 	// factorDeviation and errorRateDeviation are the assumed standard deviations of one host's
@@ -91,7 +93,17 @@ func (j *judge) checkEarlierLosses(index int, service *Evidence) {
 		// No scale-down explains reimages, so one failure in a small comparison group is no sign of a common cause.
 		allowedControlCount = 1
 	}
-	j.checkLosses(&group, group.isControlStable(allowedControlCount) && group.isSignificant(losses.AbruptCount, abruptRate))
+	// Among many services, a loss that would reverse a rollout to this one alone must also be rare at the others' rate.
+	isSignificantAlone := computeSurprise(losses.AbruptCount, group.updated.HostCount, abruptRate) >= minSurprise
+	isSignificant := group.isSignificant(losses.AbruptCount, abruptRate) || isSignificantAlone && group.isSignificant(losses.AbruptCount, j.getAbruptRate(service))
+	j.checkLosses(&group, group.isControlStable(allowedControlCount) && isSignificant)
+}
+
+// getAbruptRate returns the share of service's earlier hosts that would vanish without the value, as the other changed services show it.
+func (j *judge) getAbruptRate(service *Evidence) int64 {
+	abruptCount := j.all.EarlierLosses.AbruptCount - service.EarlierLosses.AbruptCount
+	hostCount := j.all.Cohorts[CohortEarlier].HostCount - service.Cohorts[CohortEarlier].HostCount
+	return min(minLossRate, abruptRateFactor*(abruptCount+1)*one/max(1, hostCount))
 }
 
 func (j *judge) checkHosts(group *comparison) {

@@ -84,6 +84,28 @@ func TestOneFailingServiceIsFoundAmongThousands(t *testing.T) {
 	}
 }
 
+func TestLateHangOfOneServiceIsFoundWhereOtherHostsRarelyVanish(t *testing.T) {
+	for name, test := range map[string]struct {
+		lostCount, affectedServiceCount int
+		expected                        Decision
+	}{
+		"three hosts":                 {3, 10, DecisionReverse},
+		"two hosts":                   {2, 0, DecisionPass},
+		"hosts vanish in many others": {3, 300, DecisionPass},
+	} {
+		services := newFleetEvidence()
+		for index := range test.affectedServiceCount {
+			services[index+1] = newEvidence("..", "L..", "........")
+			services[index+1].EarlierLosses = Losses{Count: 1, AbruptCount: 1}
+		}
+		services[0] = newEvidence("..", strings.Repeat("L", test.lostCount), "........")
+		services[0].EarlierLosses = Losses{Count: int64(test.lostCount), AbruptCount: int64(test.lostCount)}
+		if actual := JudgeStage(Stage{Elapsed: 2 * testBake, Bake: testBake}, services).Decision; actual != test.expected {
+			t.Errorf("%s: decision %v; expected %v", name, actual, test.expected)
+		}
+	}
+}
+
 func TestSecondSampleDecidesOnTheCPUOfOneServiceAmongThousands(t *testing.T) {
 	// Each sample lists the hosts of the stage, of earlier stages, and the others. One host's CPU doubles in most stages of a large fleet.
 	for name, test := range map[string]struct {
