@@ -60,6 +60,7 @@ Three approvals of the first row were harm of 8 to 19 margins from added hosts, 
 | The scores −3, −2, 16, 9 passed the screening | An improvement continues it too. With the two rows above, that adds 17 pairs. |
 | Synthetic noise on 3,000 and 30,000 services failed 9 of 100 tests | k triples for each tenfold at four pairs, whose error has three degrees of freedom. One of 50 races for spares still fails, with four scores above 15 in a row; the test has the first 20, as before. |
 | A mean of 5.7 needed only an approval among 3,000 services | A mean of 5 fails after 32 pairs. |
+| On seed 551207, the scores 0, 0.76, 0 and 0.84 cleared harm of 5.9 margins | Four pairs clear a subject only with m + 3s. That adds 2 pairs to a harmless change and 17 to a common-sense one, and alters no result from seed 520000. The burst, the reference size and the testbed were measured before it. |
 | A callee that collapses under restored traffic was worse in 25 of 32 pairs and far better in the others | Most pairs keep a subject open after 12, and three quarters fail it after 32. Added hosts excuse only brief errors. |
 
 ## Why the prototype's burst cost a fifth more
