@@ -23,12 +23,14 @@ func TestStageMustPassWithoutTheValuesOfAnUnfinishedRevert(t *testing.T) {
 	c.writeFile("reloads-block", "")
 	rehearsalID := c.rehearseChange("services: [api], set: {autoscaler.enabled: true, autoscaler.target_cpu: 5}, rollout: [{budget: 1, bake: 0s}]").ID
 	c.runCommand("approve", rehearsalID, "--reason", "test")
-	// The halt must precede the first stage, after which the revert would fail its rehearsal. Without a worker, no stage starts.
-	worker := c.ListProcesses(pki.RoleWorker)[0]
-	worker.Kill()
+	// The halt must precede the first stage, after which the revert would fail its rehearsal. Without agents, no stage starts.
+	relay := c.ListProcesses(pki.RoleRelay)[0]
+	relay.Kill()
+	c.waitUntil("no agent is connected", func() bool { return c.getStatus().AgentCount == 0 })
 	dependent := c.startRollout(rehearsalID)
 	c.runCommand("halt", dependent)
-	testsupport.RequireNoError(t, worker.Start())
+	testsupport.RequireNoError(t, relay.Start())
+	c.waitForAgents()
 	c.runCommand("rollout", "revert", minimum)
 	c.runCommand("halt", minimum)
 	testsupport.RequireNoError(t, os.Remove(marker))
