@@ -18,6 +18,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/base/lastseen"
 	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/push/supervisor"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/store/blobstore"
@@ -61,6 +62,7 @@ type Server struct {
 	logger *slog.Logger
 	ledger *ledger.Ledger
 	blobs  *blobstore.Store
+	push   *records.Store
 	hub    *supervisor.Hub
 
 	topologies       *topologyCache
@@ -101,6 +103,7 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 	var background sync.WaitGroup
 	background.Go(func() { serveErrors <- httpServer.ServeTLS(listener, "", "") })
 	background.Go(func() { s.blobs.Maintain(ctx, s.ledger) })
+	background.Go(func() { s.push.Run(ctx) })
 	background.Go(func() { s.hub.Run(ctx) })
 	background.Go(func() { s.followRecordings(ctx) })
 	background.Go(func() { s.followLeadership(ctx) })
@@ -152,6 +155,7 @@ func openServer(config Config, draining <-chan struct{}) (s *Server, err error) 
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the chunk store: %w", err), s.close())
 	}
+	s.push = records.NewStore(s.ledger, getBuiltInReferences(), records.DefaultMaxReverseBake)
 	s.hub = supervisor.NewHub(s.ledger, s.logger)
 	s.topologies, s.metrics = newTopologyCache(s.blobs.Get), newMetrics(s)
 	s.hub.GetRecording = s.getRecording

@@ -14,9 +14,10 @@ const requestIDSeparator = "#"
 
 // replanRefusals tell the proposer to plan the command again, so they are not the outcome of its request.
 var replanRefusals = map[string][]error{
-	"add_snapshot":   {errStaleEpoch},
-	"adopt_config":   {ErrConflict},
-	"revert_rollout": {ErrRevertNeedsVerdicts},
+	"add_snapshot":    {errStaleEpoch},
+	"adopt_config":    {ErrConflict},
+	"commit_decision": {ErrConflict},
+	"revert_rollout":  {ErrRevertNeedsVerdicts},
 }
 
 // FormatRequestID returns the ID of a request that is identified by requestDigest. Before version3,
@@ -114,5 +115,11 @@ func (v *View) FindDeletedSnapshot(requestID string) (deleted Snapshot, found bo
 // FindRevert returns the outcome of RevertRollout for requestID.
 func (v *View) FindRevert(requestID string) (found bool, err error) {
 	_, found, err = revertRolloutCommand.findOutcome(v, requestID)
+	return found, err
+}
+
+// FindDecision returns the outcome of CommitDecision for requestID, unless that was a conflict.
+func (v *View) FindDecision(requestID string) (found bool, err error) {
+	_, found, err = commitDecisionCommand.findOutcome(v, requestID)
 	return found, err
 }
