@@ -94,7 +94,8 @@ func (d *Decision) StartRollback() bool {
 func (d *Decision) startStage(builder *stageBuilder) {
 	stage := &Stage{
 		ID: fmt.Sprintf("%016x", d.Progress.Number), IsReverse: builder.writes[0].IsReverse, Writes: builder.writes, Bake: builder.computeBake(),
-		Evidence: d.Evidence, Phase: PhaseApplying, PhaseStart: d.Progress.Clock,
+		Evidence: d.Evidence, Phase: PhaseApplying, PhaseStart: d.Progress.Clock, StartedAt: d.WallTime,
+		Budget: d.state.policy.MaxStageHosts, Indexes: map[string]int{},
 	}
 	d.Stages, d.Charge = append(d.Stages, stage), &Charge{Stage: stage, ActiveCount: builder.charged}
 	for _, name := range slices.Sorted(maps.Keys(builder.chargedByService)) {
@@ -105,6 +106,12 @@ func (d *Decision) startStage(builder *stageBuilder) {
 			if !slices.Contains(d.Sources, source) {
 				d.Sources = append(d.Sources, source)
 			}
+		}
+	}
+	for _, source := range d.Sources {
+		stage.Budget = min(stage.Budget, builder.getLimits(source).Budget)
+		if running := d.state.rollouts[source.Rollout]; running != nil && running.Status.isRunning() && (builder.rollout == nil || builder.rollout == running) {
+			stage.Indexes[running.ID], d.editRollout(running.ID).StageCount = running.StageCount, running.StageCount+1
 		}
 	}
 	if builder.rollout == nil {

@@ -42,6 +42,11 @@ func applyApprove(tx *transaction, input approveInput) (rollout.Approval, error)
 	return approval, checkIdentifiers("approval key", input.Key)
 }
 
+// GetApproval returns the approval under key that no start has consumed. It may have expired.
+func (v *View) GetApproval(key string) (rollout.Approval, bool) {
+	return getRecord[rollout.Approval](v, tableApprovals, key)
+}
+
 // consumeApproval returns nil unless key has an approval that is still valid.
 func (tx *transaction) consumeApproval(key string) *rollout.Approval {
 	approval, found := getRecord[rollout.Approval](tx.View, tableApprovals, key)

@@ -31,12 +31,7 @@ func (tx *transaction) recordHalt(input rollout.HaltRecord, cause string) (rollo
 		return saved, nil
 	}
 	halt := rollout.HaltRecord{ID: input.ID, Rollout: input.Rollout, CreatedBy: input.CreatedBy, CreatedAt: tx.now}
-	if r, found := tx.GetRollout(halt.Rollout); halt.Rollout != "" {
-		halt.IsCleared = !found || r.Outcome == rollout.OutcomeReverted || r.Outcome == rollout.OutcomeAborted
-		if tx.HasVersion3() && r.IsCatchingUp || tx.isHaltable(halt.Rollout) {
-			halt.IsCleared = false
-		}
-	}
+	halt.IsCleared = halt.Rollout != "" && !tx.isHaltable(halt.Rollout)
 	tx.putHalt(halt)
 	if !halt.IsCleared {
 		tx.recordEvent(Event{Kind: EventHalted, Actor: halt.CreatedBy, Rollout: halt.Rollout, Halt: halt.ID, Detail: cause})
@@ -45,8 +40,7 @@ func (tx *transaction) recordHalt(input rollout.HaltRecord, cause string) (rollo
 }
 
 // ResumeRollouts clears those of the named halts that belong to intervention.Rollout, or the
-// fleet-wide ones if that is empty. It refuses if only a fleet-wide halt stops the rollout.
-// If it names no halt of the rollout, it continues that rollout's failed catch-up.
+// fleet-wide ones if that is empty.
 func (l *Ledger) ResumeRollouts(ctx context.Context, requestID string, intervention Intervention) error {
 	_, err := resumeCommand.execute(ctx, l, requestID, intervention)
 	return err
@@ -68,7 +62,7 @@ func applyResume(tx *transaction, intervention Intervention) (none struct{}, err
 			clearedCount++
 		}
 	}
-	if intervention.Rollout == "" || clearedCount > 0 {
+	if intervention.Rollout == "" || clearedCount > 0 || tx.HasPushRecords() {
 		return none, nil
 	}
 	r, err := tx.FindRollout(intervention.Rollout)

@@ -32,6 +32,8 @@ const (
 	EventRevertFinished EventKind = "revert_finished"
 	EventPolicyChanged  EventKind = "policy_changed"
 	EventAdopted        EventKind = "adopted"
+	// EventReleased ends the management of a key.
+	EventReleased EventKind = "released"
 	// EventControllersReplaced is a recording whose executables differ from the previous one's.
 	EventControllersReplaced EventKind = "controllers_replaced"
 )
@@ -68,7 +70,11 @@ func (tx *transaction) recordEvent(event Event) {
 	if event.Rollout != "" {
 		tx.putRecord(tableHistoryIndex, event.Rollout+keySeparator+key, event)
 	} else if event.Kind == EventHalted || event.Kind == EventResumed {
-		for id := range scanRecords[string](tx.View, tableOpenRolloutIndex, "") {
+		table := tableOpenRolloutIndex
+		if tx.HasPushRecords() {
+			table = tableUnfinishedRollouts
+		}
+		for id := range tx.reader.Scan(table, "") {
 			tx.putRecord(tableHistoryIndex, id+keySeparator+key, event)
 		}
 	}

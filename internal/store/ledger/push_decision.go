@@ -35,6 +35,13 @@ type Decision struct {
 	// OpenedRollouts can be halted from now on. ClosedRollouts no longer can, and their halts are cleared.
 	OpenedRollouts []string `json:"opened_rollouts,omitempty"`
 	ClosedRollouts []string `json:"closed_rollouts,omitempty"`
+	// UnfinishedRollouts keep their snapshots, and have the fleet-wide halts in their history, until they are among EndedRollouts.
+	UnfinishedRollouts []UnfinishedRollout `json:"unfinished_rollouts,omitempty"`
+	EndedRollouts      []string            `json:"ended_rollouts,omitempty"`
+	// NeededControllers holds the digests of executables that outlast their snapshots from now on.
+	NeededControllers []string `json:"needed_controllers,omitempty"`
+	// ConsumedApprovals holds the keys of the approvals that no further start may use.
+	ConsumedApprovals []string `json:"consumed_approvals,omitempty"`
 	// OverriddenHalts no longer stop the reverse direction of their Rollout. GateHalts are new.
 	OverriddenHalts []HaltReference `json:"overridden_halts,omitempty"`
 	GateHalts       []HaltReference `json:"gate_halts,omitempty"`
@@ -122,7 +129,7 @@ func applyCommitDecision(tx *transaction, decision Decision) (none struct{}, err
 	for _, event := range decision.Events {
 		tx.recordEvent(event)
 	}
-	return none, tx.updateHalts(&decision)
+	return none, cmp.Or(tx.updateRollouts(&decision), tx.updateHalts(&decision))
 }
 
 func (v *View) checkDirections(directions []Direction) error {
@@ -159,6 +166,10 @@ func (v *View) checkEvidence(decision *Decision) error {
 }
 
 func (v *View) isHaltable(rolloutID string) bool {
+	if !v.HasPushRecords() {
+		r, found := v.GetRollout(rolloutID)
+		return found && (!r.HasEnded() || r.Outcome == "complete" || v.HasVersion3() && r.IsCatchingUp)
+	}
 	_, found := v.reader.Get(tableHaltableRollouts, rolloutID)
 	return found
 }

@@ -199,7 +199,9 @@ func (l *Ledger) DeleteAllVersions(ctx context.Context, requestID, id string, ve
 }
 
 func applyDeleteRecording(tx *transaction, input deleteRecordingInput) (Snapshot, error) {
-	tx.restoreHeldAdoptions(input.ID)
+	if !tx.HasPushRecords() {
+		tx.restoreHeldAdoptions(input.ID)
+	}
 	deleted, err := applyDeleteSnapshot(tx, input.ID)
 	if err != nil || deleted.Parent != "" {
 		return deleted, err
@@ -222,7 +224,9 @@ func applyDeleteSnapshot(tx *transaction, id string) (Snapshot, error) {
 	if !found {
 		return Snapshot{}, newRefusal(ErrNotFound, "snapshot %q does not exist", id)
 	}
-	tx.undoCorrectionExpiry(id)
+	if !tx.HasPushRecords() {
+		tx.undoCorrectionExpiry(id)
+	}
 	isDeleted := map[string]bool{}
 	var releasedChunks []string
 	for _, snapshot := range append(slices.Collect(tx.ScanSnapshots(id)), deleted) {
@@ -237,12 +241,8 @@ func applyDeleteSnapshot(tx *transaction, id string) (Snapshot, error) {
 			return Snapshot{}, newRefusal(ErrConflict, "snapshot %s is used by unfinished rehearsal %s", id, rehearsal.ID)
 		}
 	}
-	for _, r := range tx.ListOpenRollouts() {
-		used := []string{r.Snapshot}
-		if tx.HasVersion3() {
-			used = tx.ListRolloutSnapshots(&r)
-		}
-		if !r.HasEnded() && slices.ContainsFunc(used, func(id string) bool { return isDeleted[id] }) {
+	for r := range tx.ScanUnfinishedRollouts() {
+		if slices.ContainsFunc(r.Snapshots, func(id string) bool { return isDeleted[id] }) {
 			return Snapshot{}, newRefusal(ErrConflict, "snapshot %s is used by rollout %s", id, r.ID)
 		}
 	}

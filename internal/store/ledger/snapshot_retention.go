@@ -16,6 +16,9 @@ const retainedControllersKey = keySeparator + "controllers"
 func (tx *transaction) retainControllers(releasedChunks []string) {
 	retained, _ := getRecord[[]string](tx.View, tableSnapshotChunks, retainedControllersKey)
 	isNeeded := tx.findNeededControllers()
+	for digest := range scanRecords[string](tx.View, tableNeededControllers, "") {
+		isNeeded[digest] = true
+	}
 	retained = slices.DeleteFunc(append(retained, releasedChunks...), func(digest string) bool { return !isNeeded[digest] })
 	slices.Sort(retained)
 	putList(tx, tableSnapshotChunks, retainedControllersKey, slices.Compact(retained))

@@ -1,0 +1,69 @@
+package records
+
+import (
+	"encoding/json"
+
+	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/rollout"
+)
+
+// Details is the content of plan.Request.Details: what the admission of a rollout has fixed, and no rule of package plan reads.
+type Details struct {
+	Rehearsal string `json:"rehearsal"`
+	// ChangeDigest identifies the change of Rehearsal.
+	ChangeDigest string `json:"change_digest"`
+	ChangeName   string `json:"change_name,omitempty"`
+	// Snapshot is the one on which the request was admitted. plan.Rollout.Snapshot is that of the start.
+	Snapshot string `json:"snapshot"`
+	// TargetHostCount counts the target hosts of that snapshot.
+	TargetHostCount int `json:"target_host_count"`
+	// Approval is the one under ApprovalKey, which the start consumes.
+	Approval    *rollout.Approval `json:"approval,omitempty"`
+	ApprovalKey string            `json:"approval_key,omitempty"`
+	// IsVerified is true if the change has no `accept` and no unverified key. Approval then covers no harm.
+	IsVerified bool `json:"verified,omitempty"`
+	// IsUnmodelled is true if the change has only opaque and inert keys.
+	IsUnmodelled bool `json:"unmodelled,omitempty"`
+	// IsProposer is true if the submitter is no operator.
+	IsProposer bool `json:"proposer,omitempty"`
+	// UnmonitoredServices holds the sorted services whose stages may pass without the policy's signals.
+	UnmonitoredServices []string `json:"unmonitored_services,omitempty"`
+	// Pusher holds the strictest pusher.* values of any target service before the change.
+	Pusher controller.PusherSettings `json:"pusher"`
+	// Controllers holds the digests of the executables that the rollout or its revert puts in force.
+	Controllers []string `json:"controllers,omitempty"`
+}
+
+// Encode returns the value of plan.Request.Details.
+func (d Details) Encode() json.RawMessage {
+	encoded, _ := json.Marshal(d) // Plain data always encodes.
+	return encoded
+}
+
+// DecodeDetails returns the details of r, which are zero if it has none.
+func DecodeDetails(r *plan.Rollout) (details Details) {
+	_ = json.Unmarshal(r.Details, &details) // Only Details.Encode writes the field.
+	return details
+}
+
+// ConvertDetails returns the plan.Request.Details of a rollout of ledger version 3.
+func ConvertDetails(old *rollout.Rollout) json.RawMessage {
+	return Details{
+		Rehearsal: old.Rehearsal, ChangeDigest: old.ChangeDigest, ChangeName: old.ChangeName, Snapshot: old.Snapshot, TargetHostCount: old.TargetHostCount,
+		Approval: old.Approval, IsVerified: old.IsVerified, IsUnmodelled: old.IsUnmodelled, UnmonitoredServices: old.UnmonitoredServices, Pusher: old.Pusher,
+	}.Encode()
+}
+
+// ConvertRollout returns what a rollout of ledger version 3 shows, without its plan's progress, limits and layout.
+func ConvertRollout(old *rollout.Rollout) *plan.Rollout {
+	converted := &plan.Rollout{
+		Request: plan.Request{ID: old.ID, Actor: old.StartedBy, Plan: old.Stages, AcceptedServices: old.AcceptedServices, Details: ConvertDetails(old)},
+		Status:  plan.Status(old.Outcome), Reason: old.Reason, Snapshot: old.Snapshot, StartedAt: old.StartedAt, EndedAt: old.EndedAt,
+		StageCount: old.CountStages(), IsReversed: old.IsReversing, EndCounts: plan.HostCounts{Updated: old.UpdatedHostCount, Unhealthy: old.UnhealthyHostCount},
+	}
+	if !old.HasEnded() {
+		converted.Status = map[bool]plan.Status{false: plan.StatusForward, true: plan.StatusReversing}[old.IsReversing]
+	}
+	return converted
+}
