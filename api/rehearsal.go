@@ -85,8 +85,21 @@ type RehearsalSummary struct {
 	PendingCount int `json:"pending_count,omitempty"`
 	// Partial is true if the requested scenarios lack one that the current policy requires.
 	Partial bool `json:"partial,omitempty"`
+	// FailedElsewhere is true for a partial pass whose change has failed a required scenario on the same snapshot.
+	FailedElsewhere bool `json:"failed_elsewhere,omitempty"`
 	// Error says why the status is StatusIncomplete.
 	Error *Error `json:"error,omitempty"`
+}
+
+// DescribeStatus returns the status for people. A pass that allows no rollout must not look like one that does.
+func (s *RehearsalSummary) DescribeStatus() string {
+	switch {
+	case s.FailedElsewhere:
+		return "failed elsewhere"
+	case s.Status == StatusPass && s.Partial:
+		return "partial pass"
+	}
+	return string(s.Status)
 }
 
 // Rehearsal is the result, or the progress so far, of one submission.

@@ -7,7 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -38,11 +38,13 @@ func (r *reportFiles) addFlags(command *cobra.Command) {
 // printRehearsal writes the reports and the result, and returns the exit code of its status.
 // cluster is nil for a local rehearsal.
 func (r *reportFiles) printRehearsal(command *cobra.Command, cluster *client.Client, result api.Rehearsal) error {
-	if err := errors.Join(writeReport(r.junitPath, result, report.RenderJUnit), writeReport(r.markdownPath, result, report.RenderMarkdown)); err != nil {
+	getCompleted := sync.OnceValue(func() api.Rehearsal { return completeEdits(command.Context(), cluster, result) })
+	renderMarkdown := func(api.Rehearsal) []byte { return report.RenderMarkdown(getCompleted()) }
+	if err := errors.Join(writeReport(r.junitPath, result, report.RenderJUnit), writeReport(r.markdownPath, result, renderMarkdown)); err != nil {
 		return spec.Errorf("", 0, "report of rehearsal %s: %v", result.ID, err)
 	}
 	writeText := func(output io.Writer) {
-		writeRehearsal(output, completeEdits(command.Context(), cluster, result))
+		writeRehearsal(output, getCompleted())
 		if r.listsEstimates {
 			fmt.Fprintf(output, "%s", report.RenderEstimates(result))
 		}
@@ -128,9 +130,9 @@ func describeAdmission(ctx context.Context, cluster *client.Client, id string) s
 	case admission.Refusal == "":
 		return "Next: twin rollout start " + id
 	}
-	refusal := "A rollout cannot start yet: " + admission.Refusal
+	refusal := "A rollout cannot start yet: " + report.EscapeControls(admission.Refusal)
 	if admission.NeedsApproval {
-		return fmt.Sprintf("%s\nAn approval allows:\n  %s\nNext: twin approve %s --reason TEXT", refusal, strings.Join(admission.ApprovalScope, "\n  "), id)
+		return fmt.Sprintf("%s\nAn approval allows:\n  %s\nNext: twin approve %s --reason TEXT", refusal, report.JoinLines(admission.ApprovalScope), id)
 	}
 	return refusal
 }
@@ -223,7 +225,7 @@ func newRehearsalWaitCommand() *cobra.Command {
 			}
 			if err := printResult(command, awaited, func(output io.Writer) {
 				for _, result := range awaited.Rehearsals {
-					fmt.Fprintf(output, "%s\n", report.RenderText(result))
+					fmt.Fprintf(output, "%s\n", report.RenderText(completeEdits(command.Context(), cluster, result)))
 				}
 			}); err != nil {
 				return err
@@ -274,7 +276,7 @@ func newRehearsalCancelCommand() *cobra.Command {
 func writeRehearsalList(output io.Writer, list api.RehearsalList) {
 	fmt.Fprintln(output, "ID\tSTATUS\tCHANGE\tSUBMITTER\tPRIORITY\tSCENARIOS\tSUBMITTED\tELAPSED")
 	for _, row := range list.Rehearsals {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%.1f s\n", row.ID, row.Status, row.ChangeName, row.Submitter,
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%.1f s\n", row.ID, row.DescribeStatus(), row.ChangeName, row.Submitter,
 			row.Priority, row.ScenarioCount, row.SubmittedAt.Format(time.RFC3339), row.ElapsedSeconds)
 	}
 }

@@ -72,6 +72,9 @@ func (a *startAttempt) checkAdmission(ctx context.Context, admission *api.Admiss
 		if admission.ApprovalScope, err = a.listApprovalScope(view, recording); err != nil {
 			return err
 		}
+		if err := a.checkSavedFailures(view); err != nil {
+			return err
+		}
 		described := view.DescribeAdmission(a.start, time.Now())
 		admission.NeedsApproval, admission.LockingRollouts = described.NeedsApproval, described.LockingRollouts
 		admission.Approval = (*api.Approval)(described.Approval)
@@ -88,6 +91,21 @@ func (a *startAttempt) checkAdmission(ctx context.Context, admission *api.Admiss
 		}
 		return view.CheckAdmission(&a.start, time.Now())
 	})
+}
+
+// checkSavedFailures refuses if an earlier start has rehearsed the change on the current config, and it has failed there.
+func (a *startAttempt) checkSavedFailures(view *ledger.View) error {
+	definition := &a.start.Definition
+	policy, err := a.readPolicy(view)
+	if err != nil {
+		return err
+	}
+	saved := view.GetVerdicts(definition.ChangeDigest, definition.Snapshot)
+	if !slices.ContainsFunc(policy.required, func(scenario encodedScenario) bool { return saved[scenario.Digest].Result == ledger.ResultFail }) {
+		return nil
+	}
+	return fmt.Errorf("with the current config and the newest recording, %w",
+		view.CheckRequiredVerdicts(definition.ChangeDigest, definition.Snapshot, getBuiltInReferences()))
 }
 
 // listApprovalScope returns every harm, unverified key, drift and lack of evidence that an approval would allow.

@@ -46,10 +46,14 @@ func addPhase(summary *api.RolloutSummary, r *rollout.Rollout) {
 	}
 }
 
+func hasHostsToCatchUp(document *api.Rollout, r *rollout.Rollout) bool {
+	return r.CanCatchUp() && (document.HostProblemCount > len(document.HostProblems) ||
+		slices.ContainsFunc(document.HostProblems, func(host api.HostProblem) bool { return host.Problem != api.HostUnhealthy }))
+}
+
 // describeNextStep says when hosts change next. document lacks only NextStep.
 func describeNextStep(document *api.Rollout, r *rollout.Rollout) string {
-	hasHostsBehind := r.CanCatchUp() && (document.HostProblemCount > len(document.HostProblems) ||
-		slices.ContainsFunc(document.HostProblems, func(host api.HostProblem) bool { return host.Problem != api.HostUnhealthy }))
+	hasHostsBehind := hasHostsToCatchUp(document, r)
 	isActive := !r.HasEnded() || r.IsCatchingUp
 	switch seconds := document.NextStageInSeconds; {
 	case r.HasFailedCatchUp():

@@ -129,7 +129,7 @@ func (r *rehearsalRecord) buildDocument(
 	view *ledger.View, fleet *spec.FleetConfig, required scenarioSet, progress scheduler.Progress,
 ) (document rehearsalDocument, err error) {
 	var encodedVerdicts [][]byte
-	document = rehearsalDocument{RehearsalSummary: r.buildSummary(progress, required), MissingRequired: []string{}, Verdicts: []json.RawMessage{}}
+	document = rehearsalDocument{RehearsalSummary: r.buildSummary(view, progress, required), MissingRequired: []string{}, Verdicts: []json.RawMessage{}}
 	verdicts, hasVerdict := r.readVerdicts(view), map[string]bool{}
 	for index, reference := range r.Scenarios {
 		saved, found := verdicts[reference.Digest]
@@ -209,7 +209,7 @@ func encodeSavedVerdict(saved ledger.Verdict) json.RawMessage {
 	return slices.Concat(openObject, []byte(`,"saved":true,"stats":`), saved.Stats, []byte("}"))
 }
 
-func (r *rehearsalRecord) buildSummary(progress scheduler.Progress, required scenarioSet) api.RehearsalSummary {
+func (r *rehearsalRecord) buildSummary(view *ledger.View, progress scheduler.Progress, required scenarioSet) api.RehearsalSummary {
 	summary := api.RehearsalSummary{
 		ID: r.ID, Change: r.Change, ChangeName: r.request.ChangeName, Snapshot: r.Snapshot, Status: api.RehearsalStatus(r.Status),
 		Submitter: r.Submitter, Priority: r.request.Priority, SubmittedAt: r.AcceptedAt, ScenarioCount: len(r.Scenarios),
@@ -222,6 +222,9 @@ func (r *rehearsalRecord) buildSummary(progress scheduler.Progress, required sce
 		if progress.HasStarted {
 			summary.Status = api.StatusRunning
 		}
+	case ledger.StatusPass:
+		failures, err := r.listOtherFailures(view, required)
+		summary.FailedElsewhere = len(failures) > 0 || err != nil // Only a failing verdict is decoded.
 	case ledger.StatusIncomplete:
 		summary.Error = &api.Error{Code: cmp.Or(r.summary.ErrorCode, api.CodeIncomplete), Message: r.Reason}
 	}
@@ -251,7 +254,7 @@ func (l *leaderState) summarizeRehearsals(ctx context.Context, selectRecords fun
 			if err != nil {
 				return err
 			}
-			list.Rehearsals = append(list.Rehearsals, l.summarizeRecord(record, policy.required))
+			list.Rehearsals = append(list.Rehearsals, l.summarizeRecord(view, record, policy.required))
 		}
 		return nil
 	})
@@ -259,12 +262,12 @@ func (l *leaderState) summarizeRehearsals(ctx context.Context, selectRecords fun
 }
 
 // summarizeRecord locks the scheduler only for an unfinished rehearsal.
-func (l *leaderState) summarizeRecord(record *rehearsalRecord, required scenarioSet) api.RehearsalSummary {
+func (l *leaderState) summarizeRecord(view *ledger.View, record *rehearsalRecord, required scenarioSet) api.RehearsalSummary {
 	var progress scheduler.Progress
 	if record.Status == ledger.StatusAccepted {
 		progress = l.getProgress(record.ID)
 	}
-	return record.buildSummary(progress, required)
+	return record.buildSummary(view, progress, required)
 }
 
 func (s *Server) getRehearsalInput(r *http.Request) (api.RehearsalInput, error) {

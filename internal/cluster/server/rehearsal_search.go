@@ -105,7 +105,7 @@ func (l *leaderState) searchRehearsals(r *http.Request) (api.RehearsalList, erro
 			if err != nil {
 				return err
 			}
-			summary := l.summarizeRecord(record, policy.required)
+			summary := l.summarizeRecord(view, record, policy.required)
 			if search.matchesRehearsal(record, summary) {
 				list.Rehearsals = append(list.Rehearsals, summary)
 			}

@@ -68,6 +68,12 @@ func (s *Server) describeRollout(ctx context.Context, id string, includeHosts bo
 		}
 		document.RolloutProgress = s.hub.DescribeProgress(view, r, &policy.Policy)
 		document.NextStep = describeNextStep(&document, r)
+		if document.Phase == api.Phase(document.Status) && r.HasEnded() && hasHostsToCatchUp(&document, r) {
+			document.Phase = api.PhaseCatchUpWaiting
+			if len(document.Halts) > 0 {
+				document.Phase = api.PhaseCatchUpHalted
+			}
+		}
 		for _, stage := range view.ListStages(id) {
 			entry := api.RolloutStage{
 				Index: stage.Index, Direction: api.GetDirection(stage.IsReverse), Budget: stage.Budget, HostCount: stage.HostCount,

@@ -111,7 +111,7 @@ func (l *leaderState) takeNextMessage(view *ledger.View, cursor *ledger.Notifica
 	return &api.WebhookMessage{
 		ID: "rehearsal-" + record.ID, Event: api.EventRehearsalFinished, Time: record.FinishedAt,
 		Text:      fmt.Sprintf("rehearsal %s by %s: %s", record.ID, record.Submitter, record.Status),
-		Rehearsal: new(record.buildSummary(scheduler.Progress{}, policy.required)),
+		Rehearsal: new(record.buildSummary(view, scheduler.Progress{}, policy.required)),
 	}, nil
 }
 

@@ -118,6 +118,25 @@ func TestPartialPassShowsTheSavedFailuresOfItsChange(t *testing.T) {
 	assertContains(t, "the page", c.readText("main"), append(failing, tally, "failed elsewhere")...)
 	assertContains(t, "the CLI's report", clustertest.RunCommand(t, c.cluster, "rehearsal", "show", partial.ID).Stdout, append(failing, tally)...)
 	c.checkAppearance("rehearsal-failed-elsewhere")
+	c.openPage("")
+	c.waitForText("tr .badge.error", "failed elsewhere")
+	assertContains(t, "the CLI's list", clustertest.RunCommand(t, c.cluster, "rehearsal", "list").Stdout, "failed elsewhere")
+}
+
+func TestAPassDoesNotOfferAStartThatHasFailed(t *testing.T) {
+	c := startConsoleWithAgents(t)
+	c.applyPolicy("{max_snapshot_age: 87600h, scenarios: [{name: calm, change: staged}]}")
+	c.writeFleetFile("changes/slow.yaml", "{services: [catalog], set: {startup_time: 5m, reload: restart}, rollout: [{budget: 1, bake: 10m}]}")
+	const tolerant = "services: {catalog: {repair.startup_grace: %s, repair.failure_threshold: 1, repair.enabled: true}}"
+	c.writeFleetFile("fleet.yaml", fmt.Sprintf(tolerant, "30m"))
+	clustertest.RunJSON[any](t, c.cluster, 0, "snapshot", "create", c.fleetDirectory)
+	passed := c.rehearseSample("slow", 0)
+	c.writeFleetFile("fleet.yaml", fmt.Sprintf(tolerant, "1m"))
+	clustertest.RunJSON[any](t, c.cluster, 0, "snapshot", "create", c.fleetDirectory)
+	clustertest.RunJSON[any](t, c.cluster, 1, "rollout", "start", passed.ID)
+	c.openPage("rehearsals/" + passed.ID)
+	c.waitForText(".notice.warning", "the change fails on snapshot")
+	c.waitForCount("[aria-label='What to do'] button", 0)
 }
 
 func TestErrorSpikeRowSaysWhyItDiffersFromTheChart(t *testing.T) {

@@ -100,6 +100,7 @@ func TestCatchUpShowsItsHaltAndItsFailure(t *testing.T) {
 		c.waitForText("[aria-label='Hosts with problems'] tr", host+"catalogbehind")
 	}
 	assertContains(t, "the page", c.readText(".statistics"), "after a resume")
+	c.waitForText(".page-header .badge", "catch-up halted")
 	c.waitForCount("[aria-label='Halt of all rollouts']", 1)
 	c.checkAppearance("catch-up-halted")
 

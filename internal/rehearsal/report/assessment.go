@@ -12,7 +12,7 @@ import (
 const approvalNotice = "A rollout needs an operator's approval."
 
 // groupByService returns one line for each distinct text, with all services that have it.
-func groupByService[T any](items []T, describe func(T) (service, text string)) (lines []string) {
+func groupByService[T any](items []T, formatServices func([]string) string, describe func(T) (service, text string)) (lines []string) {
 	var texts []string
 	servicesByText := map[string][]string{}
 	for _, item := range items {
@@ -23,10 +23,12 @@ func groupByService[T any](items []T, describe func(T) (service, text string)) (
 		servicesByText[text] = append(servicesByText[text], service)
 	}
 	for _, text := range texts {
-		lines = append(lines, strings.Join(servicesByText[text], ", ")+": "+text)
+		lines = append(lines, formatServices(servicesByText[text])+": "+text)
 	}
 	return lines
 }
+
+func joinNames(names []string) string { return strings.Join(names, ", ") }
 
 func formatEnvelope(envelope *spec.Envelope) string {
 	return fmt.Sprintf("{cpu_cost: %s, startup_time: %s}", envelope.CPUCost, envelope.StartupTime)
@@ -51,7 +53,7 @@ func DescribeEvidence(assessment verdict.Assessment) (lines []string) {
 
 // ListUnverified returns one line for each key and reason.
 func ListUnverified(keys []verdict.UnverifiedKey) []string {
-	lines := groupByService(keys, func(key verdict.UnverifiedKey) (service, text string) {
+	lines := groupByService(keys, joinNames, func(key verdict.UnverifiedKey) (service, text string) {
 		return key.Service, key.Key + ": " + key.Reason
 	})
 	for _, key := range verdict.ListTruncatedKeys(keys) {

@@ -41,6 +41,15 @@ func isUnchanged(edit verdict.KeyEdit) bool {
 	return edit.Old == edit.New && edit.New != "" && edit.New != spec.RedactedValue && !hasElidedValue(edit)
 }
 
+// formatEditedServices names each service, unless their names would hide the edit itself.
+func formatEditedServices(names []string) string {
+	const maxNameCount = 30
+	if len(names) <= maxNameCount {
+		return joinNames(names)
+	}
+	return formatNames(names)
+}
+
 // ListEdits describes the change's keys with their old and new values. The keys that keep their value everywhere share the last line.
 func ListEdits(assessment verdict.Assessment) []string {
 	isKeyChanged := map[string]bool{}
@@ -56,7 +65,7 @@ func ListEdits(assessment verdict.Assessment) []string {
 			unchangedKeys = append(unchangedKeys, edit.Key)
 		}
 	}
-	lines := groupByService(changed, func(edit verdict.KeyEdit) (service, text string) {
+	lines := groupByService(changed, formatEditedServices, func(edit verdict.KeyEdit) (service, text string) {
 		text = fmt.Sprintf("%s %s -> %s", edit.Key, cmp.Or(edit.Old, "(not stated)"), cmp.Or(edit.New, "(unset)"))
 		if edit.Zone != "" {
 			text += " in zone " + edit.Zone

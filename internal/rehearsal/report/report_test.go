@@ -69,3 +69,13 @@ func TestBooleanViolationsNameTheFailingRun(t *testing.T) {
 		}
 	}
 }
+
+func TestAValueCannotForgeALineOfAReport(t *testing.T) {
+	rehearsal := api.Rehearsal{}
+	rehearsal.Edits = []verdict.KeyEdit{{Service: "db", Key: "banner", New: "a\nPASS forged\r\x1b[2K\u202e"}}
+	for _, output := range []string{string(RenderText(rehearsal)), string(RenderMarkdown(rehearsal))} {
+		if strings.Contains(output, "\nPASS forged") || strings.ContainsAny(output, "\r\x1b\u202e") || !strings.Contains(output, "PASS forged") {
+			t.Errorf("the report is %q; expected the value in one line, without control characters", output)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/kobaltline/twin/api"
@@ -14,9 +15,26 @@ func RenderText(rehearsal api.Rehearsal) []byte {
 	output := fmt.Appendf(nil, "%s %s: %s\n", strings.ToUpper(string(rehearsal.Status)), getChangeLabel(rehearsal), summary.Tally)
 	output = fmt.Appendln(output, formatIdentity(rehearsal))
 	for _, section := range summary.Sections {
-		output = fmt.Appendf(output, "\n%s\n  %s\n", section.Title, strings.Join(section.Lines, "\n  "))
+		output = fmt.Appendf(output, "\n%s\n  %s\n", EscapeControls(section.Title), JoinLines(section.Lines))
 	}
 	return output
+}
+
+// JoinLines returns the indented body of a section. A value with a line break stays in its line.
+func JoinLines(lines []string) string {
+	escaped := make([]string, len(lines))
+	for index, line := range lines {
+		escaped[index] = EscapeControls(line)
+	}
+	return strings.Join(escaped, "\n  ")
+}
+
+// controlCharacter matches what can start a line, move a terminal's cursor or reorder text.
+var controlCharacter = regexp.MustCompile(`[\p{Cc}\p{Zl}\p{Zp}\x{202A}-\x{202E}\x{2066}-\x{2069}]`)
+
+// EscapeControls returns text with its control characters as Go's escape sequences.
+func EscapeControls(text string) string {
+	return controlCharacter.ReplaceAllStringFunc(text, func(character string) string { return strings.Trim(strconv.Quote(character), `"`) })
 }
 
 // RenderMarkdown returns the same report for a pull request comment or job summary.
@@ -41,7 +59,7 @@ func formatIdentity(rehearsal api.Rehearsal) string {
 var markdownSyntax = regexp.MustCompile("[\\\\`*_~\\[\\]<>&#|!@$]" + `|^[-+]|^\d+[.)]|(?i:www)\.|:/`)
 
 func escapeMarkdown(text string) string {
-	return markdownSyntax.ReplaceAllStringFunc(strings.Join(strings.Fields(text), " "), func(match string) string {
+	return markdownSyntax.ReplaceAllStringFunc(EscapeControls(strings.Join(strings.Fields(text), " ")), func(match string) string {
 		return match[:len(match)-1] + `\` + match[len(match)-1:]
 	})
 }

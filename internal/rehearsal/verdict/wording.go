@@ -89,7 +89,7 @@ func (e *Estimate) describeDifference() string {
 	}
 	mean, worst := formatScore(e.Mean), ""
 	if e.Worst > multiply(maxScore, e.Margin) {
-		mean, worst = "at least "+mean, ", worst pair +"+formatValue(e.Worst)
+		mean, worst = "at least "+mean, " or more, worst pair +"+formatValue(e.Worst)
 	}
 	return fmt.Sprintf("%s %s %s (interval %s to %s%s, margin %s, %d pairs)",
 		e.Check, mean, quantity, formatScore(e.Lower), formatScore(e.Upper), worst, formatValue(e.Margin), e.Pairs)

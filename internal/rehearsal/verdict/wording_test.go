@@ -14,7 +14,7 @@ func TestAnEstimateIsShownInTheUnitOfItsCheck(t *testing.T) {
 		`"service":"db","check":"failed_requests","mean":3,"lower":1.5,"upper":4,"margin":0.002,"worst":0.01,"pairs":4`: "db: failed_requests " +
 			"+0.60 percentage points (interval +0.30 to +0.80, margin 0.20, 4 pairs)",
 		`"service":"db","check":"failed_requests","mean":8,"lower":-2,"upper":14,"margin":0.001,"worst":0.31,"pairs":12`: "db: failed_requests " +
-			"at least +0.80 percentage points (interval -0.20 to +1.40, worst pair +31.00, margin 0.10, 12 pairs)",
+			"at least +0.80 percentage points (interval -0.20 to +1.40 or more, worst pair +31.00, margin 0.10, 12 pairs)",
 		`"service":"db","check":"error_spike","mean":5,"lower":-12,"upper":15,"margin":0.1,"worst":1,"pairs":2`: "db: error_spike " +
 			"+50.0 percentage points (interval -100.0 to +100.0, margin 10.0, 2 pairs)",
 		`"service":"db","check":"churn","mean":-0.5,"lower":-1,"upper":0,"margin":7,"pairs":2`: "db: churn " +

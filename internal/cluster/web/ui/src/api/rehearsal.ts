@@ -12,6 +12,7 @@ export interface RehearsalSummary {
   submitted_at: string;
   scenario_count: number;
   partial?: boolean;
+  failed_elsewhere?: boolean;
   pending_count?: number;
   elapsed_seconds: number;
   cpu_seconds: number;
@@ -158,7 +159,8 @@ export interface Ablation {
 }
 
 /** A pass without all required scenarios allows no rollout, so it must not look like one that does. */
-export function getDisplayStatus({ status, partial }: RehearsalSummary): string {
+export function getDisplayStatus({ status, partial, failed_elsewhere: hasFailedElsewhere }: RehearsalSummary): string {
+  if (hasFailedElsewhere) return "failed elsewhere";
   return status === "pass" && partial ? "partial pass" : status;
 }
 

@@ -44,7 +44,7 @@ function RehearsalDetails({ rehearsal, input }: RehearsalDocuments) {
     <>
       <PageHeader
         title={formatChangeName(rehearsal)}
-        status={rehearsal.status === "pass" && rehearsal.other_failures ? "failed elsewhere" : getDisplayStatus(rehearsal)}
+        status={getDisplayStatus(rehearsal)}
         breadcrumbs={[{ title: "Rehearsals", url: "#/" }]}
         description={overview.data?.tally}
       >
