@@ -41,7 +41,7 @@ var mutations = []mutation{
 	newMutation("rollback-keeps-unfinished-rollouts", "plan/write.go", "write.Target, write.IsReverse = committed, true", "write.IsReverse = true"),
 	newMutation("steps-omit-the-committed-mix", "plan/mix.go", "if step.Kind != StepCatchUp {", "if step.Kind == StepStart || step.Kind == StepRevert {"),
 	newMutation("stages-omit-the-live-mix", "plan/mix.go", "step.Kind != StepStart && step.Kind != StepRevert", "step.Kind == StepCatchUp"),
-	newMutation("reverts-need-no-verdicts", "plan/end.go", "d.computeContext(targets) == rollout.EndContext", "true"),
+	newMutation("reverts-need-no-verdicts", "plan/end.go", "d.computeContext(rollout, targets) == rollout.EndContext", "true"),
 	newMutation("permits-are-not-planned-again", "plan/write.go", "if write == nil || write.Scope != planned.Scope || write.Generation != planned.Generation || write.IsReverse != planned.IsReverse ||\n"+
 		"\t\t!slices.Equal(write.Changes, planned.Changes) || !slices.Equal(write.Sources, planned.Sources) {", "if write == nil {"),
 	newMutation("write-has-its-largest-budget", "plan/usage.go", "slices.ContainsFunc(write.Sources, exceedsBudget)",
@@ -70,7 +70,7 @@ var mutations = []mutation{
 		addEdit("../store/ledger/push_charge.go", "; charge.ActiveCount > 0 && ", "; false && "),
 	newMutation("new-scenarios-are-ignored", "../store/ledger/push_decision.go", "v.checkVerdicts(rehearsed.Change, rehearsed.Snapshot, required)",
 		"v.checkVerdicts(rehearsed.Change, rehearsed.Snapshot, nil)"),
-	newMutation("coupled-steps-are-rehearsed-side-by-side", "plan/footprint.go", "return f.sharesGroup(other.groups) || ", "return "),
+	newMutation("coupled-steps-are-rehearsed-side-by-side", "plan/footprint.go", "return sharesModel || ", "return false && sharesModel || "),
 	newMutation("commits-of-one-service-are-rehearsed-side-by-side", "plan/footprint.go", " || sharesCommitted && ", " || false && sharesCommitted && ").
 		requireCase("completions-starve-no-revert"),
 	newMutation("recordings-void-rehearsals-without-a-bound", "gate/queue.go", "const maxRepeatCount = 1", "const maxRepeatCount = 1000").requireCase("slow-stage-blocks-all-rollouts"),

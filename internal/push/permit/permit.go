@@ -42,7 +42,9 @@ func AnswerRequest(mirror *records.Mirror, view *ledger.View, request Request, w
 	if request.GetInstance() == "" {
 		return grant, nil
 	}
-	answer := mirror.State.AnswerReport(newReport(request))
+	report := newReport(request)
+	report.Time = wallTime
+	answer := mirror.State.AnswerReport(report)
 	reply.Keys, reply.SecretKeys, reply.Challenge, reply.Behind = listKeys(answer.Keys), listKeys(answer.Secrets), answer.Challenge, answer.IsBehind
 	if answer.Write != nil {
 		reply.Permit = newPermit(mirror.State, &answer, halts, wallTime)

@@ -4,14 +4,18 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/revision"
 )
 
 // Footprint is what a step changes, and what its rehearsal depends on. That of a start is empty, because it changes no host.
 type Footprint struct {
 	// Services is sorted.
 	Services []string
-	// groups holds the sorted groups of Services, or none if the step has only inert paths.
-	groups []string
+	// readGroups holds the sorted groups of the services in which the step has a path that is not inert, and writtenGroups
+	// those in which it has a modelled one. An opaque value has an effect only in the rehearsal of its own step.
+	readGroups, writtenGroups []string
 	// changesCommitted is true for a commit or a revert. readsCommitted is also true if a write delivers committed values.
 	changesCommitted, readsCommitted bool
 }
@@ -19,7 +23,8 @@ type Footprint struct {
 // ConflictsWith reports whether taking one of two steps would change the rehearsal of the other.
 func (f Footprint) ConflictsWith(other Footprint) bool {
 	sharesCommitted := f.changesCommitted && other.readsCommitted || other.changesCommitted && f.readsCommitted
-	return f.sharesGroup(other.groups) || sharesCommitted && intersectSorted(f.Services, other.Services)
+	sharesModel := sharesGroup(f.writtenGroups, other.readGroups) || sharesGroup(f.readGroups, other.writtenGroups)
+	return sharesModel || sharesCommitted && intersectSorted(f.Services, other.Services)
 }
 
 // EndsPermits reports whether taking a step would change the committed values that an open stage is still delivering.
@@ -32,8 +37,8 @@ func (s *State) EndsPermits(step *Step) bool {
 	})
 }
 
-func (f Footprint) sharesGroup(groups []string) bool {
-	return len(f.groups) > 0 && len(groups) > 0 && (f.groups[0] == "" || groups[0] == "" || intersectSorted(f.groups, groups))
+func sharesGroup(a, b []string) bool {
+	return len(a) > 0 && len(b) > 0 && (a[0] == "" || b[0] == "" || intersectSorted(a, b))
 }
 
 func intersectSorted(a, b []string) bool {
@@ -56,11 +61,9 @@ func (s *State) computeFootprint(step *Step) Footprint {
 	var footprint Footprint
 	for _, write := range step.Writes {
 		footprint.readsCommitted = footprint.readsCommitted || step.Kind == StepCatchUp || len(write.Sources) > 1
-		isModelled := false
 		for _, change := range write.Changes {
-			isModelled = isModelled || !s.recording.InertPaths.Covers(change.Path)
+			s.addToFootprint(&footprint, write.Service, change.Path)
 		}
-		s.addToFootprint(&footprint, write.Service, isModelled)
 	}
 	return footprint.sortNames()
 }
@@ -68,33 +71,59 @@ func (s *State) computeFootprint(step *Step) Footprint {
 func (s *State) computeCommitFootprint(targets []Target) Footprint {
 	footprint := Footprint{changesCommitted: true, readsCommitted: true}
 	for _, target := range targets {
-		s.addToFootprint(&footprint, target.Service, !s.recording.InertPaths.CoversAll(target.Paths))
+		for _, path := range target.Paths {
+			s.addToFootprint(&footprint, target.Service, path)
+		}
 	}
 	return footprint.sortNames()
 }
 
-func (s *State) addToFootprint(footprint *Footprint, service string, isModelled bool) {
-	if footprint.Services = append(footprint.Services, service); isModelled {
-		footprint.groups = append(footprint.groups, s.recording.Services[service].Group)
+func (s *State) addToFootprint(footprint *Footprint, service string, path revision.Path) {
+	group := s.recording.Services[service].Group
+	if footprint.Services = append(footprint.Services, service); !s.recording.isInert(path) {
+		footprint.readGroups = append(footprint.readGroups, group)
+	}
+	if s.recording.IsModelled(path) {
+		footprint.writtenGroups = append(footprint.writtenGroups, group)
 	}
 }
 
 func (f Footprint) sortNames() Footprint {
-	slices.Sort(f.Services)
-	slices.Sort(f.groups)
-	f.Services, f.groups = slices.Compact(f.Services), slices.Compact(f.groups)
+	for _, names := range []*[]string{&f.Services, &f.readGroups, &f.writtenGroups} {
+		slices.Sort(*names)
+		*names = slices.Compact(*names)
+	}
 	return f
 }
 
-// computeContext identifies the committed config and the fleet.yaml of the services of targets, and of those that they can affect.
-func (d *Decision) computeContext(targets []Target) string {
-	footprint, hash := d.state.computeCommitFootprint(targets), sha256.New()
-	for _, service := range listSortedValues(d.state.services) {
-		recorded, number := d.state.recording.Services[service.Name], d.getService(service.Name).Number
+// Context identifies the config on which the revert of a rollout may depend.
+type Context struct {
+	// Own covers the committed config of the rollout's services.
+	Own string `json:"own"`
+	// Model covers the modelled values, committed or in fleet.yaml, of those services, of the platform, and of the services that the rollout can affect.
+	Model string `json:"model"`
+}
+
+// computeContext returns the Context of a rollout after the decision. Its opaque keys affect other services only if they were measured to save CPU.
+func (d *Decision) computeContext(rollout *Rollout, targets []Target) Context {
+	footprint, own, model := d.state.computeCommitFootprint(targets), sha256.New(), sha256.New()
+	groups := footprint.writtenGroups
+	savesCPU := func(service string) bool {
+		factor := rollout.Measurements[service].CPUCost
+		return factor > 0 && factor < spec.One
+	}
+	if slices.ContainsFunc(footprint.Services, savesCPU) {
+		groups = footprint.readGroups
+	}
+	for _, state := range listSortedValues(d.state.services) {
+		recorded, service := d.state.recording.Services[state.Name], d.getService(state.Name)
 		_, isTarget := slices.BinarySearch(footprint.Services, service.Name)
-		if (isTarget || footprint.sharesGroup([]string{recorded.Group})) && (number != 0 || recorded.ConfigDigest != "") {
-			fmt.Fprintf(hash, "%q %d %q\n", service.Name, number, recorded.ConfigDigest)
+		if isTarget {
+			fmt.Fprintf(own, "%q %d\n", service.Name, service.Number)
+		}
+		if (isTarget || service.Name == "" || sharesGroup(groups, []string{recorded.Group})) && (service.ModelNumber != 0 || recorded.ConfigDigest != "") {
+			fmt.Fprintf(model, "%q %d %q\n", service.Name, service.ModelNumber, recorded.ConfigDigest)
 		}
 	}
-	return fmt.Sprintf("%x", hash.Sum(nil)[:16])
+	return Context{Own: fmt.Sprintf("%x", own.Sum(nil)[:16]), Model: fmt.Sprintf("%x", model.Sum(nil)[:16])}
 }

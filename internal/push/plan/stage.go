@@ -120,6 +120,7 @@ func (d *Decision) startStage(builder *stageBuilder) {
 	stage.Rollout = builder.rollout.ID
 	rollout := d.editRollout(stage.Rollout)
 	rollout.Limits, rollout.MaxBudget, rollout.Failure = builder.limits, max(rollout.MaxBudget, builder.limits.Budget), nil
+	rollout.StagedAt = d.WallTime
 }
 
 // Judgement is what the health checks say of a forward stage or a catch-up.

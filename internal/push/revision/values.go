@@ -15,6 +15,15 @@ import (
 // Value is canonical JSON text. The empty value is an absent one.
 type Value string
 
+// NewValue converts a value of a change or of fleet.yaml. The empty one stays empty.
+func NewValue(value spec.Value) Value {
+	if value == "" {
+		return ""
+	}
+	encoded, _ := value.MarshalJSON() // Valid JSON and strings always encode.
+	return Value(encoded)
+}
+
 // Decode returns the value as changes and fleet.yaml have it.
 func (v Value) Decode() (value spec.Value) {
 	_ = value.UnmarshalJSON([]byte(v)) // Every Value is valid JSON or empty.

@@ -25,8 +25,8 @@ type Options struct {
 	MinBake int
 	// MaxStageAge bounds the time from the start of a stage to a write that it permits.
 	MaxStageAge int
-	// SecretPaths have secret values. InertPaths affect no verdict.
-	SecretPaths, InertPaths []string
+	// SecretPaths have secret values. InertPaths affect no verdict, and only ModelledPaths affect that of another step.
+	SecretPaths, InertPaths, ModelledPaths []string
 	// Groups is equal for the services that affect each other.
 	Groups map[string]string
 }

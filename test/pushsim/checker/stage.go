@@ -24,25 +24,34 @@ type Step struct {
 	PrecedingCount int
 }
 
-type step struct{ groups []string }
+type step struct{ readGroups, writtenGroups []string }
 
 // CountSteps returns the number of steps so far.
 func (c *Checker) CountSteps() int { return len(c.steps) }
 
 // RecordStep checks that the rehearsal of a step has included every earlier step that can affect it.
 func (c *Checker) RecordStep(taken Step) {
-	var groups []string
+	var current step
 	for service, paths := range taken.Paths {
-		if slices.ContainsFunc(paths, func(path string) bool { return !isCovered(path, c.options.InertPaths) }) {
-			groups = append(groups, c.options.Groups[service])
+		for _, path := range paths {
+			if !isCovered(path, c.options.InertPaths) {
+				current.readGroups = append(current.readGroups, c.options.Groups[service])
+			}
+			if isCovered(path, c.options.ModelledPaths) {
+				current.writtenGroups = append(current.writtenGroups, c.options.Groups[service])
+			}
 		}
 	}
 	for _, earlier := range c.steps[taken.PrecedingCount:] {
-		if slices.ContainsFunc(groups, func(group string) bool { return slices.Contains(earlier.groups, group) }) {
-			c.Failf("gate: a step of %v was rehearsed without an earlier one that affects it", taken.Paths)
+		if earlier.affectsStep(current) || current.affectsStep(earlier) {
+			c.Failf("gate: a step of %v was rehearsed without an earlier one that it depends on or affects", taken.Paths)
 		}
 	}
-	c.steps = append(c.steps, step{groups})
+	c.steps = append(c.steps, current)
+}
+
+func (s step) affectsStep(other step) bool {
+	return slices.ContainsFunc(s.writtenGroups, func(group string) bool { return slices.Contains(other.readGroups, group) })
 }
 
 // RecordStage checks the size of a stage.

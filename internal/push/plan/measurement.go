@@ -1,0 +1,96 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/revision"
+)
+
+// maxStartupTimeCount bounds Service.StartupTimes. Those before the last matter only after reverts, and for single zones.
+const maxStartupTimeCount = 8
+
+// Measurement is what the stages of a rollout have measured in one service.
+type Measurement struct {
+	// CPUCost is the mean factor that the opaque keys had on the CPU of CPUHostCount hosts.
+	CPUCost      spec.Ratio `json:"cpu_cost,omitempty"`
+	CPUHostCount int64      `json:"cpu_hosts,omitempty"`
+	// StartupTime is the mean of StartupHostCount hosts.
+	StartupTime      spec.Duration `json:"startup_time,omitempty"`
+	StartupHostCount int64         `json:"startup_hosts,omitempty"`
+	// StatedStartupTime is the service's startup_time at the start of the rollout, or 0 if that was a default.
+	StatedStartupTime spec.Duration `json:"stated_startup_time,omitempty"`
+}
+
+// CPUCost is a factor that a rollout's opaque keys have had on the CPU of a whole service since AppliedAt.
+type CPUCost struct {
+	Rollout   string     `json:"rollout"`
+	Factor    spec.Ratio `json:"factor"`
+	AppliedAt time.Time  `json:"applied_at"`
+	// AbortedPaths holds the paths of an aborted rollout.
+	AbortedPaths revision.Paths `json:"aborted_paths,omitempty"`
+}
+
+// StartupTime is the time that the hosts of Zones, or of all if that is empty, needed to start after a completed rollout.
+type StartupTime struct {
+	Rollout string        `json:"rollout"`
+	Zones   []string      `json:"zones,omitempty"`
+	Mean    spec.Duration `json:"mean"`
+	Stated  spec.Duration `json:"stated,omitempty"`
+}
+
+// computeCPUCost spreads the cost of a rollout on the hosts for which hasValues is true over their service. It returns nil if there is none.
+func (s *State) computeCPUCost(rollout *Rollout, service *serviceState, appliedAt time.Time, hasValues func(*hostState) bool) []CPUCost {
+	factor := rollout.Measurements[service.Name].CPUCost
+	if factor == 0 {
+		return nil
+	}
+	var holderCount, hostCount spec.Ratio
+	for _, host := range service.hosts {
+		if host.IsController {
+			continue
+		}
+		if hostCount++; hasValues(host) {
+			holderCount++
+		}
+	}
+	if excess := (factor - spec.One) * holderCount / max(hostCount, 1); excess != 0 {
+		return []CPUCost{{Rollout: rollout.ID, Factor: spec.One + excess, AppliedAt: appliedAt}}
+	}
+	return nil
+}
+
+// addMeasurement keeps what a rollout has measured in the service of target, whose After it has committed.
+func (d *Decision) addMeasurement(rollout *Rollout, target *Target, isAborted bool) {
+	service, measured := d.editService(target.Service), rollout.Measurements[target.Service]
+	costs := d.state.computeCPUCost(rollout, d.state.services[target.Service], d.WallTime, func(host *hostState) bool {
+		return len(listOwnedPaths(target.After.SelectConfig(host.GetScope()), rollout.ID)) > 0
+	})
+	if isAborted && len(costs) > 0 {
+		costs[0].AbortedPaths = target.Paths
+	}
+	service.CPUCosts = slices.DeleteFunc(slices.Concat(service.CPUCosts, costs), func(cost CPUCost) bool { return d.state.isExpired(cost.AppliedAt) })
+	if measured.StartupTime > 0 && !isAborted {
+		kept := service.StartupTimes[max(0, len(service.StartupTimes)+1-maxStartupTimeCount):]
+		service.StartupTimes = append(slices.Clip(kept), StartupTime{rollout.ID, target.listZones(), measured.StartupTime, measured.StatedStartupTime})
+	}
+}
+
+func (service *Service) removeMeasurement(rolloutID string) {
+	service.CPUCosts = slices.DeleteFunc(slices.Clone(service.CPUCosts), func(cost CPUCost) bool { return cost.Rollout == rolloutID })
+	service.StartupTimes = slices.DeleteFunc(slices.Clone(service.StartupTimes), func(measured StartupTime) bool { return measured.Rollout == rolloutID })
+}
+
+// SelectStartupTime returns the longest of times that no later one of the same hosts supersedes. times is in the order of completion.
+func SelectStartupTime(times []StartupTime) (longest StartupTime) {
+	for index, measured := range times {
+		isLater := func(other StartupTime) bool {
+			return len(other.Zones) == 0 || slices.Equal(other.Zones, measured.Zones)
+		}
+		if measured.Mean > longest.Mean && !slices.ContainsFunc(times[index+1:], isLater) {
+			longest = measured
+		}
+	}
+	return longest
+}
