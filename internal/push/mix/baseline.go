@@ -3,113 +3,140 @@ package mix
 import (
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/revision"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// addBaseline gives push the values of its service's baseline that differ from fleet.yaml. Only a person moves
-// a baseline: by giving the key another value, or by approving an `accept`. An import and the telemetry merely follow the pushes.
-func addBaseline(push *snapshot.Push, fleet *spec.FleetConfig, config rollout.ServiceConfig) {
-	resolveValues := sync.OnceValues(func() (map[string]spec.Setting, error) { return fleet.ResolveValues(push.Service, spec.Inferred{}) })
-	isAdded := map[string]bool{}
-	for _, committed := range config.Committed {
-		if isAdded[committed.Key] || !hasEffect(fleet, committed.Key) {
+// addReferences gives the service's reference configs to the first of pushes.
+func (s *service) addReferences(pushes []snapshot.Push, options *controlOptions) []snapshot.Push {
+	references := s.Record.SelectReferences()
+	baseline, fix := s.resolveBaseline(references.Baseline), s.listFixPushes(references.LatestFix)
+	if len(pushes) == 0 && len(baseline)+len(fix) > 0 {
+		pushes = []snapshot.Push{{Service: s.name, AppliedUnixMilli: alwaysApplied}}
+	}
+	if len(pushes) == 0 {
+		return nil
+	}
+	first := &pushes[0]
+	if first.Baseline, first.LatestFix = baseline.toEdit(), fix; !options.marksConcurrent {
+		return pushes
+	}
+	first.IsConcurrent = s.Record.ModelNumber > options.rollout.Sequence
+	for _, running := range s.Running {
+		if running.Rollout.ID != options.rollout.ID && len(running.Holders) > 0 && slices.ContainsFunc(running.Paths, s.recording.IsModelled) {
+			first.IsConcurrent, first.IsAccepted = true, first.IsAccepted || slices.Contains(running.Rollout.AcceptedServices, s.name)
+		}
+	}
+	return pushes
+}
+
+// isRestated reports whether a person has given key another value in fleet.yaml than it had before its pushes, and at reference, which may be nil.
+func (s *service) isRestated(key string, reference *plan.Reference) bool {
+	path, stated := revision.ParsePath(key), s.getStatedValue(key)
+	if stated == "" || isEcho(key, s.Record.Originals[path], stated) {
+		return false
+	}
+	return !areEqual(key, stated, s.Record.Originals[path].Value.Decode()) && (reference == nil || !areEqual(key, stated, reference.Stated.GetValue(path).Decode()))
+}
+
+// resolveBaseline returns the values of the baseline that differ from fleet.yaml. Only a person moves a baseline: by giving the key
+// another value, or by approving an `accept`. An import and the telemetry merely follow the pushes.
+func (s *service) resolveBaseline(accepted *plan.Reference) assignments {
+	baseline := assignments{}
+	var given map[string]spec.Setting
+	for path, original := range s.Record.Originals {
+		key := s.Record.GetKey(path)
+		if !s.recording.IsModelled(path) || spec.IsPlatformKey(key) || s.isRestated(key, accepted) {
 			continue
 		}
-		isAdded[committed.Key] = true
-		values, _ := resolveValues() // A run reports the error.
-		stated := values[committed.Key]
-		var given rollout.Value
-		if stated.Origin == spec.OriginGiven {
-			given = rollout.NewValue(stated.Value)
+		if given == nil {
+			given, _ = s.fleet.Config.ResolveValues(s.name, spec.Inferred{}) // A run reports the error.
 		}
-		isStated := func(value rollout.Value) bool {
-			return value == "" && stated.Value == "" || value != "" && spec.EqualValues(committed.Key, stated.Value, value.Decode())
+		value, isDecided := original.Value.Decode(), s.hasBaseline(path, given[key].Value)
+		if accepted != nil {
+			if config := accepted.Revision.SelectConfig(revision.Scope{}); config.FindSource(path).Rollout != "" || s.Record.Adopted.Has(path) && config.GetValue(path) != "" {
+				value, isDecided = config.GetValue(path).Decode(), true
+			}
 		}
-		setting, hasBaseline := config.FindBaselineSetting(committed.Key, given)
+		if isDecided && !areEqual(key, value, given[key].Value) && !s.isUnreadable(key, value) {
+			baseline[key] = value
+		}
+	}
+	return baseline
+}
+
+// hasBaseline reports whether the original value of path replaces given, which fleet.yaml has, in the baseline.
+func (s *service) hasBaseline(path revision.Path, given spec.Value) bool {
+	key, original := s.Record.GetKey(path), s.Record.Originals[path]
+	if isEcho(key, original, given) {
+		return true
+	}
+	if original.Value == "" {
+		return false
+	}
+	return s.Record.Adopted.Has(path) || slices.ContainsFunc(s.Record.Committed.ListScopes(), func(scope revision.Scope) bool {
+		config := s.Record.Committed.SelectConfig(scope)
 		// A zone's original value must not undo an import that no push explains.
-		if !hasBaseline || setting.Zone != "" && stated.Value != "" && !config.ExplainsValue(setting.Key, rollout.NewValue(stated.Value)) {
-			continue
-		}
-		baseline := config.GetBaseline(setting)
-		value, isReverted := baseline.Original, baseline.IsGivenReverted && isStated(baseline.Given)
-		if baseline.AcceptedRevision > 0 {
-			value = baseline.Accepted
-		} else if value == "" && !isReverted {
-			continue
-		}
-		isRestated := given != "" && !isReverted && !isStated(baseline.Original) && !isStated(baseline.GetStatedValue(setting.Key))
-		if !isRestated && !isStated(value) && (value == "" || fleet.AcceptsValue(setting.Key, value.Decode())) {
-			addValue(&push.Baseline, setting.Key, value)
-		}
-	}
+		return scope.Host == "" && config.FindSource(path).Rollout != "" &&
+			(scope.Zone == "" || given == "" || explainsValue(key, original.Value.Decode(), config.GetValue(path).Decode(), given))
+	})
 }
 
-// AddStatedValues records in each edit what fleet.yaml gives to its key, and with an `accept` to all pushed keys
-// of its service. A later fleet.yaml moves a baseline only if it differs from that.
-func (e Edits) AddStatedValues(fleet *snapshot.Fleet, change *spec.Change) {
-	statedByService := map[string]map[string]rollout.Value{}
-	alteredKeyCounts := map[[2]string]int{} // by service and zone
-	for _, edit := range e {
-		if hasEffect(&fleet.Config, edit.Key) && !rollout.EqualValues(edit.Key, edit.Old, edit.Value) {
-			alteredKeyCounts[[2]string{edit.Service, edit.Zone}]++
-		}
-	}
-	for index := range e {
-		edit := &e[index]
-		if edit.IsSecret || len(change.Accept) == 0 && !hasEffect(&fleet.Config, edit.Key) {
-			continue
-		}
-		if statedByService[edit.Service] == nil {
-			pushed := fleet.ListServiceEdits(edit.Service)
-			for _, zone := range append(change.ListZones(edit.Service), "") {
-				pushed = append(pushed, change.GetEdit(edit.Service, zone))
-			}
-			statedByService[edit.Service] = listStatedValues(&fleet.Config, edit.Service, pushed)
-		}
-		edit.Baseline.Given, edit.Baseline.IsBundled = statedByService[edit.Service][edit.Key], alteredKeyCounts[[2]string{edit.Service, edit.Zone}] > 1
-		if len(change.Accept) > 0 && edit.Zone == "" {
-			edit.Baseline.Stated = rollout.EncodeStatedValues(statedByService[edit.Service])
-		}
-	}
+// explainsValue reports whether a push has gone at least half of the way from original to observed, which is a measurement.
+func explainsValue(key string, original, pushed, observed spec.Value) bool {
+	first, hasFirst := parseMagnitude(original)
+	last, hasLast := parseMagnitude(pushed)
+	magnitude, isNumeric := parseMagnitude(observed)
+	return areEqual(key, pushed, observed) || isNumeric && hasFirst && hasLast && max(magnitude-last, last-magnitude) <= max(first-last, last-first)
 }
 
-// listStatedValues returns the values that fleet.yaml gives to those keys of edits that have a baseline.
-func listStatedValues(fleet *spec.FleetConfig, service string, edits []spec.Edit) map[string]rollout.Value {
-	values, _ := fleet.ResolveValues(service, spec.Inferred{}) // A run reports the error.
-	stated := map[string]rollout.Value{}
-	for _, edit := range edits {
-		for _, key := range edit.ListKeys() {
-			if hasEffect(fleet, key) && !fleet.IsSecret(key) && values[key].Origin == spec.OriginGiven {
-				stated[key] = rollout.NewValue(values[key].Value)
-			}
-		}
+// parseMagnitude reads a number or a duration.
+func parseMagnitude(value spec.Value) (magnitude int64, isNumeric bool) {
+	if number, err := spec.ParseRatio(string(value)); err == nil {
+		return int64(number), true
 	}
-	return stated
+	duration, err := spec.ParseDuration(string(value))
+	return int64(duration), err == nil
 }
 
-// markConcurrentPushes sets IsConcurrent in the pushes with modelled keys of unfinished and aborted rollouts, and of those that completed after the start of stage.
-// It also sets IsAccepted.
-func markConcurrentPushes(pushes []sequencedPush, fleet *spec.FleetConfig, config rollout.ServiceConfig, stage Stage) {
-	isConcurrent, accepted := map[uint64]bool{}, map[uint64][]string{}
-	for _, setting := range listAllSettings(config) {
-		if setting.Rollout != "" && hasEffect(fleet, setting.Key) && (setting.CommitRevision == 0 || setting.CommittedAt.After(stage.StartedAt)) {
-			isConcurrent[setting.Sequence], accepted[setting.Sequence] = setting.Corrects == nil, stage.AcceptedServices[setting.Rollout]
-		}
+// listFixPushes returns the values of the latest fix, which may be nil, that no person has given up since.
+func (s *service) listFixPushes(fix *plan.Reference) []snapshot.Push {
+	if fix == nil {
+		return nil
 	}
+	pushes := s.listSharedPushes(s.listZones(fix.Revision.ListScopes()), func(zone string) assignments {
+		return s.resolveConfig(fix.Revision.SelectConfig(revision.Scope{Zone: zone})).selectKeys(func(key string) bool {
+			return s.isModelled(key) && !s.isRestated(key, fix) && !s.fleet.Config.IsSecret(key)
+		})
+	})
 	for index := range pushes {
-		pushes[index].IsConcurrent = isConcurrent[pushes[index].sequence]
-		_, pushes[index].IsAccepted = slices.BinarySearch(accepted[pushes[index].sequence], pushes[index].Service)
+		pushes[index].Service = ""
 	}
+	return pushes
 }
 
-// ListAcceptedServices returns the sorted services of edits whose baseline accept moves: those that it names, and those whose modelled
+// ListFixedServices returns the services of targets that the verdicts of their change call fixed.
+func ListFixedServices(verdicts map[string]ledger.Verdict, targets []plan.Target) (services []string) {
+	var fixed verdict.FixedSet
+	for _, saved := range verdicts {
+		fixed.Add(saved.Canonical)
+	}
+	for _, target := range targets {
+		if target.Service != "" && fixed.Contains(target.Service) {
+			services = append(services, target.Service)
+		}
+	}
+	return services
+}
+
+// ListAcceptedServices returns the sorted services of targets whose baseline accept moves: those that it names, and those whose modelled
 // edits may cause the accepted harm: to the whole fleet, to a direct or indirect caller or callee, or as the only such edits.
-func ListAcceptedServices(fleet *snapshot.Fleet, accept []spec.Acceptance, edits []ledger.ServiceEdit) (services []string) {
+func ListAcceptedServices(fleet *snapshot.Fleet, accept []spec.Acceptance, targets []plan.Target) (services []string) {
 	if len(accept) == 0 {
 		return nil
 	}
@@ -122,12 +149,13 @@ func ListAcceptedServices(fleet *snapshot.Fleet, accept []spec.Acceptance, edits
 		callers[callee], callees[caller] = append(callers[callee], caller), append(callees[caller], callee)
 	}
 	var modelled []string
-	for _, edit := range edits {
-		services = append(services, slices.DeleteFunc(slices.Clone(edit.Services), func(service string) bool { return !isNamed[service] })...)
-		if slices.ContainsFunc(edit.Settings, func(setting rollout.Setting) bool {
-			return len(fleet.Config.ListAffectedKeys(setting.Key)) > 0 || fleet.Config.IsControllerSetting(setting.Key)
-		}) {
-			modelled = append(modelled, edit.Services...)
+	b := newBuilder(fleet)
+	for _, target := range targets {
+		if isNamed[target.Service] {
+			services = append(services, target.Service)
+		}
+		if slices.ContainsFunc(target.Edits, func(edit plan.Edit) bool { return b.recording.IsModelled(edit.Path) }) {
+			modelled = append(modelled, target.Service)
 		}
 	}
 	isCaller, isCallee := findReachable(isNamed, callers), findReachable(isNamed, callees)

@@ -2,18 +2,57 @@ package mix
 
 import (
 	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/rollout"
-	"github.com/kobaltline/twin/internal/store/ledger"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/revision"
 )
 
-// resolveControllers returns the process of each controller on a recording, under the platform's committed settings.
-func resolveControllers(recording *snapshot.Fleet, committed []rollout.Setting) (map[spec.ControllerName]spec.ControllerProcess, error) {
-	config := rollout.ServiceConfig{Committed: committed}
-	_, controllers, err := splitControllers(config.SelectEffective(&recording.Config, recording.Zones, "").Committed)
-	for _, name := range []spec.ControllerName{spec.Autoscaler, spec.Repair, spec.Pusher} {
+var controllerNames = []spec.ControllerName{spec.Autoscaler, spec.Repair, spec.Pusher}
+
+// GetControllerPath returns the path of the platform that holds the process of a controller.
+func GetControllerPath(name spec.ControllerName) revision.Path {
+	return revision.Path(spec.ControllerKeyPrefix + name)
+}
+
+// decodeController returns the stock controller for empty text.
+func decodeController(name spec.ControllerName, text string) (process spec.ControllerProcess, err error) {
+	if err := json.Unmarshal([]byte(cmp.Or(text, "{}")), &process); err != nil {
+		return process, fmt.Errorf("decode the committed %s controller: %w", name, err)
+	}
+	return process, nil
+}
+
+// resolveControllers returns the controllers of the platform s that replace those of fleet.yaml: the upgraded ones, and the
+// original ones while fleet.yaml has a reverted upgrade.
+func (s *service) resolveControllers() (controllers map[spec.ControllerName]spec.ControllerProcess, err error) {
+	controllers = map[spec.ControllerName]spec.ControllerProcess{}
+	for _, name := range controllerNames {
+		path := GetControllerPath(name)
+		text, original := s.Revision.SelectConfig(revision.Scope{}).ListValues().FormatJSON(path), s.Record.Originals[path]
+		isGiven := func(reverted revision.Value) bool {
+			process, err := decodeController(name, string(reverted))
+			return err == nil && s.fleet.Config.HasController(name, process)
+		}
+		if text == "" && !slices.ContainsFunc(original.Reverted, isGiven) {
+			continue
+		}
+		if controllers[name], err = decodeController(name, cmp.Or(text, string(original.Value))); err != nil {
+			return nil, err
+		}
+	}
+	return controllers, nil
+}
+
+// listControllersInForce returns the process of each controller on a recording. platform may lack a record.
+func listControllersInForce(recording *snapshot.Fleet, platform plan.ServiceConfig) (controllers map[spec.ControllerName]spec.ControllerProcess, err error) {
+	platform.Record = cmp.Or(platform.Record, &plan.Service{})
+	controllers, err = newBuilder(recording).newService("", platform).resolveControllers()
+	for _, name := range controllerNames {
 		if _, isCommitted := controllers[name]; !isCommitted && err == nil {
 			controllers[name] = recording.GetController(name)
 		}
@@ -21,48 +60,15 @@ func resolveControllers(recording *snapshot.Fleet, committed []rollout.Setting) 
 	return controllers, err
 }
 
-// ListReplacedControllers returns the controllers in force that differ between two recordings, under the platform's committed settings.
-func ListReplacedControllers(previous, next *snapshot.Fleet, committed []rollout.Setting) (names []spec.ControllerName, err error) {
-	before, beforeError := resolveControllers(previous, committed)
-	after, afterError := resolveControllers(next, committed)
-	for _, name := range []spec.ControllerName{spec.Autoscaler, spec.Repair, spec.Pusher} {
+// ListReplacedControllers returns the controllers in force that differ between two recordings, under the platform's committed config.
+func ListReplacedControllers(previous, next *snapshot.Fleet, platform *plan.Service) (names []spec.ControllerName, err error) {
+	config := plan.ServiceConfig{Record: platform, Revision: platform.Committed}
+	before, beforeError := listControllersInForce(previous, config)
+	after, afterError := listControllersInForce(next, config)
+	for _, name := range controllerNames {
 		if !before[name].IsEquivalent(after[name]) {
 			names = append(names, name)
 		}
 	}
 	return names, cmp.Or(beforeError, afterError)
-}
-
-// setRestoredControllers gives each controller in restored the process that the revert of edit puts in force.
-// That is the one of fleet.yaml if it has been replaced there since.
-func setRestoredControllers(recording *snapshot.Fleet, edit ledger.RolloutEdit, restored []rollout.Setting) error {
-	if edit.Service != "" {
-		return nil
-	}
-	var config rollout.ServiceConfig
-	config.UncommitSettings(edit.Settings, edit.Replaced)
-	controllers, err := resolveControllers(recording, config.Committed)
-	for name, process := range controllers {
-		for index := range restored {
-			if restored[index].Key == spec.ControllerKeyPrefix+string(name) {
-				restored[index].Value = encodeValue(process)
-			}
-		}
-	}
-	return err
-}
-
-// RemoveUndeclaredControllerKeys returns inverse, a result of InvertRollout, without the settings that the controllers before or after it do not declare.
-func RemoveUndeclaredControllerKeys(fleet *spec.FleetConfig, inverse *spec.Change) *spec.Change {
-	result, restored := *inverse, fleet.UpgradeControllers(inverse)
-	result.Edits = nil
-	for _, edit := range inverse.Edits {
-		edit.Edit = edit.FilterKeys(func(key string) bool {
-			return !restored.IsUndeclaredControllerKey(key) && !fleet.IsUndeclaredControllerKey(key)
-		})
-		if !edit.IsEmpty() {
-			result.Edits = append(result.Edits, edit)
-		}
-	}
-	return fillEmptyChange(&result)
 }

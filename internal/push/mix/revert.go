@@ -1,0 +1,166 @@
+package mix
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/revision"
+)
+
+// minStartupTime is the shortest that stages measure.
+const minStartupTime = 2 * spec.Second
+
+// Substitutes replaces committed controllers in the rehearsal of a revert. A nil entry selects the controller of fleet.yaml.
+type Substitutes map[spec.ControllerName]*spec.ControllerProcess
+
+// BuildRevert returns the change that undoes an ended rollout, and its mix.
+func BuildRevert(recording *snapshot.Fleet, required *plan.Mix, substitutes Substitutes) (d Difference, err error) {
+	b := newBuilder(recording)
+	// Its start has not seen the cost of the rollout's own keys, and the revert ends it.
+	if d.Mix, err = b.buildControl(required.Control, controlOptions{rollout: required.Rollout}); err != nil {
+		return d, err
+	}
+	d.Mix.LacksApproval, d.Change = true, &spec.Change{}
+	if target := findTarget(required.Targets, ""); target != nil {
+		if err := d.revertPlatform(b, required, target); err != nil {
+			return d, err
+		}
+	}
+	for name, substitute := range substitutes {
+		if delete(d.Mix.Controllers, name); substitute != nil {
+			d.Mix.Controllers[name] = *substitute
+		} else if _, isRestored := d.Change.Controllers[name]; isRestored {
+			d.Change.Controllers[name] = recording.GetController(name)
+		}
+	}
+	current := upgradeFleet(recording, d.Mix.Controllers)
+	var stage []snapshot.Push
+	for _, target := range required.Targets {
+		before, after := b.newService(target.Service, required.Control[target.Service]), b.newService(target.Service, required.Candidate[target.Service])
+		if len(before.slots) == 0 {
+			continue
+		}
+		if hosts, isChanged := d.revertService(before, after, current, current.UpgradeControllers(d.Change)); isChanged {
+			stage = append(stage, snapshot.Push{Service: target.Service, Hosts: hosts})
+		}
+	}
+	// A mix with an override is known as that of a revert.
+	if len(d.Mix.Stage) > 0 || slices.ContainsFunc(stage, func(push snapshot.Push) bool { return len(push.Hosts) > 0 }) {
+		d.Mix.Stage = slices.Concat(stage, d.Mix.Stage, []snapshot.Push{{Service: stage[0].Service, Hosts: stage[0].Hosts, IsOverride: true, AppliedUnixMilli: alwaysApplied}})
+	}
+	d.finishChange(recording)
+	return d, nil
+}
+
+func (d *Difference) revertPlatform(b *builder, required *plan.Mix, target *plan.Target) error {
+	before, after := b.newService("", required.Control[""]), b.newService("", required.Candidate[""])
+	if difference := after.computeDifference(before.resolveConfig(before.getSharedConfig("")), after.resolveConfig(after.getSharedConfig(""))); len(difference) > 0 {
+		d.Change.Edits = []spec.ScopedEdit{{Edit: difference.toEdit()}}
+	}
+	restored, err := listControllersInForce(b.fleet, required.Candidate[""])
+	for _, name := range controllerNames {
+		if target.Paths.Has(GetControllerPath(name)) && err == nil {
+			if d.Change.Controllers == nil {
+				d.Change.Controllers = map[spec.ControllerName]spec.ControllerProcess{}
+			}
+			d.Change.Controllers[name] = restored[name]
+		}
+	}
+	return err
+}
+
+// revertService adds the edits and the overrides that take a service from before to after. hosts is empty unless only those change.
+func (d *Difference) revertService(before, after *service, fleets ...*spec.FleetConfig) (hosts []string, isChanged bool) {
+	zones := append([]string{""}, after.listZones(slices.Concat(before.Revision.ListScopes(), after.Revision.ListScopes()))...)
+	var keys, changedZones []string
+	resolved := map[string]assignments{}
+	for _, zone := range zones {
+		resolved[zone] = after.resolveConfig(after.getSharedConfig(zone))
+		if different := selectValidKeys(listDifferentKeys(before.resolveConfig(before.getSharedConfig(zone)), resolved[zone]), fleets...); len(different) > 0 {
+			keys, changedZones = append(keys, different...), append(changedZones, zone)
+		}
+	}
+	members, resolvedByHost := slices.Concat(before.listDistinctHosts(), after.listDistinctHosts()), map[string]assignments{}
+	members = slices.Compact(slices.SortedFunc(slices.Values(members), func(a, b *plan.Host) int { return cmp.Compare(a.Name, b.Name) }))
+	for _, host := range members {
+		resolvedByHost[host.Name] = after.resolveConfig(after.getHostConfig(host, ""))
+		if different := selectValidKeys(listDifferentKeys(before.resolveConfig(before.getHostConfig(host, "")), resolvedByHost[host.Name]), fleets...); len(different) > 0 {
+			keys, hosts = append(keys, different...), append(hosts, host.Name)
+		}
+	}
+	if keys = selectValidKeys(keys); len(keys) == 0 {
+		return nil, false
+	}
+	if len(changedZones) > 0 {
+		hosts = nil
+	}
+	all := after.selectValues(resolved[""], keys)
+	isOfAllZones := len(changedZones) == 0 || changedZones[0] == ""
+	for _, zone := range zones {
+		values := after.selectValues(resolved[zone], keys)
+		if isOfAllZones && (zone == "" || !maps.Equal(values, all)) || !isOfAllZones && slices.Contains(changedZones, zone) {
+			d.addEdit(after.name, zone, values)
+		}
+	}
+	var groups hostGroups
+	for _, host := range members {
+		shared, found := resolved[host.Zone]
+		if !found {
+			shared = resolved[""]
+		}
+		values := after.selectValues(resolvedByHost[host.Name], keys)
+		if !maps.Equal(values, after.selectValues(shared, keys)) && (len(hosts) == 0 || slices.Contains(hosts, host.Name)) {
+			groups.addHost(host.Name, values)
+		}
+	}
+	d.addOverrides(after.name, groups.list)
+	return hosts, true
+}
+
+// AddRestoredCosts extends inverse, the change of BuildRevert with its envelope, by the CPU and the startup time that the rollout's opaque keys
+// were measured to save. It omits a saving within tolerance, and one on which no later modelled change can depend. pinned has the control.
+func AddRestoredCosts(inverse *spec.Change, pinned *snapshot.Fleet, required *plan.Mix, tolerance spec.Envelope) {
+	for _, target := range required.Targets {
+		isOpaque := func(path revision.Path) bool { return pinned.Config.IsOpaque(string(path)) }
+		if _, isRecorded := pinned.FindService(target.Service); !required.HasLaterModelChange || !isRecorded || !inverse.TargetsService(target.Service) ||
+			!slices.ContainsFunc(target.Paths, isOpaque) {
+			continue
+		}
+		added := spec.ScopedEdit{Services: spec.ServiceSet{Names: []string{target.Service}}, Edit: spec.Edit{Multiply: map[string]spec.Ratio{}}}
+		if !inverse.TargetsHost(target.Service, "") {
+			added.Zones = inverse.ListZones(target.Service)
+		}
+		addFactor := func(key string, factor, tolerated, envelope spec.Ratio) {
+			affectsKey := func(path revision.Path) bool { return slices.Contains(pinned.Config.ListAffectedKeys(string(path)), key) }
+			if factor > max(tolerated, spec.One) && !slices.ContainsFunc(target.Paths, affectsKey) {
+				added.Multiply[key] = factor * spec.One / cmp.Or(envelope, spec.One)
+			}
+		}
+		envelope := inverse.GetEdit(target.Service, "").Envelope
+		envelope = cmp.Or(envelope, inverse.Envelope)
+		addFactor("startup_time", computeRestoredStartupFactor(pinned, required.Rollout, required.Control[target.Service].Record), tolerance.StartupTime, envelope.StartupTime)
+		// A recording that began before the rollout ended has samples with the restored cost.
+		if cost := required.Rollout.Measurements[target.Service].CPUCost; cost > 0 && !required.Rollout.EndedAt.After(pinned.SampleTime(0)) {
+			addFactor("cpu_cost", spec.One*spec.One/cost, tolerance.CPUCost, envelope.CPUCost)
+		}
+		if len(added.Multiply) > 0 {
+			inverse.Edits = append(inverse.Edits, added)
+		}
+	}
+}
+
+// computeRestoredStartupFactor divides the last startup time that was measured before rollout by the longest that has been stated or measured since.
+func computeRestoredStartupFactor(pinned *snapshot.Fleet, rollout *plan.Rollout, service *plan.Service) spec.Ratio {
+	index := slices.IndexFunc(service.StartupTimes, func(measured plan.StartupTime) bool { return measured.Rollout == rollout.ID })
+	if index < 0 {
+		return 0
+	}
+	restored, own := plan.SelectStartupTime(service.StartupTimes[:index]), service.StartupTimes[index]
+	current, _ := pinned.Config.Resolve(service.Name, spec.Inferred{}, pinned.ListServiceEdits(service.Name)...) // A run reports the error.
+	divisor := max(own.Mean, cmp.Or(own.Stated, restored.Stated), plan.SelectStartupTime(service.StartupTimes).Mean, current.StartupTime, minStartupTime)
+	return spec.Ratio(restored.Mean) * spec.One / spec.Ratio(divisor)
+}
