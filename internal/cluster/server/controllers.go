@@ -48,13 +48,7 @@ func (s *Server) listReplacedControllers(ctx context.Context, recording *snapsho
 	if recording.Manifest.BaseID != "" {
 		return nil, nil
 	}
-	var latest ledger.Snapshot
-	var committed []rollout.Setting
-	err := s.readLedger(ctx, func(view *ledger.View) error {
-		latest, _ = view.GetLatestRecording()
-		committed = view.SelectSettingsInForce(view.GetServiceConfig("").Committed)
-		return nil
-	})
+	latest, err := s.readLatestRecording(ctx)
 	if err != nil || latest.ID == "" || len(latest.Controllers)+len(recording.ControllerDigests) == 0 {
 		return nil, err
 	}
@@ -63,5 +57,9 @@ func (s *Server) listReplacedControllers(ctx context.Context, recording *snapsho
 		// An unreadable recording must not prevent its replacement, so every executable counts as new.
 		previous = &snapshot.Snapshot{}
 	}
-	return mix.ListReplacedControllers(&previous.Fleet, &recording.Fleet, committed)
+	committed, err := s.readCommitted()
+	if err != nil {
+		return nil, err
+	}
+	return mix.ListReplacedControllers(&previous.Fleet, &recording.Fleet, committed[""])
 }

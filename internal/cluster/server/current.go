@@ -27,28 +27,29 @@ const recordingRetryInterval = time.Second
 // currentConfig caches what the server derives from the newest recording and the committed config.
 type currentConfig struct {
 	recording atomic.Pointer[rollout.Recording]
-	committed atomic.Pointer[committedConfigs]
-	fixFinder mix.FixFinder
+	// loadMutex keeps the recording of the live push equal to recording.
+	loadMutex sync.Mutex
 
-	// mutex guards pinned, and makes concurrent submissions derive it once.
-	mutex  sync.Mutex
-	pinned pinnedConfig
-	// pinnedSequence is that of pinned's recording. Each upload renews it, and may follow a loss of chunks.
-	pinnedSequence uint64
-	// pinnedEventSequence is that of the newest history event before pinned. An abort or a revert alters mix.Past without a commit.
-	pinnedEventSequence uint64
+	// mutex guards the remaining fields, and makes concurrent submissions derive pinned once.
+	mutex     sync.Mutex
+	pinned    pinnedConfig
+	pinnedKey pinnedKey
 }
 
-type committedConfigs struct {
-	revision uint64
-	configs  mix.Configs
+// pinnedKey changes with anything from which pinCommitted derives its snapshot.
+type pinnedKey struct {
+	recordingID string
+	// recordingSequence is renewed by each upload, which may follow a loss of chunks.
+	recordingSequence uint64
+	// state is nil until the migration of the live push. version is then that of the old mix.
+	state   *plan.State
+	version uint64
 }
 
-// pinnedConfig is a stored snapshot, with the recording and the revision of the config from which it derives.
+// pinnedConfig is a stored snapshot, with the recording from which it derives.
 type pinnedConfig struct {
 	*snapshot.Snapshot
 	recordingID string
-	revision    uint64
 }
 
 // getRecording returns the newest recording that followRecordings has loaded, or an empty one.
@@ -125,243 +126,93 @@ func (s *Server) loadRecording(ctx context.Context, id string) (*rollout.Recordi
 	if err != nil {
 		return nil, err
 	}
+	s.current.loadMutex.Lock()
+	defer s.current.loadMutex.Unlock()
+	if loaded = s.getRecording(); loaded.ID == id {
+		return loaded, nil
+	}
+	var latest ledger.Snapshot
 	recording := supervisor.ReadRecording(topology)
-	return recording, s.ledger.ReadLocal(func(view *ledger.View) error {
-		if latest, _ := view.GetLatestRecording(); latest.ID == id {
-			s.current.recording.Store(recording)
-		}
+	err = s.ledger.ReadLocal(func(view *ledger.View) error {
+		latest, _ = view.GetLatestRecording()
 		return nil
 	})
+	if latest.ID == id {
+		s.push.SetRecording(mix.ReadRecording(topology))
+		s.current.recording.Store(recording)
+	}
+	return recording, err
 }
 
-// readCommitted returns the committed config of view. Callers must not modify it.
-func (s *Server) readCommitted(view *ledger.View) *committedConfigs {
-	revision := view.CommittedRevision()
-	if cached := s.current.committed.Load(); cached != nil && cached.revision == revision {
-		return cached
+// readCommitted returns the committed config. Until the migration of the live push, it converts that of the previous release.
+func (s *Server) readCommitted() (config plan.FleetConfig, err error) {
+	isMigrated := false
+	err = s.push.ReadLocal(func(view *ledger.View, mirror *records.Mirror) error {
+		config, isMigrated = mirror.State.GetCommittedConfig(), view.HasPushRecords()
+		return nil
+	})
+	if err != nil || isMigrated {
+		return config, err
 	}
-	committed := &committedConfigs{revision, mix.Configs{}}
-	for service, settings := range view.ScanCommitted() {
-		committed.configs[service] = rollout.ServiceConfig{Committed: view.SelectSettingsInForce(settings)}
-	}
-	s.current.committed.Store(committed)
-	return committed
-}
-
-// readDesiredConfigs returns the committed config of view with its layers. Callers may modify only the map and the layers.
-func (s *Server) readDesiredConfigs(view *ledger.View) mix.Configs {
-	configs := maps.Clone(s.readCommitted(view).configs)
-	for service, layers := range view.ScanLayers() {
-		configs[service] = rollout.ServiceConfig{Committed: configs[service].Committed, Layers: layers}
-	}
-	return configs
+	err = s.ledger.ReadLocal(func(view *ledger.View) (err error) {
+		config, err = migration.ReadCommittedConfig(view, s.getRecording())
+		return err
+	})
+	return config, err
 }
 
 // pinCommitted returns the snapshot of the newest recording with the committed config.
 func (s *Server) pinCommitted(ctx context.Context) (pinnedConfig, error) {
 	s.current.mutex.Lock()
 	defer s.current.mutex.Unlock()
-	cached := s.current.pinned
-	var latest api.Snapshot
-	var committed *committedConfigs
-	var recording ledger.Snapshot
-	var eventSequence uint64
-	isCurrent := false
-	err := s.ledger.ReadLocal(func(view *ledger.View) (err error) {
-		for event := range view.ScanHistory("") {
-			eventSequence = event.Sequence
-			break
+	var key pinnedKey
+	isStored := false
+	err := s.push.ReadLocal(func(view *ledger.View, mirror *records.Mirror) error {
+		latest, err := findSnapshot(view, "")
+		recording, _ := view.GetSnapshot(latest.ID)
+		if key = (pinnedKey{latest.ID, recording.Sequence, nil, view.MixRevision()}); view.HasPushRecords() {
+			key.state, key.version = mirror.State, mirror.State.GetConfigVersion()
 		}
-		committed = s.readCommitted(view)
-		latest, err = findSnapshot(view, "")
-		recording, _ = view.GetSnapshot(latest.ID)
-		if err == nil && cached.recordingID == latest.ID && cached.revision == committed.revision && s.current.pinnedSequence == recording.Sequence &&
-			s.current.pinnedEventSequence == eventSequence {
-			_, isCurrent = view.GetSnapshot(cached.ID)
+		if s.current.pinned.Snapshot != nil {
+			_, isStored = view.GetSnapshot(s.current.pinned.ID)
 		}
 		return err
 	})
-	if err != nil || isCurrent {
-		return cached, err
+	if err != nil || isStored && key == s.current.pinnedKey {
+		return s.current.pinned, err
 	}
-	pinned, err := s.pinConfigs(ctx, latest.ID, committed.configs, mix.Stage{})
-	if err == nil {
-		pinned.revision = committed.revision
-		s.current.pinned, s.current.pinnedSequence, s.current.pinnedEventSequence = pinned, recording.Sequence, eventSequence
-	}
-	return pinned, err
-}
-
-// pinMix returns the snapshot of the newest recording with every host's desired config, and the mix's revision.
-func (s *Server) pinMix(ctx context.Context, stage mix.Stage) (pinnedConfig, error) {
-	if err := s.requireRecording(ctx); err != nil {
+	if _, err := s.loadRecording(ctx, key.recordingID); err != nil {
 		return pinnedConfig{}, err
 	}
-	var latest api.Snapshot
-	var configs mix.Configs
-	var revision uint64
-	err := s.readLedger(ctx, func(view *ledger.View) (err error) {
-		configs, revision = s.readDesiredConfigs(view), view.MixRevision()
-		stage.AcceptedServices = map[string][]string{}
-		for _, config := range configs {
-			for _, layer := range config.Layers {
-				if _, isRead := stage.AcceptedServices[layer.Rollout]; !isRead {
-					other, _ := view.GetRollout(layer.Rollout)
-					stage.AcceptedServices[layer.Rollout] = other.AcceptedServices
-				}
-			}
-		}
-		s.removeRetiredHosts(configs)
-		s.addDrift(view, configs)
-		s.addOutdatedValues(view, configs, stage)
-		s.addControllerValues(view, configs)
-		s.addImportedDrift(view, configs)
-		removeUncommittedControllerKeys(view, configs, stage)
-		staged, _ := view.GetRollout(stage.Rollout)
-		stage.LacksApproval, stage.StartedAt = staged.Approval == nil || staged.IsVerified, staged.StartedAt
-		removeLayers(configs, stage.OmittedRollouts)
-		latest, err = findSnapshot(view, "")
-		return err
-	})
+	config, err := s.readCommitted()
 	if err != nil {
 		return pinnedConfig{}, err
 	}
-	pinned, err := s.pinConfigs(ctx, latest.ID, configs, stage)
-	pinned.revision = revision
+	pinned, err := s.pinMix(ctx, key.recordingID, func(recording *snapshot.Snapshot) (snapshot.Mix, error) { return mix.BuildCommitted(&recording.Fleet, config) })
+	if err == nil {
+		s.current.pinned, s.current.pinnedKey = pinned, key
+	}
 	return pinned, err
 }
 
-// removeRetiredHosts takes the hosts that have left the fleet out of the layers of aborted rollouts. The model would give
-// their autoscaler keys to the whole service.
-func (s *Server) removeRetiredHosts(configs mix.Configs) {
-	recording, connected := s.getRecording(), s.hub.Presence.Connected()
-	for _, config := range configs {
-		for _, layer := range config.Layers {
-			if layer.Rollout != "" && !layer.IsLocked {
-				maps.DeleteFunc(layer.Hosts, func(name string, _ int64) bool { return !recording.HasMember(name) && !connected.HasMember(name) })
-			}
-		}
-	}
-}
-
-// addDrift gives hosts the values to which they have drifted, because they run those whatever is desired.
-// It skips a value that the model rejects, which would otherwise stop every rollout. It returns the added values.
-func (s *Server) addDrift(view *ledger.View, configs mix.Configs) map[hostKey]rollout.Value {
-	recording, added := s.getRecording(), map[hostKey]rollout.Value{}
-	resolvers := map[string]*rollout.HostResolver{}
-	for name := range view.ScanDriftedHosts() {
-		host, _ := view.GetHostConfig(name)
-		if !recording.HasMember(name) && !host.IsController {
-			continue
-		}
-		config := configs[host.Service]
-		if resolvers[host.Service] == nil {
-			resolvers[host.Service] = rollout.NewHostResolver(recording, host.Service, config)
-		}
-		desired := resolvers[host.Service].ResolveHost(host.Member)
-		drifted, _ := desired.CompareHost(&host)
-		drifted = reconcileDrift(view, config.Layers, name, host.HasOpenPermit, drifted)
-		// The time of the edit is unknown, so no recording counts as reflecting it.
-		layer := rollout.Layer{Hosts: map[string]int64{name: recording.End.Add(time.Hour).UnixMilli()}}
-		for _, key := range drifted {
-			isSecret := desired.GetSetting(&host, key).IsSecret
-			layer.Settings = append(layer.Settings, rollout.Setting{Key: key, Value: host.GetDriftValue(key), IsSecret: isSecret, Sequence: math.MaxUint64})
-		}
-		err := mix.CheckHostValues(&recording.Config, host.Service, append(desired.ListSettings(), layer.Settings...))
-		if len(drifted) > 0 && host.Service != "" && err == nil {
-			config.Layers = append(config.Layers, layer)
-			configs[host.Service] = config
-			for _, setting := range layer.Settings {
-				added[hostKey{host.Service, name, setting.Key}] = setting.Value
-			}
-		}
-	}
-	return added
-}
-
-// addControllerValues gives all hosts of a service the controller keys that its controller's agent has adopted or drifted to.
-func (s *Server) addControllerValues(view *ledger.View, configs mix.Configs) {
-	recording := s.getRecording()
-	for service, config := range configs {
-		for _, layer := range config.Layers {
-			if layer.Rollout != "" {
-				continue
-			}
-			for _, name := range slices.Sorted(maps.Keys(layer.Hosts)) {
-				if host, _ := view.GetHostConfig(name); !host.IsController {
-					continue
-				}
-				extended := rollout.Layer{Hosts: map[string]int64{}, Settings: slices.DeleteFunc(slices.Clone(layer.Settings),
-					func(setting rollout.Setting) bool { return !spec.IsControllerKey(setting.Key) })}
-				for _, member := range recording.ListMembers(service) {
-					extended.Hosts[member.Name] = layer.Hosts[name]
-				}
-				delete(layer.Hosts, name) // The model would take an unrecorded name for a new host.
-				config.Layers = append(config.Layers, extended)
-				configs[service] = config
-			}
-		}
-	}
-}
-
-// reconcileDrift returns the drifted keys of a host that no stage is about to overwrite. It removes the host
-// from the layers of which it has no value left, so that a candidate run does not give it those.
-// An open permit overwrites drift also after the abort of its rollout.
-func reconcileDrift(view *ledger.View, layers []rollout.Layer, host string, hasOpenPermit bool, drifted []string) []string {
-	for _, layer := range layers {
-		// Drift in a controller's key must not hide the value that an unfinished rollout gives to the whole service.
-		if layer.IsLocked && !layer.HasHost(host) {
-			drifted = slices.DeleteFunc(drifted, func(key string) bool {
-				return spec.IsControllerKey(key) && slices.ContainsFunc(layer.Settings, func(setting rollout.Setting) bool { return setting.Key == key })
-			})
-		}
-		isKept := func(setting rollout.Setting) bool { return !slices.Contains(drifted, setting.Key) }
-		if record, _ := view.GetRolloutHost(layer.Rollout, host); record.Status == rollout.HostListed && (layer.IsLocked || hasOpenPermit) {
-			for _, setting := range layer.Settings {
-				drifted = slices.DeleteFunc(drifted, func(key string) bool { return rollout.ContainsKey(setting.Key, key) })
-			}
-		} else if !slices.ContainsFunc(layer.Settings, isKept) {
-			delete(layer.Hosts, host)
-		}
-	}
-	return drifted
-}
-
-func (s *Server) pinConfigs(ctx context.Context, latestID string, configs mix.Configs, stage mix.Stage) (pinned pinnedConfig, err error) {
+// pinMix returns the stored snapshot of a recording with the result of buildMix.
+func (s *Server) pinMix(ctx context.Context, recordingID string, buildMix func(recording *snapshot.Snapshot) (snapshot.Mix, error)) (pinned pinnedConfig, err error) {
 	defer func() {
 		if errors.Is(err, ledger.ErrNotFound) { // A retry pins the recording that is now the newest.
 			err = api.Errorf(api.CodeUnavailable, "the newest recording has changed: %v", err)
 		}
 	}()
-	recording, err := s.topologies.getTopology(ctx, latestID)
+	recording, err := s.topologies.getTopology(ctx, recordingID)
 	if err == nil && recording.Manifest.ModelVersion < snapshot.ModelVersion {
 		recording, err = s.copyRecording(ctx, recording)
 	}
 	if err != nil {
 		return pinned, err
 	}
-	var past mix.Past
-	var fixes mix.Fixes
-	err = s.ledger.ReadLocal(func(view *ledger.View) error {
-		history := mix.DeclassifiedView{View: view, Fleet: &recording.Fleet}
-		configs = history.CompleteConfigs(configs)
-		past, fixes = mix.ReadPast(&recording.Fleet, configs, history), s.current.fixFinder.ReadFixes(&recording.Fleet, configs, view)
-		var drifted []rollout.HostConfig
-		for name := range view.ScanDriftedHosts() {
-			host, _ := view.GetHostConfig(name)
-			drifted = append(drifted, host)
-		}
-		past.AddUncommitted(&recording.Fleet, configs, stage.Rollout, view.ScanLayers(), drifted)
-		return nil
-	})
-	if err != nil {
-		return pinned, err
-	}
-	built, err := mix.Build(&recording.Fleet, configs, past, stage)
+	built, err := buildMix(recording)
 	if err = cmp.Or(err, snapshot.CheckModelVersion(recording.ID, recording.Manifest.ModelVersion, "the cluster")); err != nil {
 		return pinned, err
 	}
-	fixes.AddTo(&built)
 	pinned.recordingID = recording.ID
 	pinned.Snapshot, err = s.deriveSnapshot(ctx, recording, built)
 	return pinned, err

@@ -87,12 +87,6 @@ func (s *Server) createSnapshot(r *http.Request) (api.Snapshot, error) {
 		return api.Snapshot{}, err
 	}
 	if isRetry {
-		// The first attempt may have ended before this step. The recording may have been deleted since.
-		if topology, err := s.topologies.getTopology(r.Context(), added.ID); err == nil {
-			if err := s.expireCorrections(r.Context(), added.ID, &topology.Config); err != nil {
-				return api.Snapshot{}, err
-			}
-		}
 		return describeSnapshot(added)
 	}
 	if err := s.verifyTelemetry(r.Context(), request.ID); err != nil {
@@ -144,9 +138,6 @@ func (s *Server) storeSnapshot(ctx context.Context, requestID string, record led
 		return document, api.Errorf(api.CodeInvalidInput, "snapshot %s: %v", id, err)
 	}
 	if record, err = s.ledger.AddSnapshot(ctx, requestID, record, append(manifest.ChunkDigests(), id), s.blobs); err != nil {
-		return document, err
-	}
-	if err := s.expireCorrections(ctx, id, &topology.Config); err != nil {
 		return document, err
 	}
 	s.logger.Info("snapshot stored", "snapshot", id, "hosts", document.HostCount, "caller", creator)
@@ -238,10 +229,6 @@ func (s *Server) deleteSnapshot(r *http.Request) (api.Snapshot, error) {
 		return api.Snapshot{}, err
 	}
 	s.logger.Info("snapshot deleted", "snapshot", deleted.ID, "caller", getCaller(r).Name)
-	if err := s.expireAdoptions(r.Context()); err != nil {
-		// An outdated correction has no effect, and the next recording expires it.
-		s.logger.Warn("corrections not expired after a deletion", "error", err)
-	}
 	return describeSnapshot(deleted)
 }
 

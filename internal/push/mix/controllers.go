@@ -61,10 +61,9 @@ func listControllersInForce(recording *snapshot.Fleet, platform plan.ServiceConf
 }
 
 // ListReplacedControllers returns the controllers in force that differ between two recordings, under the platform's committed config.
-func ListReplacedControllers(previous, next *snapshot.Fleet, platform *plan.Service) (names []spec.ControllerName, err error) {
-	config := plan.ServiceConfig{Record: platform, Revision: platform.Committed}
-	before, beforeError := listControllersInForce(previous, config)
-	after, afterError := listControllersInForce(next, config)
+func ListReplacedControllers(previous, next *snapshot.Fleet, platform plan.ServiceConfig) (names []spec.ControllerName, err error) {
+	before, beforeError := listControllersInForce(previous, platform)
+	after, afterError := listControllersInForce(next, platform)
 	for _, name := range controllerNames {
 		if !before[name].IsEquivalent(after[name]) {
 			names = append(names, name)

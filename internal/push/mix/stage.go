@@ -169,3 +169,22 @@ func BuildCatchUp(recording *snapshot.Fleet, step *plan.Step, required *plan.Mix
 	d.finishChange(recording)
 	return d, nil
 }
+
+// FindStartControl returns the control of a required mix if it is the one on which the rollout started. The verdicts of the start then cover all hosts.
+func FindStartControl(recording *snapshot.Snapshot, required *plan.Mix) (control snapshot.Mix, isOfStart bool) {
+	control, err := newBuilder(&recording.Fleet).buildControl(required.Control, controlOptions{rollout: required.Rollout})
+	if err != nil {
+		return control, false
+	}
+	derived, err := recording.DeriveMix(control)
+	return control, err == nil && derived.ID == required.Rollout.Snapshot
+}
+
+// AddWidestEnvelope gives change, if it has an opaque key, the widest factors that any of originals has.
+func AddWidestEnvelope(fleet *spec.FleetConfig, change *spec.Change, originals []*spec.Change) *spec.Change {
+	var widest spec.Envelope
+	for _, original := range originals {
+		widest.CPUCost, widest.StartupTime = max(widest.CPUCost, original.Envelope.CPUCost), max(widest.StartupTime, original.Envelope.StartupTime)
+	}
+	return fleet.PinEnvelope(change, widest)
+}

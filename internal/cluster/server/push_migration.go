@@ -1,0 +1,79 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kobaltline/twin/internal/push/gate"
+	"github.com/kobaltline/twin/internal/push/migration"
+	"github.com/kobaltline/twin/internal/push/records"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+const migrationRetryInterval = 50 * time.Millisecond
+
+// migrateLivePush returns nil once the ledger has the records of the live push, which a new cluster gets in the same way. It returns an error
+// if the term ends first. Halts need no such record. Other commands and permits wait for it.
+func (l *leaderState) migrateLivePush() error {
+	for loggedError := ""; ; {
+		err := l.attemptMigration(l.term)
+		if err == nil || l.term.Err() != nil {
+			return err
+		}
+		if !errors.Is(err, ledger.ErrUpgradePending) && err.Error() != loggedError {
+			loggedError = err.Error()
+			l.logger.Warn("the migration of the live push is pending", "error", err)
+		}
+		_ = sleepFor(l.term, migrationRetryInterval) // The next attempt reports the end of the term.
+	}
+}
+
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}
+
+func (l *leaderState) attemptMigration(ctx context.Context) error {
+	isMigrated, hasRollouts := false, false
+	err := l.readLedger(ctx, func(view *ledger.View) error {
+		if isMigrated, hasRollouts = view.HasPushRecords(), len(view.ListRollouts(1)) > 0; !view.HasVersion4() {
+			return ledger.ErrUpgradePending
+		}
+		return nil
+	})
+	if err != nil || isMigrated {
+		return err
+	}
+	if hasRollouts {
+		// No server of the previous release runs any more, so its last permits expire in this time.
+		err = sleepFor(ctx, gate.NewDefaultTimeouts().Permit)
+	}
+	if err == nil && !l.hub.IsRecordingLost.Load() {
+		err = l.requireRecording(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	var command ledger.Decision
+	var overrides []migration.Override
+	err = l.ledger.Read(ctx, func(view *ledger.View) (err error) {
+		mirror := records.NewMirror(records.DefaultMaxReverseBake)
+		decision := mirror.State.BeginDecision(time.Now())
+		if overrides, err = migration.Convert(view, l.getRecording(), decision); err == nil {
+			command, err = mirror.EncodeDecision(decision, getBuiltInReferences())
+		}
+		return err
+	})
+	if err == nil {
+		err = l.ledger.CommitDecision(ctx, "", command)
+	}
+	if err == nil && hasRollouts {
+		l.logger.Info("live push migrated", "records", len(command.Records), "kept_host_values", len(overrides))
+	}
+	return err
+}

@@ -1,0 +1,169 @@
+package server
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/gate"
+	"github.com/kobaltline/twin/internal/push/mix"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
+	"github.com/kobaltline/twin/internal/push/revision"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+// revertRehearsal is the rehearsal of the change that undoes an ended rollout.
+type revertRehearsal struct {
+	gateRehearsal
+	pinned pinnedConfig
+	ids    []string
+}
+
+// rehearseRevert repeats its rehearsal without each faulty controller that the revert helps to remove. Such a controller yields no
+// verdict, so the gate would stay closed. The restored controller substitutes for it, or else the one of fleet.yaml, which can be edited.
+func (l *leaderState) rehearseRevert(ctx context.Context, rehearsal *gate.Rehearsal) ([]plan.Rehearsed, error) {
+	required, substitutes := &rehearsal.Mixes[0], mix.Substitutes{}
+	for {
+		r, err := l.prepareRevert(ctx, rehearsal.Recording, required, substitutes)
+		if err == nil {
+			r.ids, err = l.runGateRehearsal(ctx, r.gateRehearsal)
+		}
+		var added mix.Substitutes
+		if err == nil {
+			added, err = l.selectSubstitutes(ctx, &r, required, substitutes)
+		}
+		if maps.Copy(substitutes, added); err == nil && len(added) > 0 {
+			continue
+		}
+		if err == nil {
+			err = l.readLedger(ctx, func(view *ledger.View) error { return l.checkRevertVerdicts(view, &r) })
+		}
+		_, hasFailed := errors.AsType[stepFailure](err)
+		if _, isInvalid := errors.AsType[*spec.InputError](err); hasFailed || isInvalid {
+			err = stepFailure{fmt.Errorf("later changes may depend on rollout %s, so its revert was rehearsed: %w", required.Rollout.ID, err)}
+		}
+		if err != nil {
+			l.cancelGateRehearsals(r.ids)
+			return nil, err
+		}
+		return []plan.Rehearsed{{Change: r.change.Digest(), Snapshot: r.snapshotID}}, nil
+	}
+}
+
+// checkRevertVerdicts also refuses a revert whose rehearsal was incomplete, because its operator waits for an answer.
+func (l *leaderState) checkRevertVerdicts(view *ledger.View, r *revertRehearsal) error {
+	err := l.checkStepVerdicts(view, r.gateRehearsal, r.ids)
+	if err != nil && readIncompleteReasons(view, r.ids) != "" {
+		return stepFailure{err}
+	}
+	return err
+}
+
+// prepareRevert pins the control of a revert, and builds its change. The old values of opaque keys are assumed to be no worse than the
+// new ones, so the rollout's narrower envelope and its `accept` of that apply. mix.AddRestoredCosts adds what the stages measured to the contrary.
+func (l *leaderState) prepareRevert(ctx context.Context, recordingID string, required *plan.Mix, substitutes mix.Substitutes) (r revertRehearsal, err error) {
+	var difference mix.Difference
+	r.pinned, err = l.pinMix(ctx, recordingID, func(recording *snapshot.Snapshot) (_ snapshot.Mix, err error) {
+		difference, err = mix.BuildRevert(&recording.Fleet, required, substitutes)
+		return difference.Mix, err
+	})
+	if err != nil {
+		return r, err
+	}
+	var policy *decodedPolicy
+	err = l.ledger.ReadLocal(func(view *ledger.View) (err error) {
+		policy, err = l.readPolicy(view)
+		return err
+	})
+	if err != nil {
+		return r, err
+	}
+	original, err := l.readRolloutChange(records.DecodeDetails(required.Rollout))
+	if err != nil { // An unreadable change must not prevent its revert.
+		original = &spec.Change{}
+	}
+	inverse, fleet := difference.Change, &r.pinned.Config
+	inverse.Name, inverse.Rollout = "revert of rollout "+required.Rollout.ID, required.Rollout.Plan
+	inverse = fleet.PinEnvelope(mix.AddWidestEnvelope(fleet, inverse, []*spec.Change{original}), policy.Envelope)
+	inverse.Envelope.CPUCost = min(inverse.Envelope.CPUCost, policy.Envelope.CPUCost)
+	inverse.Envelope.StartupTime = min(inverse.Envelope.StartupTime, policy.Envelope.StartupTime)
+	if isUnmodelledChange(fleet, inverse) {
+		inverse.Accept = selectAcceptances(&r.pinned.Fleet, original)
+	}
+	mix.AddRestoredCosts(inverse, &r.pinned.Fleet, required, policy.Envelope)
+	r.gateRehearsal = gateRehearsal{change: inverse, snapshotID: r.pinned.ID, submitter: required.Rollout.RevertedBy, attempt: rand.Text()}
+	return r, nil
+}
+
+// findControlFailure returns why even a change without effect gets no verdicts on the mix of r, or "". The failure of r
+// itself may be that of a restored controller or value.
+func (l *leaderState) findControlFailure(ctx context.Context, r *revertRehearsal) (reasons string, err error) {
+	readReasons := func(ids []string) error {
+		return l.readLedger(ctx, func(view *ledger.View) error {
+			reasons = readIncompleteReasons(view, ids)
+			return nil
+		})
+	}
+	if err := readReasons(r.ids); err != nil || reasons == "" {
+		return "", err
+	}
+	needed := r.gateRehearsal
+	needed.change = &spec.Change{
+		Name: "check of the upgraded controllers", Services: spec.ServiceSet{Group: spec.GroupAll},
+		Edits: []spec.ScopedEdit{{Edit: spec.Edit{Multiply: map[string]spec.Ratio{"cpu_cost": spec.One}}}},
+	}
+	ids, err := l.runGateRehearsal(ctx, needed)
+	if err == nil {
+		err = readReasons(ids)
+	}
+	return reasons, err
+}
+
+func readIncompleteReasons(view *ledger.View, rehearsalIDs []string) (reasons string) {
+	for _, id := range rehearsalIDs {
+		rehearsal, _ := view.GetRehearsal(id)
+		reasons += rehearsal.Reason
+	}
+	return reasons
+}
+
+// selectSubstitutes returns the next entries of current. A controller gets at most two in succession.
+func (l *leaderState) selectSubstitutes(ctx context.Context, r *revertRehearsal, required *plan.Mix, current mix.Substitutes) (mix.Substitutes, error) {
+	upgraded, substitutes := r.pinned.Manifest.Mix.Controllers, mix.Substitutes{}
+	if len(upgraded) == 0 {
+		return nil, nil
+	}
+	controlFailure, err := l.findControlFailure(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	return substitutes, l.push.ReadLocal(func(view *ledger.View, mirror *records.Mirror) error {
+		for _, name := range slices.Sorted(maps.Keys(upgraded)) {
+			_, isQuarantined := view.FindQuarantine(upgraded[name].Digest)
+			isFaulty := isQuarantined || strings.Contains(controlFailure, string(name)+" controller")
+			upgradeID := required.Control[""].Revision.SelectConfig(revision.Scope{}).FindSource(mix.GetControllerPath(name)).Rollout
+			if !isFaulty || len(r.change.Controllers) == 0 && !isRevertBlocked(view, mirror, upgradeID) {
+				continue
+			}
+			substitutes[name] = nil
+			if restored, found := r.change.Controllers[name]; found && current[name] == nil {
+				substitutes[name] = &restored
+			}
+		}
+		return nil
+	})
+}
+
+// isRevertBlocked reports whether another rollout must be reverted before the one with the given ID.
+func isRevertBlocked(view *ledger.View, mirror *records.Mirror, id string) bool {
+	record, targets, _ := mirror.FindRollout(view, id)
+	return record != nil && mirror.State.BeginDecision(time.Time{}).RevertRollout(record, targets, gateSubmitter, nil) != nil
+}
