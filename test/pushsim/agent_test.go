@@ -211,8 +211,8 @@ func (a *agent) step() {
 	}
 	a.nextPollAt = w.now + pollInterval/2 + w.random.IntN(pollInterval/2)
 	request.Host, request.Service, request.Controller, request.Unavailable = a.Name, a.Service, a.IsController, !a.isHealthy
-	if diskID := a.diskID; a.isConnected {
-		w.sendMessage(func() { w.servers[w.random.IntN(len(w.servers))].answerRequest(a, request, diskID) })
+	if request.DiskId = a.diskID; a.isConnected {
+		w.sendMessage(func() { w.servers[w.random.IntN(len(w.servers))].answerRequest(a, request) })
 	}
 }
 

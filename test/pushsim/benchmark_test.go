@@ -73,7 +73,7 @@ func newLargeFleet(b *testing.B, random *rand.Rand) (f *largeFleet, names []stri
 		f.mirror.State.SetPresence(name, service, plan.PresenceHealthy)
 	}
 	f.answerHosts(hosts)
-	f.gate = gate.New(gate.Config{ID: "leader", Timeouts: gate.NewDefaultTimeouts(), JudgeStage: func(*plan.Stage, time.Duration) plan.Health {
+	f.gate = gate.New(gate.Config{ID: "leader", Timeouts: gate.NewDefaultTimeouts(), CallPusher: callStockPusher, JudgeStage: func(*plan.Stage, time.Duration) plan.Health {
 		return plan.Health{Judgement: plan.JudgementPassed}
 	}})
 	return f, names
@@ -132,7 +132,7 @@ func (f *largeFleet) runGate() {
 			f.commitDecision(output.Decision)
 			f.gate.FinishProposal(gate.OutcomeCommitted)
 		}
-		f.answerHosts(output.Invitations)
+		f.answerHosts(listInvitedHosts(output))
 	}
 	f.now += time.Minute
 }

@@ -57,12 +57,12 @@ var mutations = []mutation{
 	newMutation("permits-need-no-report-of-their-keys", "plan/report.go", "return !keys.Has(key) }", "return false }").requireCase("edit-after-the-request-voids-the-permit"),
 	newMutation("forward-stages-take-hosts-that-are-behind", "plan/step.go", " || len(write.Sources) > 1 && host.presence == PresenceHealthy", "").
 		requireCase("forward-stage-brings-no-missed-rollout-to-a-healthy-host"),
-	newMutation("failed-catch-ups-continue", "plan/stage.go", "if slices.Contains(health.FailedHosts, write.Host) {", "if false {").requireCase("catch-up-through-revert-skips-checks"),
+	newMutation("failed-catch-ups-continue", "plan/catchup.go", "if slices.Contains(health.FailedHosts, write.Host) {", "if false {").requireCase("catch-up-through-revert-skips-checks"),
 	newMutation("unverified-hosts-get-secrets", "plan/desired.go", "if host.Trust != TrustUnverified {", "if true {"),
 	newMutation("controllers-get-secrets", "plan/desired.go", "if view.IsController {", "if false {"),
 	newMutation("controllers-join-stages", "plan/desired.go", "if !host.IsController {\n\t\t\tsummary.connected", "if true {\n\t\t\tsummary.connected"),
 	newMutation("reimaged-hosts-join", "plan/report.go", "host.JoinNumber = previous.JoinNumber", "host.JoinNumber = service.Number + 1"),
-	newMutation("bakes-are-skipped", "plan/stage.go", " || d.Progress.Clock-stage.PhaseStart < bake:", " || bake < 0:"),
+	newMutation("bakes-are-skipped", "plan/health.go", "d.Progress.Clock-stage.PhaseStart-bake", "0*bake"),
 	newMutation("bakes-start-before-permits-expire", "gate/gate.go", "case g.state.IsSettled(stage) || ", "case true || "),
 	newMutation("service-limit-is-ignored", "plan/state.go", "MaxServicePercent: p.MaxServicePercent}", "MaxServicePercent: 100 * spec.One}").
 		addEdit("../store/ledger/push_charge.go", "; total > limit {", "; false {"),

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/model/controllers/pusher"
 	"github.com/kobaltline/twin/internal/push/gate"
 	"github.com/kobaltline/twin/internal/push/permit"
 	"github.com/kobaltline/twin/internal/push/plan"
@@ -47,7 +49,7 @@ func (s *server) restart() {
 // electLeader leaves the previous leader's gate running until that notices, but its proposals no longer arrive once the new one has claimed the leadership.
 func (w *world) electLeader(s *server) {
 	w.recordEvent("leader", "")
-	s.gate = gate.New(gate.Config{ID: w.allocateName("leader-"), Timeouts: timeouts, JudgeStage: s.judgeStage})
+	s.gate = gate.New(gate.Config{ID: w.allocateName("leader-"), Timeouts: timeouts, JudgeStage: s.judgeStage, CallPusher: callStockPusher})
 	w.leader, s.knowsAgentAt, s.stepCounts = s, map[string]int{}, map[plan.Rehearsed]int{}
 	for _, a := range w.agents {
 		s.knowsAgentAt[a.Name] = w.now + w.random.IntN(3)
@@ -75,12 +77,26 @@ func (w *world) getState() *plan.State { return w.leader.readState() }
 
 func (s *server) getPresence(a *agent) plan.Presence {
 	switch {
-	case a == nil || !a.isConnected || s.now < s.knowsAgentAt[a.Name]:
+	case a != nil && s.now < s.knowsAgentAt[a.Name]:
+		return plan.PresenceReconnecting
+	case a == nil || !a.isConnected:
 		return plan.PresenceAbsent
 	case a.isHealthy:
 		return plan.PresenceHealthy
 	}
 	return plan.PresenceUnhealthy
+}
+
+func callStockPusher(_ *plan.Rollout, input *controller.PusherInput) (*controller.Decision, error) {
+	decision := &controller.Decision{}
+	return decision, pusher.Controller{}.Decide(input, decision)
+}
+
+func listInvitedHosts(output gate.Output) (hosts []string) {
+	for _, invitation := range output.Invitations {
+		hosts = append(hosts, invitation.Hosts...)
+	}
+	return hosts
 }
 
 func (s *server) stepGate() {
@@ -99,7 +115,7 @@ func (s *server) stepGate() {
 		}
 		return
 	}
-	for _, name := range output.Invitations {
+	for _, name := range listInvitedHosts(output) {
 		if a := s.findAgent(name); a != nil {
 			a.receiveMessage(func() { a.machine.ScheduleRequest(nil) })
 		}
@@ -164,16 +180,16 @@ func (s *server) judgeStage(stage *plan.Stage, _ time.Duration) plan.Health {
 }
 
 // answerRequest replies once the ledger has the host's report.
-func (s *server) answerRequest(a *agent, request *twinv1.PermitRequest, diskID string) {
+func (s *server) answerRequest(a *agent, request *twinv1.PermitRequest) {
 	if s.isLedgerDown {
 		return
 	}
-	resolved := permit.Request{PermitRequest: request, Trust: plan.TrustVerified, DiskID: diskID}
+	resolved := permit.Request{PermitRequest: request, Identity: plan.Identity{Name: a.Name, Service: request.GetService(), Trust: plan.TrustVerified, IsController: a.IsController}}
 	if a.UnverifiedSince >= 0 {
-		resolved.Trust = plan.TrustUnverified
+		resolved.Identity.Trust = plan.TrustUnverified
 	}
-	if a.isRecorded {
-		resolved.Zone = a.Zone
+	if a.isRecorded && !a.IsController {
+		resolved.Identity.Zone = a.Zone
 	}
 	var grant permit.Grant
 	s.readLedger(func(view *ledger.View) {

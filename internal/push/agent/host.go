@@ -147,7 +147,7 @@ func (h *host) pollRequest(now time.Duration) *twinv1.PermitRequest {
 	}
 	if request != nil {
 		request.Controller, request.Unavailable = h.agent.config.IsController, !h.isHealthy(now)
-		request.Positions = h.agent.positions.List()
+		request.DiskId, request.Positions = h.agent.store.diskID, h.agent.positions.List()
 		h.nextPollAt = now + minPollInterval + rand.N(rollout.MaxPollInterval-minPollInterval)
 	}
 	return request

@@ -13,6 +13,7 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/push/configfile"
+	"github.com/kobaltline/twin/internal/push/revision"
 	"github.com/kobaltline/twin/internal/push/rollout"
 )
 
@@ -74,22 +75,34 @@ func (r *healthRules) reloadFile() {
 type standInTarget struct {
 	member   rollout.Member
 	rules    *healthRules
-	settings atomic.Pointer[map[string]string]
+	settings atomic.Pointer[revision.Values]
 }
 
-func newStandInTarget(member rollout.Member, rules *healthRules, values map[string]string) *standInTarget {
+// newStandInTarget continues from the stored values of a host. A member's value is at least as recent as its mapping's.
+func newStandInTarget(member rollout.Member, rules *healthRules, values map[string]string) (*standInTarget, error) {
 	t := &standInTarget{member: member, rules: rules}
-	t.settings.Store(&values)
-	return t
+	t.settings.Store(new(revision.Values))
+	return t, t.writeValues(values)
 }
 
-func (t *standInTarget) readValues([]string) (map[string]string, error) {
-	return *t.settings.Load(), nil
+func (t *standInTarget) readValues(keys []string) (map[string]string, error) {
+	settings, values := *t.settings.Load(), make(map[string]string, len(keys))
+	for _, key := range keys {
+		values[key] = settings.FormatJSON(revision.ParsePath(key))
+	}
+	return values, nil
 }
 
 func (t *standInTarget) writeValues(values map[string]string) error {
-	settings := maps.Clone(*t.settings.Load())
-	maps.Copy(settings, values)
+	settings := *t.settings.Load()
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		path := revision.ParsePath(key)
+		leaves, err := revision.ParseValues(path, values[key])
+		if err != nil {
+			return err
+		}
+		settings = settings.Select(func(other revision.Path) bool { return !path.Contains(other) }).SetLeaves(leaves...)
+	}
 	t.settings.Store(&settings)
 	return nil
 }
@@ -102,8 +115,8 @@ func (t *standInTarget) hasHealthyValues() bool {
 	if len(rules) == 0 {
 		return true
 	}
-	for key, value := range *t.settings.Load() {
-		if value != "" && rules[key+"="+string(rollout.Value(value).Decode())] {
+	for _, leaf := range *t.settings.Load() {
+		if rules[string(leaf.Path)+"="+string(leaf.Value.Decode())] {
 			return false
 		}
 	}

@@ -6,10 +6,14 @@
 package gate
 
 import (
+	"slices"
 	"time"
 
+	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/push/plan"
 )
+
+const minCheckpointInterval = 200 * time.Millisecond
 
 // Timeouts holds the durations of the gate.
 type Timeouts struct {
@@ -17,11 +21,12 @@ type Timeouts struct {
 	Stage, Permit time.Duration
 	// Report is how long a start waits for the hosts' values.
 	Report time.Duration
-	// Reconnect is how long a new leader waits for the agents before it counts any as absent.
-	Reconnect time.Duration
-	// Retry follows a rehearsal without a result, and the failed rehearsal of a catch-up. A new recording ends it.
+	// Pusher is how long a stage keeps its turn while its pusher decides.
+	Pusher time.Duration
+	// Retry follows the failed rehearsal of a catch-up, and bounds the doubling delay after one without a result. A new recording ends either.
 	Retry time.Duration
-	// Checkpoint bounds the part of a bake that a leader change repeats.
+	// Checkpoint bounds the part of a bake that a leader change repeats. The interval starts at minCheckpointInterval
+	// and grows with the term, so a bake ends even if every leader lasts only a second.
 	Checkpoint time.Duration
 	// Invitation is the interval between the invitations of a host.
 	Invitation time.Duration
@@ -30,7 +35,7 @@ type Timeouts struct {
 // NewDefaultTimeouts returns the durations of a real cluster.
 func NewDefaultTimeouts() Timeouts {
 	return Timeouts{
-		Stage: 2 * time.Minute, Permit: 4 * time.Second, Report: 10 * time.Second, Reconnect: 10 * time.Second,
+		Stage: 2 * time.Minute, Permit: 4 * time.Second, Report: 10 * time.Second, Pusher: 2 * time.Second,
 		Retry: time.Minute, Checkpoint: 5 * time.Second, Invitation: time.Second,
 	}
 }
@@ -42,6 +47,8 @@ type Config struct {
 	Timeouts Timeouts
 	// JudgeStage returns the health of a forward stage or a catch-up, at a reading of plan.Progress.Clock.
 	JudgeStage func(stage *plan.Stage, clock time.Duration) plan.Health
+	// CallPusher completes input with the settings of a rollout's pusher, and returns a valid decision or ErrPusherPending. It must not block.
+	CallPusher func(rollout *plan.Rollout, input *controller.PusherInput) (*controller.Decision, error)
 }
 
 // Output is the work that follows from one Step.
@@ -49,10 +56,9 @@ type Output struct {
 	// Decision is nil, or must be proposed and then answered with FinishProposal.
 	Decision *plan.Decision
 	// Each of Rehearsals must be answered with FinishRehearsal, unless a later Output lists its ID in Canceled.
-	Rehearsals []Rehearsal
-	Canceled   []uint64
-	// Invitations holds the hosts that should ask for a permit.
-	Invitations []string
+	Rehearsals  []Rehearsal
+	Canceled    []uint64
+	Invitations []plan.Invitation
 }
 
 // Outcome is the ledger's answer to a decision.
@@ -75,9 +81,14 @@ type Gate struct {
 	output Output
 
 	// isLeader is true once the ledger has named this gate. clock is then the local time plus clockOffset.
-	isLeader                                  bool
-	clock, clockOffset, readyAt, nextInviteAt time.Duration
-	wallTime                                  time.Time
+	isLeader                      bool
+	clock, clockOffset, electedAt time.Duration
+	// invitedAt is the time of the last invitations, and invitedNumber the plan.Progress.Number that they followed.
+	invitedAt     time.Duration
+	invitedNumber uint64
+	// describedAt is the last time at which the rollouts' statuses were compared with the stored ones, and checkedAt that of their checks.
+	describedAt, checkedAt time.Duration
+	wallTime               time.Time
 	// sealedAt holds the time at which this gate first saw each sealed stage.
 	sealedAt map[string]time.Duration
 
@@ -100,19 +111,38 @@ func (g *Gate) IsDeposed() bool { return g.isLeader && g.state.GetProgress().Lea
 func (g *Gate) Step(state *plan.State, now time.Duration, wallTime time.Time) Output {
 	g.state, g.wallTime, g.output = state, wallTime, Output{}
 	if progress := state.GetProgress(); !g.isLeader && progress.Leader == g.config.ID {
-		g.isLeader, g.clockOffset, g.readyAt = true, progress.Clock-now, progress.Clock+g.config.Timeouts.Reconnect
+		g.isLeader, g.clockOffset, g.electedAt = true, progress.Clock-now, progress.Clock
 	}
 	if g.clock = now + g.clockOffset; g.IsDeposed() {
 		return g.output
 	}
-	if g.isLeader && g.clock >= g.nextInviteAt {
-		g.output.Invitations, g.nextInviteAt = state.ListInvitations(), g.clock+g.config.Timeouts.Invitation
+	if g.isLeader {
+		g.inviteHosts()
 	}
 	if !g.isProposing {
 		g.output.Decision = g.planDecision()
 		g.isProposing = g.output.Decision != nil
 	}
 	return g.output
+}
+
+// inviteHosts repeats all invitations after Timeouts.Invitation. A decision prompts the hosts of the stages that have started since the last ones,
+// and those that it has left with a write or a path to report.
+func (g *Gate) inviteHosts() {
+	number := g.state.GetProgress().Number
+	if g.clock-g.invitedAt >= g.config.Timeouts.Invitation {
+		g.output.Invitations, g.invitedAt = g.state.ListInvitations(), g.clock
+	} else if number != g.invitedNumber {
+		g.output.Invitations = slices.DeleteFunc(g.state.ListInvitations(), func(invitation plan.Invitation) bool {
+			return invitation.Stage != nil && invitation.Stage.ID <= plan.FormatStageID(g.invitedNumber)
+		})
+	}
+	g.invitedNumber = number
+}
+
+// GetClock returns plan.Progress.Clock at a reading of Step's clock. isLeader is false until the ledger has named this gate.
+func (g *Gate) GetClock(now time.Duration) (clock time.Duration, isLeader bool) {
+	return now + g.clockOffset, g.isLeader
 }
 
 // FinishProposal ends the last Output.Decision. The state of the next Step must be read afterwards.
@@ -135,38 +165,43 @@ func (g *Gate) beginDecision() *plan.Decision {
 
 // planDecision returns the most urgent decision, or nil. Rollbacks precede the queue, so they get every share that becomes free.
 func (g *Gate) planDecision() *plan.Decision {
-	decision, isReady := g.beginDecision(), g.clock >= g.readyAt
+	decision := g.beginDecision()
 	if !g.isLeader {
 		return decision
 	}
 	stages := g.state.ListStages()
-	if g.advanceStages(decision, stages, isReady); !decision.IsEmpty() || decision.StartRollback() {
+	if g.advanceStages(decision, stages); !decision.IsEmpty() || decision.StartRollback() {
 		return decision
 	}
-	if isReady {
-		decision.FinishReverts()
-		if decision.EndRecoveredFailures(); !decision.IsEmpty() {
-			return decision
-		}
-		if decided := g.advanceQueue(); decided != nil {
-			return decided
-		}
+	decision.FinishReverts()
+	if decision.EndRecoveredFailures(); !decision.IsEmpty() {
+		return decision
 	}
-	if len(stages) > 0 && g.clock-g.state.GetProgress().Clock >= g.config.Timeouts.Checkpoint {
+	if decided := g.advanceQueue(); decided != nil {
+		return decided
+	}
+	interval := min(max((g.clock-g.electedAt)/8, minCheckpointInterval), g.config.Timeouts.Checkpoint)
+	if g.describeRollouts(decision, interval); !decision.IsEmpty() || len(stages) > 0 && g.clock-g.state.GetProgress().Clock >= interval {
 		return decision
 	}
 	return nil
 }
 
-// advanceStages judges the stages, and starts the bake of each once no host can apply it any more.
-func (g *Gate) advanceStages(decision *plan.Decision, stages []*plan.Stage, isReady bool) {
+// advanceStages judges the stages, and starts the bake of each once no host can apply it any more, and its hosts have started.
+func (g *Gate) advanceStages(decision *plan.Decision, stages []*plan.Stage) {
 	timeouts, sealedAt := g.config.Timeouts, map[string]time.Duration{}
 	for _, stage := range stages {
 		var health plan.Health
-		if isReady && g.state.IsJudged(stage) {
+		isJudged := g.state.IsJudged(stage)
+		if isJudged {
 			health = g.config.JudgeStage(stage, g.clock)
 		}
-		if decision.JudgeStage(stage, health) || stage.Phase == plan.PhaseBaking {
+		// A late confirmation restarts the bake, so that every host gets all of it.
+		if g.state.SetHealth(stage, health); isJudged && stage.Phase == plan.PhaseBaking && g.state.HasLateWrite(stage) {
+			decision.SetPhase(stage, plan.PhaseBaking)
+			continue
+		}
+		if decision.JudgeStage(stage) || stage.Phase == plan.PhaseBaking {
 			continue
 		}
 		if stage.Phase == plan.PhaseSealed {
@@ -174,10 +209,12 @@ func (g *Gate) advanceStages(decision *plan.Decision, stages []*plan.Stage, isRe
 				sealedAt[stage.ID] = g.sealedAt[stage.ID]
 			}
 		}
-		switch {
+		switch age := g.clock - stage.PhaseStart; {
 		case g.state.IsSettled(stage) || stage.Phase == plan.PhaseSealed && g.clock-sealedAt[stage.ID] >= timeouts.Permit:
-			decision.SetPhase(stage, plan.PhaseBaking)
-		case stage.Phase == plan.PhaseApplying && (g.clock-stage.PhaseStart >= timeouts.Stage || stage.HasFailed || !g.state.HasPermits(stage)):
+			if !health.IsStarting {
+				decision.SetPhase(stage, plan.PhaseBaking)
+			}
+		case stage.Phase == plan.PhaseApplying && (age >= timeouts.Stage || stage.HasFailed || !g.state.HasPermits(stage, age >= timeouts.Permit)):
 			decision.SetPhase(stage, plan.PhaseSealed)
 		}
 	}

@@ -30,6 +30,8 @@ type Result struct {
 	Evidence []plan.Rehearsed
 	// Failure says why the step must not be taken.
 	Failure string
+	// Obstacle says why there is neither.
+	Obstacle string
 }
 
 // entry is a claim's place in the queue.
@@ -41,10 +43,13 @@ type entry struct {
 	rehearsal   *rehearsal
 	repeatCount int
 	// The entry waits until retryAt, unless the newest recording differs from retryRecording.
-	retryAt        time.Duration
-	retryRecording string
+	retryAt, retryDelay time.Duration
+	retryRecording      string
 	// isIsolated is true for a catch-up that has failed, and shares no rehearsal with other services.
 	isIsolated bool
+	// obstacle says why the last attempt had no result.
+	obstacle string
+	pusher   pusherProgress
 }
 
 type rehearsal struct {
@@ -64,22 +69,6 @@ func (g *Gate) FinishRehearsal(id uint64, result Result) {
 	}
 }
 
-// DescribeWait returns what the next step of a rollout waits for in the queue, or "" if it is not in it.
-func (g *Gate) DescribeWait(rolloutID string) string {
-	index := slices.IndexFunc(g.queue, func(e *entry) bool { return e.claim.Rollout == rolloutID })
-	switch {
-	case index < 0:
-		return ""
-	case g.queue[index].rehearsal != nil:
-		return "its rehearsal"
-	case g.queue[index].step != nil:
-		return "the rehearsal of an earlier step on which it depends"
-	case g.isDeferred(g.queue[index]):
-		return "the retry of its rehearsal"
-	}
-	return "hosts that the budgets can spare"
-}
-
 func (g *Gate) removeEntry(removed *entry) {
 	g.queue = slices.DeleteFunc(g.queue, func(e *entry) bool { return e == removed })
 }
@@ -92,6 +81,10 @@ func (g *Gate) advanceQueue() (decision *plan.Decision) {
 			if decision = g.concludeRehearsal(e); decision != nil {
 				g.proposed = e
 			}
+		}
+		if decision == nil && e.pusher.hasReversed {
+			decision, g.proposed = g.beginDecision(), e
+			decision.ReverseByPusher(e.claim.Rollout)
 		}
 	}
 	g.reserveSteps()
@@ -195,6 +188,9 @@ func (g *Gate) startRehearsal(index int) {
 	if g.planStep(e, g.deferUsage()); e.step == nil || g.isBlocked(index) {
 		return
 	}
+	if e.step.Kind == plan.StepStage && (!g.callPusher(e) || g.isBlocked(index)) {
+		return
+	}
 	g.lastRehearsalID++
 	e.rehearsal = &rehearsal{id: g.lastRehearsalID, recording: g.state.GetRecordingID(), interventionCount: g.state.GetProgress().InterventionCount}
 	mixes, err := g.state.ListRequiredMixes(e.step)
@@ -216,6 +212,7 @@ func (g *Gate) concludeRehearsal(e *entry) *plan.Decision {
 	case result.Failure != "":
 		g.isolateCatchUps(e)
 	case len(result.Evidence) == 0:
+		e.obstacle = result.Obstacle
 		g.deferEntry(e)
 	case !isCurrent && e.repeatCount < maxRepeatCount:
 		e.repeatCount++
@@ -241,7 +238,8 @@ func (g *Gate) requeueEntry(e *entry) {
 }
 
 func (g *Gate) deferEntry(e *entry) {
-	e.retryAt, e.retryRecording = g.clock+g.config.Timeouts.Retry, e.rehearsal.recording
+	e.retryDelay = min(max(2*e.retryDelay, time.Second), g.config.Timeouts.Retry)
+	e.retryAt, e.retryRecording = g.clock+e.retryDelay, e.rehearsal.recording
 	g.requeueEntry(e)
 }
 
@@ -254,6 +252,7 @@ func (g *Gate) isolateCatchUps(failed *entry) {
 		}
 	}
 	if len(services) == 1 {
+		failed.retryDelay = g.config.Timeouts.Retry
 		g.deferEntry(failed)
 	} else {
 		g.requeueEntry(failed)

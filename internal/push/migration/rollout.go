@@ -180,6 +180,6 @@ func (c *converter) keepFailure(old *oldRollout, targets []plan.Target) {
 	}
 	for _, failure := range failures {
 		record := c.services[failure.Service].record
-		record.Failures = append(record.Failures, failure)
+		record.Failures = append(record.Failures, plan.Failure{Write: failure})
 	}
 }

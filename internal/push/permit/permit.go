@@ -2,9 +2,9 @@
 package permit
 
 import (
+	"cmp"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -17,9 +17,7 @@ import (
 // Request is an agent's request, with what the server knows of its sender.
 type Request struct {
 	*twinv1.PermitRequest
-	Zone   string
-	Trust  plan.Trust
-	DiskID string
+	Identity plan.Identity
 	// PathHalts are those that the answering server and the relay hold.
 	PathHalts []*twinv1.Halt
 }
@@ -47,7 +45,7 @@ func AnswerRequest(mirror *records.Mirror, view *ledger.View, request Request, w
 	answer := mirror.State.AnswerReport(report)
 	reply.Keys, reply.SecretKeys, reply.Challenge, reply.Behind = listKeys(answer.Keys), listKeys(answer.Secrets), answer.Challenge, answer.IsBehind
 	if answer.Write != nil {
-		reply.Permit = newPermit(mirror.State, &answer, halts, wallTime)
+		reply.Permit = newPermit(mirror.State, view, &answer, halts, wallTime)
 	}
 	if answer.Host != nil {
 		report, err := mirror.EncodeAnswer(&answer)
@@ -89,12 +87,8 @@ func (g *Grant) resolveHalts(view *ledger.View, request Request) (halts []heldHa
 
 func newReport(request Request) *plan.Report {
 	report := &plan.Report{
-		Identity: plan.Identity{Name: request.GetHost(), Service: request.GetService(), Trust: request.Trust, IsController: request.GetController()},
-		Instance: request.GetInstance(), RequestID: request.GetId(), Challenge: request.GetChallenge(), DiskID: request.DiskID,
-		Values: map[revision.Path]string{}, Error: request.GetError(), IsUnavailable: request.GetUnavailable(),
-	}
-	if !report.IsController {
-		report.Zone = request.Zone
+		Identity: request.Identity, Instance: request.GetInstance(), RequestID: request.GetId(), Challenge: request.GetChallenge(), DiskID: request.GetDiskId(),
+		Values: map[revision.Path]string{}, Error: request.GetError(), IsUnavailable: request.GetUnavailable(), IsUnhealthy: request.GetUnhealthy(),
 	}
 	for _, key := range slices.Sorted(maps.Keys(request.GetHeld())) {
 		held := request.GetHeld()[key]
@@ -114,7 +108,7 @@ func listKeys(paths revision.Paths) (keys []string) {
 }
 
 // newPermit returns nil if one of halts stops a source of the write.
-func newPermit(state *plan.State, answer *plan.Answer, halts []heldHalt, wallTime time.Time) *twinv1.Permit {
+func newPermit(state *plan.State, view *ledger.View, answer *plan.Answer, halts []heldHalt, wallTime time.Time) *twinv1.Permit {
 	permit := &twinv1.Permit{Values: map[string]string{}, IssuedUnixMs: wallTime.UnixMilli()}
 	for _, path := range slices.Sorted(maps.Keys(answer.Values)) {
 		permit.Values[string(path)] = answer.Values[path]
@@ -126,14 +120,17 @@ func newPermit(state *plan.State, answer *plan.Answer, halts []heldHalt, wallTim
 			permit.Orders[pointer] = &twinv1.NameList{Names: answer.Layout.Orders[pointer]}
 		}
 	}
-	// The stage's number only has to differ from that of the rollout's other stages.
-	number, _ := strconv.ParseUint(answer.Stage, 16, 64)
+	listed := cmp.Or(state.GetStage(answer.Stage), &plan.Stage{})
 	for _, source := range answer.Write.Sources {
 		rollout, _ := state.GetRollout(source.Rollout)
+		index, isNumbered := listed.Indexes[source.Rollout]
+		if !isNumbered && source.Rollout != "" && answer.Stage != "" {
+			index = records.FindStageIndex(view, source.Rollout, answer.Stage)
+		}
 		// A value without a rollout is an earlier one of the hosts, so the agent restores its spelling.
 		stage := &twinv1.PermitStage{
-			Rollout: source.Rollout, Stage: uint32(number), Reverse: source.IsReverse || source.Rollout == "",
-			CatchUp: answer.Stage == "" || rollout == nil || rollout.Status == plan.StatusRevertQueued,
+			Rollout: source.Rollout, Stage: uint32(index), Reverse: source.IsReverse || source.Rollout == "",
+			CatchUp: answer.Stage == "" || rollout == nil || rollout.Status == plan.StatusRevertQueued, Merged: listed.Rollout != "" && listed.Rollout != source.Rollout,
 		}
 		for _, halt := range halts {
 			if !halt.isCleared && halt.StopsSource(source) {

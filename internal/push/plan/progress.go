@@ -75,7 +75,7 @@ func (s *State) ListCatchUps() map[string]*CatchUp {
 			visitSources(write, func(catchUp *CatchUp) { catchUp.IsPending = catchUp.IsPending || !write.IsReverse })
 		}
 		for _, failure := range service.Failures {
-			visitSources(&failure, func(catchUp *CatchUp) { catchUp.FailedHosts = append(catchUp.FailedHosts, failure.Host) })
+			visitSources(&failure.Write, func(catchUp *CatchUp) { catchUp.FailedHosts = append(catchUp.FailedHosts, failure.Host) })
 		}
 	}
 	return catchUps

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"iter"
 	"slices"
 )
 
@@ -32,6 +33,8 @@ type Step struct {
 	// Writes are those of a stage or a catch-up.
 	Writes    []Write
 	Footprint Footprint
+	// PusherState is that of the decision which has chosen Writes.
+	PusherState []byte
 	// committedNumber is the largest Service.Number in the footprint of a commit or a revert.
 	committedNumber uint64
 }
@@ -40,7 +43,7 @@ type Step struct {
 func (s *State) ListClaims() (claims []Claim) {
 	hasOpenStage := map[string]bool{}
 	for _, stage := range s.ListStages() {
-		hasOpenStage[stage.Rollout] = true
+		hasOpenStage[stage.Rollout] = !s.isConcluded(stage)
 	}
 	for _, rollout := range s.ListRollouts() {
 		if !hasOpenStage[rollout.ID] && s.isDue(s.rollouts[rollout.ID]) {
@@ -51,12 +54,17 @@ func (s *State) ListClaims() (claims []Claim) {
 			claims = append(claims, claim)
 		}
 	}
+	isUndecided := s.findUndecidedServices()
 	for _, service := range s.listUnsettledServices() {
-		if slices.ContainsFunc(service.summary.pending, func(write *Write) bool { return !write.IsReverse }) {
+		if service.summary.hasCatchUp() && !isUndecided[service.Name] {
 			claims = append(claims, Claim{Service: service.Name})
 		}
 	}
 	return claims
+}
+
+func (summary *serviceSummary) hasCatchUp() bool {
+	return slices.ContainsFunc(summary.pending, func(write *Write) bool { return !write.IsReverse })
 }
 
 func (s *State) isDue(rollout *rolloutState) bool {
@@ -93,8 +101,19 @@ func (s *State) FindLockOwner(rollout *Rollout, targets []Target) *Rollout {
 func (s *State) AwaitsReports(rolloutID string) bool {
 	return slices.ContainsFunc(s.rollouts[rolloutID].targets, func(target Target) bool {
 		isLacking := func(host *hostState) bool { return !host.ReportedPaths.CoversAll(target.Paths) }
-		return slices.ContainsFunc(s.getSummary(s.services[target.Service]).unreported, isLacking)
-	})
+		summary := s.getSummary(s.services[target.Service])
+		return slices.ContainsFunc(summary.unreported, isLacking) || slices.ContainsFunc(summary.reconnecting, isLacking)
+	}) || s.listUnrecorded(s.rollouts[rolloutID], Presence.isConnected).Count > 0
+}
+
+// listUnrecorded returns the agents of a rollout's services that have no record there, and for whose presence isSelected is true.
+func (s *State) listUnrecorded(rollout *rolloutState, isSelected func(Presence) bool) (hosts HostSet) {
+	for name, named := range s.unrecorded {
+		if isSelected(named.presence) && s.findService(named.service).findLock(rollout.ID) != nil {
+			hosts.AddHost(name, "")
+		}
+	}
+	return hosts
 }
 
 // PlanStep returns the next step of a result of ListClaims and adds it to the result of getUsage, or returns nil if it must wait.
@@ -110,7 +129,7 @@ func (s *State) PlanStep(claim Claim, getUsage func() *Usage, mayInclude func(se
 		step.Kind = StepRevert
 	case s.hasCandidate(rollout):
 		step.Kind, step.Writes = StepStage, s.selectStageHosts(rollout, getUsage())
-	case s.isDeployed(rollout):
+	case s.isDeployed(rollout) && s.listAwaitedHosts(rollout).Count == 0:
 		step.Kind = StepCommit
 	}
 	if step.Kind == "" || step.isStage() && len(step.Writes) == 0 {
@@ -145,35 +164,77 @@ func (s *State) planCandidate(host *hostState, staging *lock) *Write {
 	return write
 }
 
+// isCandidate reports whether planCandidate returns a write. It plans none for a host without any difference.
+func (s *State) isCandidate(host *hostState, staging *lock) bool {
+	view := s.getView(host)
+	if view.isWritable && view.isCurrent && len(view.drift)+len(view.Failed) == 0 {
+		return !view.holdsRollout(staging.rollout)
+	}
+	return s.planCandidate(host, staging) != nil
+}
+
+// scanCandidates yields the connected hosts that the next stage of a forward rollout may list.
+func (s *State) scanCandidates(rollout *rolloutState) iter.Seq[*hostState] {
+	return func(yield func(*hostState) bool) {
+		for index := range rollout.targets {
+			staging := &lock{rollout, &rollout.targets[index]}
+			for _, host := range s.getSummary(s.services[staging.Service]).connected {
+				if s.isCandidate(host, staging) && !yield(host) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// requiresHost is false for a host that is new or has lost its disk since the first stage. A large fleet always has some, and they catch up.
+func (r *Rollout) requiresHost(host *Host) bool {
+	return r.FirstStagePosition == 0 || host.Incarnation <= r.FirstStagePosition
+}
+
+// hasCandidate reports whether a rollout needs another stage. Any host can supply the evidence that the last one lacks.
 func (s *State) hasCandidate(rollout *rolloutState) bool {
-	for index := range rollout.targets {
-		staging := &lock{rollout, &rollout.targets[index]}
-		isCandidate := func(host *hostState) bool { return s.planCandidate(host, staging) != nil }
-		if slices.ContainsFunc(s.getSummary(s.services[staging.Service]).connected, isCandidate) {
+	needsEvidence := s.needsEvidence(rollout)
+	for host := range s.scanCandidates(rollout) {
+		if needsEvidence || rollout.requiresHost(host.Host) {
 			return true
 		}
 	}
 	return false
 }
 
-// isDeployed reports whether a rollout without candidates may complete: a stage has passed, or every host has its values and none is unhealthy.
+// isDeployed reports whether a rollout without candidates may complete: its last stage has passed, or it has had none,
+// and every connected host has its values and is healthy.
 func (s *State) isDeployed(rollout *rolloutState) bool {
-	if rollout.PassedStageCount > 0 {
-		return true
+	if s.findLastStage(rollout.ID) != nil || rollout.PassedStageCount > 0 {
+		return !s.needsEvidence(rollout)
 	}
-	hostCount := 0
+	hasHolder := false
 	for _, target := range rollout.targets {
-		for _, host := range s.services[target.Service].hosts {
-			if host.IsController {
-				continue
-			}
-			if hostCount++; !s.getView(host).holdsRollout(rollout) || host.presence == PresenceUnhealthy {
+		for _, host := range s.getSummary(s.services[target.Service]).connected {
+			view := s.getView(host)
+			isTarget := len(listOwnedPaths(view.selectAfter(&target), rollout.ID)) > 0
+			if isTarget && (!view.holdsRollout(rollout) || host.presence == PresenceUnhealthy) {
 				return false
 			}
+			hasHolder = hasHolder || isTarget
 		}
 	}
 	isPlatformOnly := len(rollout.targets) == 1 && rollout.targets[0].Service == ""
-	return hostCount > 0 || isPlatformOnly
+	return hasHolder || isPlatformOnly
+}
+
+// listAwaitedHosts returns the hosts that have just disconnected, and would otherwise get a stage of a forward rollout.
+func (s *State) listAwaitedHosts(rollout *rolloutState) HostSet {
+	hosts := s.listUnrecorded(rollout, func(presence Presence) bool { return presence == PresenceReconnecting })
+	for _, target := range rollout.targets {
+		for _, host := range s.getSummary(s.services[target.Service]).reconnecting {
+			if !host.IsController && rollout.requiresHost(host.Host) && !s.getView(host).holdsRollout(rollout) {
+				hosts.AddHost(host.Name, "")
+			}
+		}
+	}
+	return hosts
 }
 
 // selectStageHosts takes healthy hosts from each service in turn, and then those that are already down.
@@ -192,7 +253,7 @@ func (s *State) selectStageHosts(rollout *rolloutState, usage *Usage) []Write {
 			cursors[index] = &cursor{&lock{rollout, &rollout.targets[index]}, s.getSummary(s.services[rollout.targets[index].Service]).connected}
 		}
 		isExhausted := func(c *cursor) bool {
-			if builder.isFull() || presence == PresenceHealthy && usage.countSpareHosts(s.services[c.staging.Service], c.staging.listZones()) <= 0 {
+			if builder.isFull() || presence == PresenceHealthy && builder.countSpareHosts(s.services[c.staging.Service], c.staging.listZones()) <= 0 {
 				return true
 			}
 			index := slices.IndexFunc(c.remaining, func(host *hostState) bool {
@@ -218,8 +279,9 @@ func (s *State) selectCatchUps(service *serviceState, usage *Usage, mayInclude f
 	if !slices.ContainsFunc(s.getSummary(service).pending, func(write *Write) bool { return !write.IsReverse && builder.tryWrite(write) }) {
 		return nil
 	}
+	isUndecided := s.findUndecidedServices()
 	for _, other := range s.listUnsettledServices() {
-		if other == service || mayInclude(other.Name) {
+		if other == service || mayInclude(other.Name) && !isUndecided[other.Name] {
 			builder.tryEqualWrites(other.summary.pending)
 		}
 	}

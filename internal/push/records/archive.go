@@ -208,3 +208,20 @@ func ListStageHosts(view *ledger.View, rolloutID string, index int, summary *Sta
 	slices.Sort(hosts)
 	return hosts, err
 }
+
+// ListClosedStages returns the closed forward stages of a rollout in the order of their start.
+func ListClosedStages(view *ledger.View, rolloutID string) ([]*plan.Stage, error) {
+	return scanValues[*plan.Stage](view, kindClosedStage, rolloutID+"\x00")
+}
+
+// FindStageIndex returns the index of a stage in the result of ListStageSummaries.
+func FindStageIndex(view *ledger.View, rolloutID, stageID string) int {
+	index := len(view.ListStages(rolloutID))
+	for record := range view.ScanPushRecords(kindStageSummary, rolloutID+"\x00") {
+		if record.Name >= rolloutID+"\x00"+stageID {
+			break
+		}
+		index++
+	}
+	return index
+}

@@ -23,6 +23,10 @@ const PermitLifetime = 3 * time.Second
 // prompts such a host if the leader does not know that it is behind, or that it is connected.
 const behindPollInterval = 5 * time.Second
 
+// ReconnectTimeout is how long a rollout waits for a disconnected host before it decides without it.
+// It covers the restart of an agent and the loss of a relay.
+const ReconnectTimeout = 10 * time.Second
+
 // MaxPollInterval is the longest time between two requests of any host.
 const MaxPollInterval = 90 * time.Second
 
@@ -40,7 +44,9 @@ type Host struct {
 	instance  string
 	challenge uint64
 	// unreadKeys holds the keys that requests must report and that the caller has not read yet.
-	unreadKeys            []string
+	unreadKeys []string
+	// hasUnreadWrite is true from a write until the next read. The write of a member also changes its mapping's value.
+	hasUnreadWrite        bool
 	readError, writeError string
 	// isRetryingWrite is true from a failed write until the host is no longer permitted to repeat it.
 	isRetryingWrite bool
@@ -94,7 +100,7 @@ func (h *Host) ListKeys() []string {
 }
 
 // HasUnreadKeys reports whether the host gets no permit until the next call of ObserveValues.
-func (h *Host) HasUnreadKeys() bool { return len(h.unreadKeys) > 0 }
+func (h *Host) HasUnreadKeys() bool { return len(h.unreadKeys) > 0 || h.hasUnreadWrite }
 
 // GetValues returns the JSON text of the keys that the host's config had when it was last read or written.
 func (h *Host) GetValues() map[string]string {
@@ -110,7 +116,7 @@ func (h *Host) ObserveValues(generation uint64, keys []string, values map[string
 	if h.isApplying || generation != h.state.GetGeneration() {
 		return
 	}
-	h.needsRequest, h.readError = h.needsRequest || describeError(err) != h.readError, describeError(err)
+	h.needsRequest, h.readError, h.hasUnreadWrite = h.needsRequest || describeError(err) != h.readError, describeError(err), false
 	if err != nil {
 		return
 	}
@@ -184,7 +190,7 @@ func (h *Host) ScheduleRequest(invitation *twinv1.Invitation) {
 // IsRequestDue reports whether PollRequest would return a request other than the repetition of an expired one.
 func (h *Host) IsRequestDue(now time.Duration) bool {
 	isDue := h.needsRequest || (h.isBehind || h.describeHaltedReload() != "") && now-h.requestedAt >= behindPollInterval
-	return isDue && !h.isWaiting && !h.isApplying
+	return isDue && !h.isWaiting && !h.isApplying && !h.hasUnreadWrite
 }
 
 // PollRequest returns the request to send now, if any. If the previous request expired
@@ -424,7 +430,7 @@ func (h *Host) SetStartupTime(startupTime time.Duration) {
 // FinishApply records the result of the reload and the health check, and confirms the apply.
 func (h *Host) FinishApply(isHealthy bool) {
 	h.writeError, h.isRetryingWrite, h.isReloadDue, h.previousValues = "", false, false, nil
-	h.isApplying, h.state.Activating, h.isDirty, h.needsRequest = false, false, true, true
+	h.isApplying, h.state.Activating, h.isDirty, h.needsRequest, h.hasUnreadWrite = false, false, true, true, true
 	h.SetHealth(h.state.GetGeneration(), isHealthy)
 }
 

@@ -99,3 +99,12 @@ func (m *Membership) ListTargets(r *Rollout) (names []string) {
 	}
 	return names
 }
+
+// FindMember returns the member with the given name.
+func (m *Membership) FindMember(name string) (Member, bool) {
+	member, found := m.byName[name]
+	return member, found
+}
+
+// IsSharedMachine reports whether a member has the name MACHINE/NAME.
+func (m *Membership) IsSharedMachine(machine string) bool { return m.sharedMachines[machine] }
