@@ -3,169 +3,176 @@ package server
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/document"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/push/rollout"
-	"github.com/kobaltline/twin/internal/rehearsal/report"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// getAdmission makes the checks of a start that need no rehearsal. It changes nothing.
+// checkAdmission makes all checks of a resolved start that no further rehearsal can satisfy. It changes nothing but a.
+func (a *startAttempt) checkAdmission(reader *document.Reader) error {
+	view, state := reader.View, reader.Mirror.State
+	a.locks = state.ListLocks(a.targets, a.admitted)
+	return cmp.Or(
+		a.listApprovalReasons(reader), a.checkEscapedKeys(view, state), a.checkControllerZones(state, &reader.Recording.Config),
+		view.CheckRehearsal(a.details.Rehearsal, a.details.ChangeDigest, getBuiltInReferences()), checkNotHalted(view, &plan.Rollout{Request: a.queued}),
+		view.CheckUpgradedControllers(a.change.ListControllerDigests()), a.checkLocks(view), a.checkApproval(view, a.drift),
+	)
+}
+
+// checkLocks refuses a start unless it waits for, or may abort, every rollout that locks one of its keys. An abort clears a rollout's halts
+// and ends its revert, which only an operator may do. A halt by the gate is no decision of a person, and the start passes the gate again.
+func (a *startAttempt) checkLocks(view *ledger.View) error {
+	for _, lock := range a.locks {
+		owner, service := lock.Rollout, cmp.Or(lock.Service, "all")
+		isBinding := func(halt rollout.HaltRecord) bool {
+			return halt.CreatedBy != gateSubmitter || records.DecodeDetails(owner).ChangeDigest == a.details.ChangeDigest
+		}
+		isReverting := owner.Status == plan.StatusReversing || owner.Status == plan.StatusRevertQueued
+		switch {
+		case a.request.Queue && records.DecodeDetails(owner).ChangeDigest == a.details.ChangeDigest && !isReverting:
+			return api.Errorf(api.CodeGateRefused, "this change already has rollout %s", owner.ID)
+		case a.request.Queue:
+		case !a.request.Supersede:
+			return api.Errorf(api.CodeGateRefused, "rollout %s owns key %s of service %s until it ends; --supersede aborts it, and --queue waits for it",
+				owner.ID, lock.Path, service)
+		case len(a.request.SupersedeOnly) > 0 && !slices.Contains(a.request.SupersedeOnly, owner.ID):
+			return api.Errorf(api.CodeGateRefused, "This would now abort rollout %s, which the request does not name", owner.ID)
+		case a.details.IsProposer && (isReverting || slices.ContainsFunc(document.ListStoppingHalts(view, owner), isBinding)):
+			return api.Errorf(api.CodeGateRefused, "rollout %s owns key %s of service %s and is halted or reverting; only an operator may supersede it",
+				owner.ID, lock.Path, service)
+		}
+	}
+	return nil
+}
+
+// checkEscapedKeys refuses a key whose other form a service has got or is getting, as .cpu_cost is of cpu_cost.
+func (a *startAttempt) checkEscapedKeys(view *ledger.View, state *plan.State) error {
+	for _, target := range a.targets {
+		for _, edit := range target.Edits {
+			otherForm := string(edit.Path)
+			if edit.Key == otherForm {
+				if otherForm = "." + edit.Key; !spec.IsBuiltInKey(edit.Key) {
+					continue
+				}
+			}
+			for _, id := range state.ListSources(target.Service, edit.Path) {
+				pushed, err := records.FindEdits(view, id, target.Service)
+				if err != nil {
+					return err
+				}
+				if pushed != nil && slices.ContainsFunc(pushed.Edits, func(other records.Edit) bool { return other.Key == otherForm }) {
+					return api.Errorf(api.CodeGateRefused, "%s and %s are one member of a config file, and a rollout has pushed the second to service %s",
+						edit.Key, otherForm, target.Service)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// checkControllerZones refuses a zone's value of a controller key or of a key with an effect on one, if the service's controllers get their values from an agent.
+func (a *startAttempt) checkControllerZones(state *plan.State, fleet *spec.FleetConfig) error {
+	for _, target := range a.targets {
+		index := slices.IndexFunc(target.Edits, func(edit plan.Edit) bool {
+			return edit.Zone != "" && slices.ContainsFunc(fleet.ListAffectedKeys(edit.Key), verdict.IsLiveControllerKey)
+		})
+		if index >= 0 && slices.ContainsFunc(state.ListHosts(target.Service), func(host *plan.Host) bool { return host.IsController }) {
+			return api.Errorf(api.CodeGateRefused, "service %s has an agent with --controller, which gets no value of a zone; edit %s without zones",
+				target.Service, target.Edits[index].Key)
+		}
+	}
+	return nil
+}
+
 func (l *leaderState) getAdmission(r *http.Request) (*api.Admission, error) {
 	return l.describeAdmission(r.Context(), r.PathValue("id"))
 }
 
+// describeAdmission returns what the gate would say to a start now, before it rehearses anything again. It changes nothing.
 func (l *leaderState) describeAdmission(ctx context.Context, rehearsalID string) (*api.Admission, error) {
 	admission := &api.Admission{}
 	attempt, err := l.newStartAttempt(ctx, api.RolloutRequest{Rehearsal: rehearsalID})
 	if err == nil {
-		err = attempt.checkAdmission(ctx, admission)
+		err = attempt.resolveStart(ctx)
 	}
-	if errors.Is(err, ledger.ErrGateRefused) || api.HasCode(err, api.CodeGateRefused) {
+	if err == nil {
+		err = l.readDocuments(ctx, func(reader *document.Reader) error { return attempt.fillAdmission(reader, admission) })
+	}
+	if isGateRefusal(err) {
 		admission.Refusal, err = err.Error(), nil
 	}
 	if err == nil {
-		err = l.ledger.ReadLocal(func(view *ledger.View) error {
-			addActiveRollout(view, rehearsalID, admission)
-			return nil
-		})
+		err = l.readDocuments(ctx, func(reader *document.Reader) error { return addActiveRollout(reader, rehearsalID, admission) })
 	}
 	supersededStates := map[string]string{}
 	for _, superseded := range admission.Superseded {
 		supersededStates[superseded.ID] = superseded.State
 	}
-	admission.State = computeState(admission.ApprovalScope, supersededStates)
+	admission.State = document.ComputeState(admission.ApprovalScope, supersededStates)
 	return admission, err
 }
 
 // addActiveRollout makes an unfinished rollout of the rehearsed change the first reason against a start.
-func addActiveRollout(view *ledger.View, rehearsalID string, admission *api.Admission) {
-	rehearsal, _ := view.GetRehearsal(rehearsalID)
-	for _, open := range view.ListOpenRollouts() {
-		if open.ChangeDigest == rehearsal.Change && !open.HasEnded() {
-			active := summarizeRollout(view, &open)
+func addActiveRollout(reader *document.Reader, rehearsalID string, admission *api.Admission) error {
+	rehearsal, _ := reader.View.GetRehearsal(rehearsalID)
+	for _, open := range reader.Mirror.State.ListRollouts() {
+		if records.DecodeDetails(open).ChangeDigest == rehearsal.Change {
+			active, err := reader.SummarizeRollout(open)
 			admission.ActiveRollout, admission.NeedsApproval = &active, false
 			refusal := fmt.Sprintf("this change already has rollout %s, which is %s", active.ID, active.Phase)
 			admission.Refusal = strings.TrimSuffix(refusal+"; "+admission.Refusal, "; ")
+			return err
 		}
 	}
+	return nil
 }
 
-func (a *startAttempt) checkAdmission(ctx context.Context, admission *api.Admission) error {
-	recording, err := a.resolveStart(ctx)
-	if err != nil {
+// fillAdmission returns the refusal of checkAdmission, and adds to admission what an operator can do about it.
+func (a *startAttempt) fillAdmission(reader *document.Reader, admission *api.Admission) (err error) {
+	view, refusal := reader.View, a.checkAdmission(reader)
+	if admission.ApprovalScope, err = a.listApprovalScope(reader); err != nil {
 		return err
 	}
-	return a.ledger.ReadLocal(func(view *ledger.View) error {
-		if err := a.listApprovalReasons(view, recording); err != nil {
+	if err := a.checkSavedFailures(view); err != nil {
+		return err
+	}
+	for _, lock := range a.locks {
+		summary, err := reader.SummarizeRollout(lock.Rollout)
+		if err != nil {
 			return err
 		}
-		if admission.ApprovalScope, err = a.listApprovalScope(view, recording); err != nil {
-			return err
+		admission.LockingRollouts, admission.Superseded = append(admission.LockingRollouts, summary.ID), append(admission.Superseded, summary)
+	}
+	haltRefusal := checkNotHalted(view, &plan.Rollout{})
+	admission.Approval, admission.NeedsApproval = (*api.Approval)(a.details.Approval), haltRefusal == nil && a.checkApproval(view, a.drift) != nil
+	if len(a.drift) > 0 {
+		if admission.Drift, err = a.drift, cmp.Or(haltRefusal, a.checkLocks(view), a.checkApproval(view, nil)); err != nil {
+			admission.RefusalWithoutDrift = err.Error()
 		}
-		if err := a.checkSavedFailures(view); err != nil {
-			return err
-		}
-		described := view.DescribeAdmission(a.start, time.Now())
-		admission.NeedsApproval, admission.LockingRollouts = described.NeedsApproval, described.LockingRollouts
-		admission.Approval = (*api.Approval)(described.Approval)
-		for _, id := range described.LockingRollouts {
-			locking, _ := view.GetRollout(id)
-			admission.Superseded = append(admission.Superseded, summarizeRollout(view, &locking))
-		}
-		if len(a.start.Drift) > 0 {
-			withoutDrift := a.start
-			admission.Drift, withoutDrift.Drift = a.start.Drift, nil
-			if err := view.CheckAdmission(&withoutDrift, time.Now()); err != nil {
-				admission.RefusalWithoutDrift = err.Error()
-			}
-		}
-		return view.CheckAdmission(&a.start, time.Now())
-	})
+	}
+	return refusal
 }
 
 // checkSavedFailures refuses if an earlier start has rehearsed the change on the current config, and it has failed there.
 func (a *startAttempt) checkSavedFailures(view *ledger.View) error {
-	definition := &a.start.Definition
 	policy, err := a.readPolicy(view)
 	if err != nil {
 		return err
 	}
-	saved := view.GetVerdicts(definition.ChangeDigest, definition.Snapshot)
+	saved := view.GetVerdicts(a.details.ChangeDigest, a.details.Snapshot)
 	if !slices.ContainsFunc(policy.required, func(scenario encodedScenario) bool { return saved[scenario.Digest].Result == ledger.ResultFail }) {
 		return nil
 	}
 	return fmt.Errorf("with the current config and the newest recording, %w",
-		view.CheckRequiredVerdicts(definition.ChangeDigest, definition.Snapshot, getBuiltInReferences()))
-}
-
-// listApprovalScope returns every harm, unverified key, drift and lack of evidence that an approval would allow.
-// The lines hold no elapsed time, because Admission.State is their digest.
-func (a *startAttempt) listApprovalScope(view *ledger.View, recording *rollout.Recording) (lines []string, err error) {
-	policy, err := a.readPolicy(view)
-	if err != nil {
-		return nil, err
-	}
-	verdicts, unverified, err := a.readEvidence(view, policy.required)
-	addLines := func(prefix string, texts ...string) {
-		for _, text := range texts {
-			lines = append(lines, prefix+text)
-		}
-	}
-	addLines("Harm to ", report.ListAcceptances(a.change.Accept, verdicts)...)
-	addLines("An unverified key of ", report.ListUnverified(unverified)...)
-	addLines("Stages without request signals of ", a.start.Definition.UnmonitoredServices...)
-	directory := a.newHostDirectory(view, recording)
-	for _, service := range slices.Sorted(maps.Keys(a.start.Drift)) {
-		var differences api.HostDifferences
-		directory.compareHosts(service, &differences)
-		prefix := fmt.Sprintf("A push over the drift of %s: ", service)
-		for _, host := range differences.Drift {
-			addLines(prefix, host.String())
-		}
-		if omittedCount := differences.DriftCount - len(differences.Drift); omittedCount > 0 {
-			addLines(prefix, fmt.Sprintf("%d further hosts", omittedCount))
-		}
-	}
-	if latest, _ := view.GetLatestRecording(); time.Since(latest.RecordingEnd) > policy.MaxSnapshotAge.Standard() {
-		lines = append(lines, fmt.Sprintf("A start although the recording is stale: it ended at %s, and max_snapshot_age is %v",
-			latest.RecordingEnd.Format(time.RFC3339), policy.MaxSnapshotAge))
-	}
-	return lines, err
-}
-
-// readEvidence returns the change's verdicts for the required scenarios, and the unverified keys of those and of the rollback scenario.
-// They are those on the snapshot of the start if it has all of them, and otherwise those of the rehearsal.
-func (a *startAttempt) readEvidence(view *ledger.View, required scenarioSet) (verdicts []verdict.Verdict, unverified []verdict.UnverifiedKey, err error) {
-	saved := view.GetVerdicts(a.start.Definition.ChangeDigest, a.start.Definition.Snapshot)
-	if slices.ContainsFunc(required, func(scenario encodedScenario) bool { return saved[scenario.Digest].Result != ledger.ResultPass }) {
-		saved = view.GetVerdicts(a.start.Definition.ChangeDigest, a.rehearsedSnapshotID)
-	}
-	decodeVerdict := func(digest string) (decoded verdict.Verdict) {
-		if stored, found := saved[digest]; found {
-			err = cmp.Or(err, json.Unmarshal(stored.Canonical, &decoded))
-		}
-		return decoded
-	}
-	for index := range required {
-		verdicts = append(verdicts, decodeVerdict(required[index].Digest))
-	}
-	unverified = verdict.Assess(verdicts).Unverified
-	if part := decodeVerdict(getRollbackScenario().Digest).Assessment; part != nil {
-		for _, key := range part.Unverified {
-			if !slices.Contains(unverified, key) {
-				unverified = append(unverified, key)
-			}
-		}
-	}
-	return verdicts, unverified, err
+		view.CheckRequiredVerdicts(a.details.ChangeDigest, a.details.Snapshot, getBuiltInReferences()))
 }

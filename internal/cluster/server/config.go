@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -11,8 +10,13 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/document"
 	"github.com/kobaltline/twin/internal/push/mix"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
+	"github.com/kobaltline/twin/internal/push/revision"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -32,7 +36,7 @@ type differenceCache struct {
 
 func (l *leaderState) getConfig(r *http.Request) (api.Config, error) {
 	ctx := r.Context()
-	pinned, recording, err := l.readCurrentFleet(ctx)
+	pinned, _, err := l.readCurrentFleet(ctx)
 	if err != nil {
 		return api.Config{}, err
 	}
@@ -40,19 +44,18 @@ func (l *leaderState) getConfig(r *http.Request) (api.Config, error) {
 	if err != nil {
 		return api.Config{}, err
 	}
-	document, err := mix.DescribeConfig(&pinned.Fleet, inferred, r.URL.Query().Get("service"))
+	config, err := mix.DescribeConfig(&pinned.Fleet, inferred, r.URL.Query().Get("service"))
 	if err != nil {
-		return document, err
+		return config, err
 	}
-	err = l.readLedger(ctx, func(view *ledger.View) error {
-		directory := l.newHostDirectory(view, recording)
-		for _, service := range slices.Sorted(maps.Keys(document.Services)) {
-			document.Overrides = append(document.Overrides, mix.ListOverrides(&pinned.Fleet, service, view.GetServiceConfig(service))...)
-			directory.compareHosts(service, &document.HostDifferences)
+	err = l.readDocuments(ctx, func(reader *document.Reader) error {
+		for _, service := range slices.Sorted(maps.Keys(config.Services)) {
+			config.Overrides = append(config.Overrides, reader.ListOverrides(service)...)
+			reader.CompareHosts(service, &config.HostDifferences)
 		}
 		return nil
 	})
-	return document, err
+	return config, err
 }
 
 func (l *leaderState) exportConfig(r *http.Request) (spec.FleetConfig, error) {
@@ -78,119 +81,63 @@ func (s *Server) readCurrentFleet(ctx context.Context) (pinnedConfig, *rollout.R
 
 func (l *leaderState) adoptConfig(r *http.Request) (api.Adoption, error) {
 	request, decodeError := decodeBody[api.AdoptionRequest](r)
-	pinned, recording, err := l.readCurrentFleet(r.Context())
+	pinned, _, err := l.readCurrentFleet(r.Context())
 	if err = cmp.Or(decodeError, err); err != nil {
 		return api.Adoption{}, err
 	}
 	if services := pinned.ServiceNames(); !slices.Contains(services, request.Service) {
 		return api.Adoption{}, spec.Errorf("", 0, "service %.80q does not exist%s", request.Service, spec.SuggestName(request.Service, services))
 	}
-	requestID := getRequestID(r)
-	platformID := ledger.FormatStepID(requestID, "platform")
-	for {
-		adoption, stepID, needsCommand := rollout.Adoption{Service: request.Service}, requestID, false
-		var mixRevision uint64
-		err := l.readLedger(r.Context(), func(view *ledger.View) error {
-			if keys, isRetry, err := view.FindAdoption(requestID); isRetry {
-				adoption.Keys = keys
-				return err
-			}
-			_, hasPlatformOutcome, err := view.FindAdoption(platformID)
-			if err != nil {
-				return err
-			}
-			config := view.GetServiceConfig(request.Service)
-			adoption = rollout.PlanAdoption(recording, request.Service, &config, l.newHostDirectory(view, recording).listHosts(request.Service))
-			adoptImportedDrift(view, recording, &adoption)
-			mixRevision = view.MixRevision()
-			err = checkAdoption(pinned, adoption)
-			// The platform goes first, so that the drift remains if the request ends between the two commands.
-			if platform := adoption.PlanPlatform(recording, view.GetServiceConfig); len(platform.Keys) > 0 && !hasPlatformOutcome {
-				adoption, stepID = platform, platformID
-			}
-			// An empty adoption is stored too, so that its retry adopts no later drift.
-			needsCommand = len(adoption.Keys) > 0 || view.HasVersion3()
+	adoption, requestID := api.Adoption{Service: request.Service, Keys: []string{}}, getRequestID(r)
+	err = l.commitDecision(r.Context(), requestID, func(view *ledger.View, mirror *records.Mirror, decision *plan.Decision) error {
+		if keys, isRetry, err := view.FindAdoption(requestID); isRetry {
+			records.AttachAdoption(decision, requestID, keys)
 			return err
-		})
-		if err == nil && needsCommand {
-			err = l.callLedger(r.Context(), func(ctx context.Context) error {
-				return l.ledger.AdoptConfig(ctx, stepID, adoption, mixRevision, getCaller(r).Name)
-			})
 		}
-		if !errors.Is(err, ledger.ErrConflict) && (err != nil || adoption.Service != "") {
-			return api.Adoption{Service: request.Service, Keys: append([]string{}, adoption.Keys...)}, err
-		}
+		adopted, err := decision.AdoptDrift(request.Service, getCaller(r).Name)
+		// An empty adoption is stored too, so that its retry adopts no later drift.
+		records.AttachAdoption(decision, requestID, adopted.ListNames())
+		return cmp.Or(err, checkAdoption(&pinned.Fleet, mirror.State, request.Service, adopted))
+	})
+	if err != nil {
+		return adoption, err
 	}
+	err = l.ledger.ReadLocal(func(view *ledger.View) error {
+		keys, err := records.ReadAdoption(view, requestID)
+		adoption.Keys = append(adoption.Keys, keys...)
+		return err
+	})
+	return adoption, err
 }
 
-// checkAdoption refuses a value that the model rejects, because every later rehearsal would fail on it.
-func checkAdoption(pinned pinnedConfig, adoption rollout.Adoption) error {
-	for _, layer := range append(slices.Clip(adoption.Layers), rollout.Layer{}) {
-		edits := append(mix.ListEdits(adoption.Committed), mix.ListEdits(layer.Settings)...)
-		if _, err := mix.ResolveValues(&pinned.Fleet, nil, adoption.Service, "", edits...); err != nil {
+// checkAdoption refuses a drifted value of adopted that the model rejects, because every later rehearsal would fail on it.
+func checkAdoption(fleet *snapshot.Fleet, state *plan.State, service string, adopted revision.Paths) error {
+	edits := map[string]spec.Edit{}
+	for _, difference := range state.ListDrift(service) {
+		key := string(difference.Path)
+		if adopted.Has(difference.Path) && difference.From != "" && !state.IsSecret(service, difference.Path) {
+			edits[difference.Host] = edits[difference.Host].Override(spec.Edit{Set: spec.Settings{key: difference.From.Decode()}})
+		}
+	}
+	for _, host := range slices.Sorted(maps.Keys(edits)) {
+		if _, err := mix.ResolveValues(fleet, nil, service, "", edits[host]); err != nil {
 			return api.Errorf(api.CodeGateRefused, "a host holds an invalid value: %v", err)
 		}
 	}
 	return nil
 }
 
-// hostDirectory finds the records of the hosts that are connected or in the recording, and of connected controllers' agents.
-type hostDirectory struct {
-	view                   *ledger.View
-	recording              *rollout.Recording
-	connected, controllers *rollout.Membership
-}
-
-func (s *Server) newHostDirectory(view *ledger.View, recording *rollout.Recording) *hostDirectory {
-	return &hostDirectory{view, recording, s.hub.Presence.Connected(), s.hub.Presence.GetControllers()}
-}
-
-// listHosts returns the records of a service, sorted by name.
-func (d *hostDirectory) listHosts(service string) (hosts []rollout.HostConfig) {
-	members := map[string]rollout.Member{}
-	for _, member := range slices.Concat(d.connected.ListMembers(service), d.controllers.ListMembers(service), d.recording.ListMembers(service)) {
-		members[member.Name] = member
+func (s *Server) releaseConfig(r *http.Request) (api.Release, error) {
+	request, err := decodeBody[api.Release](r)
+	if err != nil {
+		return request, err
 	}
-	for _, name := range slices.Sorted(maps.Keys(members)) {
-		if host, isKnown := d.view.GetHostConfig(name); isKnown && host.Service == service {
-			hosts = append(hosts, host)
-		}
+	if request.Service == "" || request.Key == "" {
+		return request, api.Errorf(api.CodeInvalidInput, "the request needs a service and a key")
 	}
-	return hosts
-}
-
-// compareHosts adds the imported drift of service, and its hosts that do not hold their desired config, to differences.
-func (d *hostDirectory) compareHosts(service string, differences *api.HostDifferences) {
-	d.compareImport(service, differences)
-	view, recording, hosts := d.view, d.recording, d.listHosts(service)
-	if len(hosts) == 0 {
-		return
-	}
-	resolver := rollout.NewHostResolver(recording, service, view.GetServiceConfig(service))
-	for _, host := range hosts {
-		desired := resolver.ResolveAgent(&host)
-		describeKeys := func(keys []string, hasDrifted bool) api.HostDifference {
-			difference := api.HostDifference{Host: host.Name, Service: service, Error: host.Error}
-			for _, key := range keys {
-				setting := desired.GetSetting(&host, key)
-				entry := api.KeyDifference{Key: key, Desired: mix.DescribeValue(&recording.Config, setting, setting.Value)}
-				if hasDrifted {
-					entry.Held = mix.DescribeValue(&recording.Config, setting, host.GetDriftValue(key))
-				}
-				difference.Keys = append(difference.Keys, entry)
-			}
-			return difference
-		}
-		drifted, behind := desired.CompareHost(&host)
-		if len(drifted) > 0 {
-			differences.DriftCount++
-			differences.Drift = append(differences.Drift, describeKeys(drifted, true))[:min(differences.DriftCount, maxNamedHostCount)]
-		}
-		if len(behind) > 0 || host.Error != "" {
-			differences.BehindCount++
-			differences.Behind = append(differences.Behind, describeKeys(behind, false))[:min(differences.BehindCount, maxNamedHostCount)]
-		}
-	}
+	return request, s.commitDecision(r.Context(), getRequestID(r), func(_ *ledger.View, _ *records.Mirror, decision *plan.Decision) error {
+		return decision.ReleasePath(request.Service, revision.ParsePath(request.Key), getCaller(r).Name)
+	})
 }
 
 // compareAllHosts returns the differences in the local replica, or none while that is recovering.
@@ -202,14 +149,12 @@ func (s *Server) compareAllHosts() api.HostDifferences {
 	if start.Before(cache.expiresAt) {
 		return cache.differences
 	}
-	recording := s.getRecording()
-	services := slices.Sorted(slices.Values(append(recording.ListServices(), s.hub.Presence.Connected().ListServices()...)))
 	cache.differences = api.HostDifferences{}
-	_ = s.ledger.ReadLocal(func(view *ledger.View) error {
-		directory := s.newHostDirectory(view, recording)
-		for _, service := range slices.Compact(services) {
+	_ = s.push.ReadLocal(func(view *ledger.View, mirror *records.Mirror) error {
+		reader := s.newDocumentReader(view, mirror)
+		for _, service := range mirror.State.ListServiceNames() {
 			if service != "" {
-				directory.compareHosts(service, &cache.differences)
+				reader.CompareHosts(service, &cache.differences)
 			}
 		}
 		return nil

@@ -3,331 +3,201 @@ package server
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"maps"
 	"net/http"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/document"
+	"github.com/kobaltline/twin/internal/push/gate"
 	"github.com/kobaltline/twin/internal/push/mix"
-	"github.com/kobaltline/twin/internal/push/rollout"
-	"github.com/kobaltline/twin/internal/push/supervisor"
-	"github.com/kobaltline/twin/internal/rehearsal/report"
-	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-const (
-	approvalLifetime = 24 * time.Hour
-	maxReasonBytes   = 2000
-)
-
-// startAttempt gathers what one request to start a rollout needs. Only the ledger decides whether that suffices.
-type startAttempt struct {
-	*leaderState
-	request api.RolloutRequest
-	change  *spec.Change
-	// rehearsedEdits are those that the rehearsal's result shows, on rehearsedSnapshotID.
-	rehearsedEdits      mix.Edits
-	rehearsedSnapshotID string
-	start               ledger.RolloutStart
-	// checkState refuses a conditional request whose state has changed.
-	checkState func() error
-}
-
+// startRollout rehearses a start, queues it, and waits until the gate has taken or refused it. A refusal before the second step
+// leaves no rollout. A request with Queue returns at once if it must wait for locks, and is rehearsed when it gets them.
 func (l *leaderState) startRollout(r *http.Request) (api.Rollout, error) {
 	request, err := decodeBody[api.RolloutRequest](r)
 	if err != nil {
 		return api.Rollout{}, err
+	}
+	if request.Queue && request.Supersede {
+		return api.Rollout{}, api.Errorf(api.CodeInvalidInput, "a start either waits for the owners of its keys (queue) or aborts them (supersede)")
 	}
 	ctx, id := r.Context(), getKeyDigest(r)[:rehearsalIDLength]
 	previous, err := l.describeRollout(ctx, id, false)
 	if err == nil && (previous.Rehearsal != request.Rehearsal || request.DryRun) {
 		return api.Rollout{}, api.Errorf(api.CodeConflict, "the %s was already used for rollout %s", api.RequestIDHeader, id)
 	}
-	if !errors.Is(err, ledger.ErrNotFound) {
-		return previous, err
+	if errors.Is(err, ledger.ErrNotFound) {
+		var a *startAttempt
+		if a, err = l.admitRequest(r, id, request); err == nil && request.DryRun {
+			return a.describeDryRun(), nil
+		} else if err == nil {
+			err = a.queueRollout(ctx)
+		}
 	}
-	a, err := l.newStartAttempt(ctx, request)
-	if err != nil {
-		return api.Rollout{}, err
-	}
-	a.checkState = func() error { return l.checkAdmissionState(r, request.Rehearsal) }
-	if err := a.checkState(); err != nil {
-		return api.Rollout{}, err
-	}
-	a.start.Definition.ID, a.start.Definition.StartedBy = id, getCaller(r).Name
-	a.start.IsProposer = getCaller(r).Role != ledger.RoleOperator
-	// A conflict means that the recording or the committed config changed during the rehearsal.
-	err = a.passGate(ctx)
-	for errors.Is(err, ledger.ErrConflict) {
-		err = a.passGate(ctx)
+	if err == nil {
+		err = l.waitForStart(ctx, id)
 	}
 	if err != nil {
 		return api.Rollout{}, err
 	}
-	definition := &a.start.Definition
-	if !request.DryRun {
-		l.logger.Info("rollout started", "rollout", id, "rehearsal", definition.Rehearsal, "snapshot", definition.Snapshot, "caller", definition.StartedBy)
-		return l.describeRollout(ctx, id, false)
-	}
-	return api.Rollout{Stages: []api.RolloutStage{}, RolloutSummary: api.RolloutSummary{
-		Direction: api.DirectionForward, Rehearsal: request.Rehearsal, Change: definition.ChangeDigest, ChangeName: definition.ChangeName,
-		Snapshot: definition.Snapshot, Halts: []api.Halt{},
-	}}, nil
+	return l.describeRollout(ctx, id, false)
 }
 
-// newStartAttempt reads a passed rehearsal, and refuses any other.
-func (l *leaderState) newStartAttempt(ctx context.Context, request api.RolloutRequest) (*startAttempt, error) {
-	a := &startAttempt{leaderState: l, request: request}
-	var record *rehearsalRecord
-	err := l.readLedger(ctx, func(view *ledger.View) (err error) {
-		record, err = readRehearsal(view, request.Rehearsal)
-		if err == nil {
-			a.change, err = record.decodeChange()
-		}
-		if err != nil {
-			return err
-		}
-		err = cmp.Or(a.checkIntendedChange(ctx, view, record), view.CheckRehearsal(record.ID, record.Change, getBuiltInReferences()))
-		if _, isStored := view.GetSnapshot(record.Snapshot); err == nil && !isStored {
-			return api.Errorf(api.CodeGateRefused, "snapshot %.12s was deleted; rehearse again", record.Snapshot)
-		}
-		return err
-	})
+func (l *leaderState) admitRequest(r *http.Request, id string, request api.RolloutRequest) (*startAttempt, error) {
+	a, err := l.newStartAttempt(r.Context(), request)
+	if err == nil {
+		err = l.checkAdmissionState(r, request.Rehearsal)
+	}
 	if err != nil {
 		return nil, err
 	}
-	rehearsed, err := l.topologies.getTopology(ctx, record.Snapshot)
-	if err != nil {
-		return nil, err
+	a.queued.ID, a.queued.Actor, a.details.IsProposer = id, getCaller(r).Name, getCaller(r).Role != ledger.RoleOperator
+	if err = a.passGate(r.Context()); err == nil && request.Supersede {
+		err = l.checkAdmissionState(r, request.Rehearsal) // A superseded rollout may have been halted or reversed during the rehearsal.
 	}
-	// The ledger cannot check this, because every release must apply an entry in the same way.
-	if err := snapshot.CheckModelVersion(rehearsed.ID, rehearsed.Manifest.ModelVersion, "the cluster"); err != nil {
-		return nil, api.Errorf(api.CodeGateRefused, "rehearsal %s has verdicts of model version %d; rehearse its change again",
-			record.ID, rehearsed.Manifest.ModelVersion)
-	}
-	a.rehearsedSnapshotID = rehearsed.ID
-	a.rehearsedEdits, err = l.resolveEdits(ctx, rehearsed, a.change)
-	a.start = ledger.RolloutStart{
-		Definition: rollout.Definition{Rehearsal: record.ID, ChangeDigest: record.Change},
-		BuiltIn:    getBuiltInReferences(), Supersede: request.Supersede, SupersedeOnly: request.SupersedeOnly,
-	}
-	a.start.ApprovalKey = a.rehearsedEdits.ComputeApprovalKey(record.Change)
 	return a, err
 }
 
-// checkIntendedChange refuses unless the caller's digest is that of the rehearsed change, or of its file.
-// The file has secret values where the change has references, and may leave its envelope to the policy.
-func (a *startAttempt) checkIntendedChange(ctx context.Context, view *ledger.View, record *rehearsalRecord) error {
-	policy, err := a.readPolicy(view)
-	if err != nil || a.request.Change == "" || a.request.Change == record.Change {
-		return err
-	}
-	if err := authorizeReferences(ctx, view, a.change); err != nil {
-		return err
-	}
-	file := mapValues(a.change, func(key string, value spec.Value) spec.Value {
-		unsealed, _ := unsealValue(view, key, value) // The start refuses an unknown reference.
-		return unsealed
-	})
-	if file.Order, err = unsealOrder(view, file.Order); err != nil {
-		return err
-	}
-	pinned := a.change.Envelope
-	for _, stated := range []spec.Envelope{pinned, {CPUCost: pinned.CPUCost}, {StartupTime: pinned.StartupTime}, {}} {
-		file.Envelope = stated
-		completed := spec.Envelope{
-			CPUCost: cmp.Or(stated.CPUCost, policy.Envelope.CPUCost), StartupTime: cmp.Or(stated.StartupTime, policy.Envelope.StartupTime),
-		}
-		if (stated == pinned || completed == pinned) && file.Digest() == a.request.Change {
-			return nil
-		}
-	}
-	return api.Errorf(api.CodeGateRefused, "change %.12s has no verdicts in rehearsal %s, which is of change %.12s: it was edited since; rehearse it again",
-		a.request.Change, record.ID, record.Change)
+func (a *startAttempt) describeDryRun() api.Rollout {
+	return api.Rollout{Stages: []api.RolloutStage{}, RolloutSummary: api.RolloutSummary{
+		Direction: api.DirectionForward, Rehearsal: a.details.Rehearsal, Change: a.details.ChangeDigest, ChangeName: a.details.ChangeName,
+		Snapshot: a.details.Snapshot, WaitingFor: a.describeLockWait(), Halts: []api.Halt{},
+	}}
 }
 
-// passGate rehearses the change on the committed config and the newest recording, and asks the ledger.
+func (a *startAttempt) describeLockWait() string {
+	if !a.request.Queue || len(a.locks) == 0 {
+		return ""
+	}
+	return document.DescribeLockWait(a.locks[0].Rollout)
+}
+
+// passGate checks the admission before and after the rehearsal of the change on the committed config and the newest recording.
+// It rehearses nothing for a request that is about to wait for locks.
 func (a *startAttempt) passGate(ctx context.Context) error {
-	recording, err := a.resolveStart(ctx)
-	if err != nil {
+	if err := a.resolveStart(ctx); err != nil {
 		return err
 	}
-	err = a.readLedger(ctx, func(view *ledger.View) error {
-		return cmp.Or(a.listApprovalReasons(view, recording), view.CheckEscapedKeys(a.start.Edits), view.CheckAdmission(&a.start, time.Now()))
-	})
-	if err != nil {
+	if err := a.readDocuments(ctx, a.checkAdmission); err != nil || a.describeLockWait() != "" {
 		return err
 	}
-	definition := &a.start.Definition
 	rehearsals, err := a.runGateRehearsal(ctx, gateRehearsal{
-		change: a.change, snapshotID: definition.Snapshot, submitter: definition.StartedBy, attempt: definition.ID, needsRollback: true,
+		change: a.change, snapshotID: a.details.Snapshot, submitter: a.queued.Actor, attempt: a.queued.ID, needsRollback: true,
 	})
 	if err == nil {
-		err = a.readLedger(ctx, func(view *ledger.View) error {
-			return cmp.Or(a.listApprovalReasons(view, recording), view.CheckEscapedKeys(a.start.Edits), view.CheckStart(&a.start, time.Now()))
+		err = a.readDocuments(ctx, func(reader *document.Reader) error {
+			a.queued.FixedServices = mix.ListFixedServices(reader.View.GetVerdicts(a.details.ChangeDigest, a.details.Snapshot), a.targets)
+			return cmp.Or(a.checkAdmission(reader), reader.View.CheckStartVerdicts(a.details.ChangeDigest, a.details.Snapshot, getBuiltInReferences()))
 		})
 	}
 	if _, isInvalid := errors.AsType[*spec.InputError](err); isInvalid {
 		return api.Errorf(api.CodeGateRefused, "with the current config and the newest recording, %v", err)
 	}
-	if errors.Is(err, ledger.ErrGateRefused) && len(rehearsals) > 0 {
+	if isGateRefusal(err) && len(rehearsals) > 0 {
 		return api.Errorf(api.CodeGateRefused, "rehearsal %s, with the current config and the newest recording: %v", strings.Join(rehearsals, " and "), err)
 	}
-	if err == nil && a.request.Supersede {
-		err = a.checkState() // A superseded rollout may have been halted or reversed during the rehearsal.
-	}
-	if err != nil || a.request.DryRun {
-		return err
-	}
-	return a.callLedger(ctx, func(ctx context.Context) error { return a.ledger.StartRollout(ctx, a.start) })
+	return err
 }
 
-// resolveStart fixes what the rollout pushes, which must be what the rehearsal showed.
-func (a *startAttempt) resolveStart(ctx context.Context) (*rollout.Recording, error) {
-	pinned, recording, err := a.readCurrentFleet(ctx)
-	if err != nil {
-		return nil, err
-	}
-	edits := slices.Clone(a.rehearsedEdits)
-	if pinned.ID != a.rehearsedSnapshotID {
-		edits, err = a.resolveEdits(ctx, pinned.Snapshot, a.change)
-	}
-	if _, isInvalid := errors.AsType[*spec.InputError](err); err != nil && !isInvalid {
-		return nil, err
-	}
-	if err = cmp.Or(err, a.rehearsedEdits.CheckUnchanged(&pinned.Config, edits)); err != nil {
-		return nil, api.Errorf(api.CodeGateRefused, "the config has changed since rehearsal %s: %v; rehearse the change again", a.request.Rehearsal, err)
-	}
-	a.start.CommittedRevision = pinned.revision
-	// signalPolicy stays nil while the ledger cannot store UnmonitoredServices.
-	var signalPolicy *decodedPolicy
-	err = a.readLedger(ctx, func(view *ledger.View) error {
-		for index := range edits {
-			if err := unsealEdit(view, &edits[index].Setting); err != nil {
-				return err
-			}
+func isGateRefusal(err error) bool {
+	return errors.Is(err, ledger.ErrGateRefused) || errors.Is(err, plan.ErrRefused) || api.HasCode(err, api.CodeGateRefused)
+}
+
+func (a *startAttempt) queueRollout(ctx context.Context) error {
+	err := a.commitDecision(ctx, "", func(view *ledger.View, mirror *records.Mirror, decision *plan.Decision) error {
+		if _, err := records.ReadRollout(view, a.queued.ID); err == nil {
+			return nil // A concurrent retry has queued it.
 		}
-		if view.HasVersion3() {
-			edits.AddStatedValues(&pinned.Fleet, a.change)
-		}
-		a.start.Edits = edits.GroupServices()
-		if view.HasVersion3() {
-			a.start.Definition.IsUnmodelled = isUnmodelledChange(&pinned.Config, a.change)
-			a.start.Definition.AcceptedServices = mix.ListAcceptedServices(&pinned.Fleet, a.change.Accept, a.start.Edits)
-		}
-		policy, err := a.readPolicy(view)
-		if err = cmp.Or(err, a.defineLayout(view, &pinned.Config), a.checkNotRepeated(view), checkControllerZones(view, &pinned.Config, a.start.Edits)); err != nil {
+		if err := a.checkAdmission(a.newDocumentReader(view, mirror)); err != nil {
 			return err
 		}
-		if view.HasVersion4() {
-			signalPolicy = policy
-		}
-		return supervisor.DefineRollout(&a.start, a.change, pinned.Snapshot, &policy.Policy)
+		records.AttachEdits(decision, a.queued.ID, a.edits.GroupByService())
+		return decision.QueueRollout(a.buildRequest(), a.targets)
 	})
-	if err == nil && signalPolicy != nil {
-		a.start.Definition.UnmonitoredServices = a.hub.ListUnmonitoredServices(ctx, &signalPolicy.Policy, a.start.Definition.Services)
-	}
-	return recording, err
-}
-
-// unsealEdit gives a secret setting its real new value. Its old value is only a placeholder, which no host may get.
-func unsealEdit(view *ledger.View, setting *rollout.Setting) error {
-	if !setting.IsSecret {
-		if mix.IsSecretReference(setting.Old.Decode()) {
-			setting.Old = rollout.NewValue(spec.RedactedValue)
-		}
-		return nil
-	}
-	setting.Old = ""
-	if setting.Value == "" {
-		return nil
-	}
-	value, err := unsealValue(view, setting.Key, setting.Value.Decode())
-	setting.Value = rollout.NewValue(value)
-	return err
-}
-
-// listApprovalReasons fills in what the start needs approved. Unverified keys are known once all its verdicts pass.
-func (a *startAttempt) listApprovalReasons(view *ledger.View, recording *rollout.Recording) error {
-	a.start.ApprovalReasons, a.start.Drift = nil, map[string]string{}
-	if len(a.change.Accept) > 0 {
-		a.start.ApprovalReasons = []string{report.DescribeAcceptanceRisk(a.change.Accept[0])}
-	}
-	directory := a.newHostDirectory(view, recording)
-	for _, service := range a.start.Definition.Services {
-		var differences api.HostDifferences
-		directory.compareHosts(service, &differences)
-		if differences.DriftCount > 0 {
-			a.start.Drift[service] = differences.Drift[0].String()
-		}
-	}
-	policy, err := a.readPolicy(view)
-	var verdicts []verdict.Verdict
-	saved := view.GetVerdicts(a.start.Definition.ChangeDigest, a.start.Definition.Snapshot)
-	for _, required := range policy.required {
-		var decoded verdict.Verdict
-		if saved[required.Digest].Result != ledger.ResultPass {
-			return err
-		}
-		err = cmp.Or(err, json.Unmarshal(saved[required.Digest].Canonical, &decoded))
-		verdicts = append(verdicts, decoded)
-	}
-	unverified := verdict.Assess(verdicts).Unverified
-	// The policy may omit the rollback scenario, which then exercises no key for the others.
-	if rollback := saved[getRollbackScenario().Digest]; rollback.Result == ledger.ResultPass {
-		var decoded verdict.Verdict
-		if err = cmp.Or(err, json.Unmarshal(rollback.Canonical, &decoded)); decoded.Assessment != nil {
-			unverified = append(unverified, decoded.Assessment.Unverified...)
-		}
-	}
-	if len(unverified) > 0 {
-		first := unverified[0]
-		a.start.ApprovalReasons = append(a.start.ApprovalReasons, fmt.Sprintf("key %s of %s is unverified: %s", first.Key, first.Service, strings.TrimSuffix(first.Reason, ".")))
-	}
-	return err
-}
-
-func (l *leaderState) approveRehearsal(r *http.Request) (api.Approval, error) {
-	request, err := decodeBody[api.ApprovalRequest](r)
-	if err != nil {
-		return api.Approval{}, err
-	}
-	if strings.TrimSpace(request.Reason) == "" || len(request.Reason) > maxReasonBytes {
-		return api.Approval{}, api.Errorf(api.CodeInvalidInput, "reason must have 1 to %d bytes", maxReasonBytes)
-	}
-	a, err := l.newStartAttempt(r.Context(), api.RolloutRequest{Rehearsal: r.PathValue("id")})
-	if err != nil {
-		return api.Approval{}, err
-	}
-	recording, err := a.resolveStart(r.Context())
 	if err == nil {
-		err = l.readLedger(r.Context(), func(view *ledger.View) error { return a.listApprovalReasons(view, recording) })
+		a.logger.Info("rollout admitted", "rollout", a.queued.ID, "rehearsal", a.details.Rehearsal, "snapshot", a.details.Snapshot, "caller", a.queued.Actor)
 	}
-	if err != nil {
-		return api.Approval{}, err
-	}
-	driftedServices := slices.Sorted(maps.Keys(a.start.Drift))
-	for _, service := range driftedServices {
-		if request.DriftOnly != nil && !slices.Contains(request.DriftOnly, service) {
-			return api.Approval{}, api.Errorf(api.CodeGateRefused, "this would now also cover the drift of %s: %s", service, a.start.Drift[service])
+	return err
+}
+
+// buildRequest follows a successful checkAdmission.
+func (a *startAttempt) buildRequest() plan.Request {
+	request := a.queued
+	request.WaitsForLocks, request.Details = a.request.Queue, a.details.Encode()
+	for _, lock := range a.locks {
+		if a.request.Supersede {
+			request.Supersedes = append(request.Supersedes, lock.Rollout.ID)
 		}
 	}
-	approval := rollout.Approval{
-		Rehearsal: a.request.Rehearsal, Reason: request.Reason, ApprovedBy: getCaller(r).Name,
-		ExpiresAt: time.Now().Add(approvalLifetime).UTC(), DriftedServices: driftedServices,
-		UnmonitoredServices: a.start.Definition.UnmonitoredServices,
+	return request
+}
+
+// waitForStart returns the gate's refusal of a queued start. It withdraws one that a halt stops, unless that waits for locks anyway.
+func (l *leaderState) waitForStart(ctx context.Context, id string) error {
+	var haltRefusal error
+	record, err := l.waitForRollout(ctx, id, func(view *ledger.View, record *plan.Rollout) bool {
+		haltRefusal = checkNotHalted(view, record)
+		return record.Status != plan.StatusQueued || record.WaitsForLocks || haltRefusal != nil
+	})
+	if err != nil || record.Status != plan.StatusRefused && (record.Status != plan.StatusQueued || record.WaitsForLocks) {
+		return err
 	}
-	err = l.callLedger(r.Context(), func(ctx context.Context) (err error) {
-		approval, err = l.ledger.ApproveChange(ctx, getRequestID(r), a.start.ApprovalKey, approval)
+	if record.Status == plan.StatusRefused {
+		return api.Errorf(api.CodeGateRefused, "%s", record.Refusal)
+	}
+	err = l.commitDecision(ctx, "", func(_ *ledger.View, _ *records.Mirror, decision *plan.Decision) error {
+		decision.RefuseStart(id, haltRefusal.Error())
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return l.waitForStart(ctx, id)
+}
+
+// rehearseStart answers the gate's rehearsal of a queued start: it repeats the admission on the config of this moment.
+// The rehearsed change is the submitter's own, so a start needs no further verdict if nothing has changed since its request.
+func (l *leaderState) rehearseStart(ctx context.Context, rolloutID string) gate.Result {
+	a, err := l.resumeStartAttempt(ctx, rolloutID)
+	if err == nil {
+		err = a.passGate(ctx)
+	}
+	if err == nil {
+		return gate.Result{Evidence: []plan.Rehearsed{{Change: a.details.ChangeDigest, Snapshot: a.details.Snapshot}}, Start: a.buildStart()}
+	}
+	if isGateRefusal(err) {
+		return gate.Result{Failure: err.Error()}
+	}
+	if ctx.Err() == nil {
+		l.logger.Warn("cannot rehearse the start of a rollout", "rollout", rolloutID, "error", err)
+	}
+	return gate.Result{}
+}
+
+func (l *leaderState) resumeStartAttempt(ctx context.Context, rolloutID string) (*startAttempt, error) {
+	var record *plan.Rollout
+	err := l.readLedger(ctx, func(view *ledger.View) (err error) {
+		record, err = records.ReadRollout(view, rolloutID)
 		return err
 	})
-	return api.Approval(approval), err
+	if err != nil {
+		return nil, err
+	}
+	details := records.DecodeDetails(record)
+	a, err := l.newStartAttempt(ctx, api.RolloutRequest{Rehearsal: details.Rehearsal, Supersede: len(record.Supersedes) > 0, SupersedeOnly: record.Supersedes})
+	if err == nil {
+		a.queued.ID, a.queued.Actor, a.details.IsProposer, a.admitted = record.ID, record.Actor, details.IsProposer, record
+	}
+	return a, err
+}
+
+// buildStart returns the request, the targets and the edits as they are on the config of the start.
+func (a *startAttempt) buildStart() *plan.Start {
+	return &plan.Start{Request: a.buildRequest(), Targets: a.targets, Attachments: records.EncodeEdits(a.queued.ID, a.edits.GroupByService())}
 }

@@ -1,0 +1,191 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/push/document"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/rehearsal/report"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+const (
+	approvalLifetime = 24 * time.Hour
+	maxReasonBytes   = 2000
+)
+
+// listApprovalReasons fills in what the start needs approved, and the valid approval. Unverified keys are known once all its verdicts pass.
+func (a *startAttempt) listApprovalReasons(reader *document.Reader) error {
+	a.approvalReasons, a.drift, a.queued.ApprovedDrift, a.details.Approval = nil, map[string]string{}, nil, nil
+	if approval, found := reader.View.GetApproval(a.details.ApprovalKey); found && !time.Now().After(approval.ExpiresAt) {
+		a.details.Approval = &approval
+	}
+	if len(a.change.Accept) > 0 {
+		a.approvalReasons = []string{report.DescribeAcceptanceRisk(a.change.Accept[0])}
+	}
+	for _, service := range a.listServices() {
+		var differences api.HostDifferences
+		if reader.AddDrift(service, &differences); differences.DriftCount > 0 {
+			a.drift[service] = differences.Drift[0].String()
+		}
+		// The admission refuses this drift unless it is approved, or is on hosts that have left the fleet.
+		if len(reader.Mirror.State.ListDrift(service)) > 0 {
+			a.queued.ApprovedDrift = append(a.queued.ApprovedDrift, service)
+		}
+	}
+	policy, err := a.readPolicy(reader.View)
+	if err != nil {
+		return err
+	}
+	_, unverified, err := a.readEvidence(reader.View, policy.required)
+	if len(unverified) > 0 && a.hasPassed(reader.View, policy.required) {
+		first := unverified[0]
+		a.approvalReasons = append(a.approvalReasons, fmt.Sprintf("key %s of %s is unverified: %s", first.Key, first.Service, strings.TrimSuffix(first.Reason, ".")))
+	}
+	a.details.IsVerified = len(a.approvalReasons) == 0
+	return err
+}
+
+// checkApproval refuses unless the approval covers drift, the services without signals, and every other reason.
+func (a *startAttempt) checkApproval(view *ledger.View, drift map[string]string) error {
+	approval, command := cmp.Or(a.details.Approval, &rollout.Approval{}), "`twin approve "+a.details.Rehearsal+" --reason TEXT`"
+	for _, service := range slices.Sorted(maps.Keys(drift)) {
+		if !slices.Contains(approval.DriftedServices, service) {
+			return api.Errorf(api.CodeGateRefused, "service %s has drift: %s; an operator can keep it with `twin config adopt %[1]s`, or allow a push over it with %[3]s",
+				service, drift[service], command)
+		}
+	}
+	for _, service := range a.details.UnmonitoredServices {
+		if !slices.Contains(approval.UnmonitoredServices, service) {
+			return api.Errorf(api.CodeGateRefused, "no host of service %s has a series of the policy's signals, so its stages would miss failed requests; "+
+				"add it to signals.exempt_services, or the start needs an operator's approval: %s", service, command)
+		}
+	}
+	reasons := slices.Clone(a.approvalReasons)
+	recording, _ := view.GetLatestRecording()
+	if age, maxAge := time.Since(recording.RecordingEnd), view.GetPolicyRules().MaxSnapshotAge; age > maxAge.Standard() {
+		reasons = append(reasons, fmt.Sprintf("the recording of snapshot %.12s is stale: it ended %v ago, and max_snapshot_age is %v, so store a new snapshot if you can",
+			recording.ID, age.Round(time.Second), maxAge))
+	}
+	if a.details.Approval != nil || len(reasons) == 0 {
+		return nil
+	}
+	if expired, found := view.GetApproval(a.details.ApprovalKey); found {
+		reasons = append(reasons, "the approval by "+expired.ApprovedBy+" has expired")
+	}
+	return api.Errorf(api.CodeGateRefused, "%s; the start needs an operator's approval: %s", strings.Join(reasons, "; "), command)
+}
+
+// listApprovalScope returns every harm, unverified key, drift and lack of evidence that an approval would allow.
+// The lines hold no elapsed time, because Admission.State is their digest.
+func (a *startAttempt) listApprovalScope(reader *document.Reader) (lines []string, err error) {
+	policy, err := a.readPolicy(reader.View)
+	if err != nil {
+		return nil, err
+	}
+	verdicts, unverified, err := a.readEvidence(reader.View, policy.required)
+	addLines := func(prefix string, texts ...string) {
+		for _, text := range texts {
+			lines = append(lines, prefix+text)
+		}
+	}
+	addLines("Harm to ", report.ListAcceptances(a.change.Accept, verdicts)...)
+	addLines("An unverified key of ", report.ListUnverified(unverified)...)
+	addLines("Stages without request signals of ", a.details.UnmonitoredServices...)
+	for _, service := range slices.Sorted(maps.Keys(a.drift)) {
+		var differences api.HostDifferences
+		reader.AddDrift(service, &differences)
+		prefix := fmt.Sprintf("A push over the drift of %s: ", service)
+		for _, host := range differences.Drift {
+			addLines(prefix, host.String())
+		}
+		if omittedCount := differences.DriftCount - len(differences.Drift); omittedCount > 0 {
+			addLines(prefix, fmt.Sprintf("%d further hosts", omittedCount))
+		}
+	}
+	if latest, _ := reader.View.GetLatestRecording(); time.Since(latest.RecordingEnd) > policy.MaxSnapshotAge.Standard() {
+		lines = append(lines, fmt.Sprintf("A start although the recording is stale: it ended at %s, and max_snapshot_age is %v",
+			latest.RecordingEnd.Format(time.RFC3339), policy.MaxSnapshotAge))
+	}
+	return lines, err
+}
+
+// hasPassed reports whether the change has a passing verdict of each required scenario on the snapshot of the start.
+func (a *startAttempt) hasPassed(view *ledger.View, required scenarioSet) bool {
+	saved := view.GetVerdicts(a.details.ChangeDigest, a.details.Snapshot)
+	return !slices.ContainsFunc(required, func(scenario encodedScenario) bool { return saved[scenario.Digest].Result != ledger.ResultPass })
+}
+
+// readEvidence returns the change's verdicts for the required scenarios, and the unverified keys of those and of the rollback scenario.
+// They are those on the snapshot of the start if it has passed there, and otherwise those of the rehearsal.
+func (a *startAttempt) readEvidence(view *ledger.View, required scenarioSet) (verdicts []verdict.Verdict, unverified []verdict.UnverifiedKey, err error) {
+	snapshotID := a.rehearsedSnapshotID
+	if a.hasPassed(view, required) {
+		snapshotID = a.details.Snapshot
+	}
+	saved := view.GetVerdicts(a.details.ChangeDigest, snapshotID)
+	decodeVerdict := func(digest string) (decoded verdict.Verdict) {
+		if stored, found := saved[digest]; found {
+			err = cmp.Or(err, json.Unmarshal(stored.Canonical, &decoded))
+		}
+		return decoded
+	}
+	for index := range required {
+		verdicts = append(verdicts, decodeVerdict(required[index].Digest))
+	}
+	unverified = verdict.Assess(verdicts).Unverified
+	// The policy may omit the rollback scenario, which then exercises no key for the others.
+	if part := decodeVerdict(getRollbackScenario().Digest).Assessment; part != nil {
+		for _, key := range part.Unverified {
+			if !slices.Contains(unverified, key) {
+				unverified = append(unverified, key)
+			}
+		}
+	}
+	return verdicts, unverified, err
+}
+
+func (l *leaderState) approveRehearsal(r *http.Request) (api.Approval, error) {
+	request, err := decodeBody[api.ApprovalRequest](r)
+	if err != nil {
+		return api.Approval{}, err
+	}
+	if strings.TrimSpace(request.Reason) == "" || len(request.Reason) > maxReasonBytes {
+		return api.Approval{}, api.Errorf(api.CodeInvalidInput, "reason must have 1 to %d bytes", maxReasonBytes)
+	}
+	a, err := l.newStartAttempt(r.Context(), api.RolloutRequest{Rehearsal: r.PathValue("id")})
+	if err == nil {
+		err = a.resolveStart(r.Context())
+	}
+	if err == nil {
+		err = l.readDocuments(r.Context(), a.listApprovalReasons)
+	}
+	if err != nil {
+		return api.Approval{}, err
+	}
+	driftedServices := slices.Sorted(maps.Keys(a.drift))
+	for _, service := range driftedServices {
+		if request.DriftOnly != nil && !slices.Contains(request.DriftOnly, service) {
+			return api.Approval{}, api.Errorf(api.CodeGateRefused, "this would now also cover the drift of %s: %s", service, a.drift[service])
+		}
+	}
+	approval := rollout.Approval{
+		Rehearsal: a.request.Rehearsal, Reason: request.Reason, ApprovedBy: getCaller(r).Name,
+		ExpiresAt: time.Now().Add(approvalLifetime).UTC(), DriftedServices: driftedServices, UnmonitoredServices: a.details.UnmonitoredServices,
+	}
+	err = l.callLedger(r.Context(), func(ctx context.Context) (err error) {
+		approval, err = l.ledger.ApproveChange(ctx, getRequestID(r), a.details.ApprovalKey, approval)
+		return err
+	})
+	return api.Approval(approval), err
+}

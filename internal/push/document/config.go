@@ -1,0 +1,118 @@
+package document
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/revision"
+	"github.com/kobaltline/twin/internal/push/rollout"
+)
+
+// describeValue returns a value as the API shows it: nil if the key is absent, and never a secret.
+func (r *Reader) describeValue(service string, path revision.Path, value revision.Value) *spec.Value {
+	switch {
+	case value == "":
+		return nil
+	case r.Recording.ID == "" || r.Mirror.State.IsSecret(service, path):
+		return new(spec.RedactedValue)
+	}
+	return new(r.Recording.Config.RedactValue(string(path), value.Decode()))
+}
+
+// groupByHost returns the differences of the import and of the hosts that are in the fleet, by the host's name.
+func (r *Reader) groupByHost(service string, differences []plan.Difference, isDrift bool) map[string]*api.HostDifference {
+	byHost := map[string]*api.HostDifference{}
+	for _, difference := range differences {
+		if difference.Host != "" && !r.isInFleet(difference.Host) {
+			continue
+		}
+		if byHost[difference.Host] == nil {
+			byHost[difference.Host] = &api.HostDifference{Host: cmp.Or(difference.Host, snapshot.ImportedFileName), Service: service, IsImported: difference.Host == ""}
+		}
+		entry := api.KeyDifference{Key: string(difference.Path), Desired: r.describeValue(service, difference.Path, difference.To)}
+		if isDrift {
+			entry.Held = r.describeValue(service, difference.Path, difference.From)
+		}
+		byHost[difference.Host].Keys = append(byHost[difference.Host].Keys, entry)
+	}
+	return byHost
+}
+
+// AddDrift adds the drift of the import and the hosts of service to differences.
+func (r *Reader) AddDrift(service string, differences *api.HostDifferences) {
+	drifted := r.groupByHost(service, r.Mirror.State.ListDrift(service), true)
+	for _, name := range slices.Sorted(maps.Keys(drifted)) {
+		if host := r.Mirror.State.GetHost(name); host != nil {
+			drifted[name].Error = host.Error
+		} else {
+			differences.ImportedDriftCount++
+		}
+		differences.DriftCount++
+		differences.Drift = append(differences.Drift, *drifted[name])[:min(differences.DriftCount, maxNamedHostCount)]
+	}
+}
+
+// CompareHosts is AddDrift that also adds the hosts that are behind, or cannot read or write their files.
+func (r *Reader) CompareHosts(service string, differences *api.HostDifferences) {
+	r.AddDrift(service, differences)
+	behind := r.groupByHost(service, r.Mirror.State.ListBehind(service), false)
+	for _, host := range r.Mirror.State.ListHosts(service) {
+		if behind[host.Name] == nil && (host.Error == "" || !r.isInFleet(host.Name)) {
+			continue
+		}
+		difference := *cmp.Or(behind[host.Name], &api.HostDifference{Host: host.Name, Service: service})
+		if difference.Error = host.Error; r.Mirror.State.IsExcluded(host.Name) {
+			difference.Error = rollout.ExclusionError
+		}
+		differences.BehindCount++
+		differences.Behind = append(differences.Behind, difference)[:min(differences.BehindCount, maxNamedHostCount)]
+	}
+}
+
+// ListOverrides returns the desired values of a service that only one zone or only some hosts have, or that the model cannot read.
+func (r *Reader) ListOverrides(service string) (overrides []api.ConfigOverride) {
+	type identity struct {
+		revision.Leaf
+		zone, rollout string
+		hasHosts      bool
+	}
+	indexes := map[identity]int{}
+	addOverride := func(leaf revision.Leaf, rolloutID, zone, host string) {
+		key := identity{leaf, zone, rolloutID, host != ""}
+		if _, isListed := indexes[key]; !isListed {
+			indexes[key], overrides = len(overrides), append(overrides, api.ConfigOverride{
+				Service: service, Key: string(leaf.Path), Value: r.describeValue(service, leaf.Path, leaf.Value), Zone: zone, Rollout: rolloutID,
+			})
+		}
+		if host != "" {
+			overrides[indexes[key]].Hosts = append(overrides[indexes[key]].Hosts, host)
+		}
+	}
+	addChanges := func(parent, config revision.Config, zone, host string) {
+		for _, change := range parent.ListValues().ListChanges(config.ListValues()) {
+			addOverride(revision.Leaf{Path: change.Path, Value: change.To}, config.FindSource(change.Path).Rollout, zone, host)
+		}
+	}
+	committed := r.Mirror.State.GetService(service).Committed
+	for _, setting := range committed.SelectConfig(revision.Scope{}) {
+		if key := string(setting.Path); spec.IsBuiltInKey(key) && setting.Value != "" && !r.Recording.Config.AcceptsValue(key, setting.Value.Decode()) {
+			addOverride(setting.Leaf, setting.Source.Rollout, "", "")
+		}
+	}
+	for _, scope := range committed.ListScopes() {
+		if scope.Zone != "" && scope.Host == "" {
+			addChanges(committed.SelectConfig(revision.Scope{}), committed.SelectConfig(scope), scope.Zone, "")
+		}
+	}
+	for _, host := range r.Mirror.State.ListHosts(service) {
+		if r.isInFleet(host.Name) {
+			addChanges(committed.SelectConfig(revision.Scope{Zone: host.Zone}), r.Mirror.State.GetDesired(host.Name), "", host.Name)
+		}
+	}
+	return overrides
+}

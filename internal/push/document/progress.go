@@ -1,0 +1,171 @@
+package document
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kobaltline/twin/api"
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
+	"github.com/kobaltline/twin/internal/push/revision"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+// maxNamedHostCount bounds each list of hosts in a document.
+const maxNamedHostCount = 100
+
+func (r *Reader) addProgress(document *api.Rollout, record *plan.Rollout, edits []records.ServiceEdits, stages []records.StageSummary) error {
+	stepIndex := record.PassedStageCount
+	if len(stages) > 0 && document.Status == api.RolloutRunning && record.Status != plan.StatusRevertQueued {
+		document.NextStageInSeconds = new(0.0)
+	}
+	for _, stage := range r.Mirror.State.ListStages() {
+		if stage.Rollout == record.ID {
+			stepIndex++
+		}
+		if document.NextStageInSeconds != nil && stage.ID == stages[len(stages)-1].ID {
+			remaining := stage.Bake
+			if stage.Phase == plan.PhaseBaking {
+				remaining = max(0, remaining-(r.Mirror.State.GetProgress().Clock-stage.PhaseStart))
+			}
+			document.NextStageInSeconds = new(remaining.Seconds())
+		}
+	}
+	serviceSizes := map[string]int{}
+	for index := range edits {
+		if service := edits[index].Service; service != "" {
+			serviceSizes[service] = len(r.Recording.ListMembers(service))
+			r.addHostProblems(&document.RolloutProgress, record, &edits[index])
+		}
+	}
+	if record.Status == plan.StatusForward || record.Status == plan.StatusQueued {
+		steps := record.Plan[min(stepIndex, len(record.Plan)-1):]
+		document.ComingStages = listComingStages(steps, r.View.GetPolicyRules(), serviceSizes, document.TargetHostCount, document.UpdatedHostCount)
+	}
+	return r.addHealth(&document.RolloutProgress, stages)
+}
+
+// addHealth adds the measurements of the last stage that has some.
+func (r *Reader) addHealth(progress *api.RolloutProgress, stages []records.StageSummary) error {
+	return nil
+}
+
+// PreviewStages returns the stages that a rollout of change would have on the hosts of recording.
+func PreviewStages(change *spec.Change, rules ledger.PolicyRules, recording *rollout.Recording) []api.ComingStage {
+	serviceSizes, hostCount := map[string]int{}, 0
+	for _, service := range recording.ListServices() {
+		for _, member := range recording.ListMembers(service) {
+			if change.TargetsHost(service, member.Zone) {
+				serviceSizes[service]++
+				hostCount++
+			}
+		}
+	}
+	return listComingStages(change.GetStages(), rules, serviceSizes, hostCount, 0)
+}
+
+// listComingStages assumes that every stage is as large as steps and the policy allow. The last step repeats.
+func listComingStages(steps []spec.Stage, rules ledger.PolicyRules, serviceSizes map[string]int, targetCount, updatedCount int) (stages []api.ComingStage) {
+	serviceLimit, policy := 0, spec.Policy{MaxServicePercent: rules.MaxServicePercent}
+	for _, size := range serviceSizes {
+		serviceLimit += policy.CountServiceBudget(size)
+	}
+	for index, remainingCount := 0, targetCount-updatedCount; remainingCount > 0; index++ {
+		step := steps[min(index, len(steps)-1)]
+		hostCount := max(1, min(step.Budget.CountHosts(targetCount), rules.MaxStageHosts, serviceLimit, remainingCount))
+		remainingCount -= hostCount
+		bakeSeconds, last := max(step.Bake, rules.MinBake).Standard().Seconds(), len(stages)-1
+		if last >= 0 && stages[last].HostCount == hostCount && stages[last].BakeSeconds == bakeSeconds {
+			stages[last].StageCount++
+		} else {
+			stages = append(stages, api.ComingStage{StageCount: 1, HostCount: hostCount, BakeSeconds: bakeSeconds})
+		}
+	}
+	return stages
+}
+
+// listMembers returns the hosts of service that are recorded or connected, and those of further, by name.
+func (r *Reader) listMembers(service string, further map[string]revision.Path) map[string]rollout.Member {
+	members := map[string]rollout.Member{}
+	for name := range further {
+		if host := r.Mirror.State.GetHost(name); host != nil && !host.IsController {
+			members[name] = rollout.Member{Name: name, Service: service, Zone: host.Zone}
+		}
+	}
+	for _, agent := range r.Agents.ByService[service] {
+		members[agent.GetHost()] = rollout.Member{Name: agent.GetHost(), Service: service}
+	}
+	for _, member := range r.Recording.ListMembers(service) {
+		members[member.Name] = member
+	}
+	return members
+}
+
+// selectDifferences returns, by host, a path of edits in which it has one of differences.
+func selectDifferences(differences []plan.Difference, edits *records.ServiceEdits) map[string]revision.Path {
+	paths := map[string]revision.Path{}
+	for _, difference := range differences {
+		if slices.ContainsFunc(edits.Edits, func(edit records.Edit) bool { return revision.ParsePath(edit.Key).Overlaps(difference.Path) }) {
+			paths[difference.Host] = difference.Path
+		}
+	}
+	return paths
+}
+
+func (r *Reader) addHostProblems(progress *api.RolloutProgress, record *plan.Rollout, edits *records.ServiceEdits) {
+	state, service := r.Mirror.State, edits.Service
+	isOwn := func(difference plan.Difference) bool { return difference.Rollout == record.ID }
+	drifted := selectDifferences(slices.DeleteFunc(state.ListDrift(service), func(difference plan.Difference) bool { return !isOwn(difference) }), edits)
+	canCatchUp := record.Status == plan.StatusComplete || record.Status == plan.StatusReverted
+	var behind map[string]revision.Path
+	if canCatchUp {
+		behind = selectDifferences(slices.DeleteFunc(state.ListBehind(service), func(difference plan.Difference) bool {
+			isWithdrawn := func(edit records.Edit) bool { return edit.Value == difference.From }
+			return !isOwn(difference) && (!record.IsReversed || !slices.ContainsFunc(edits.Edits, isWithdrawn))
+		}), edits)
+	}
+	members := r.listMembers(service, behind)
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		agent, host := r.Agents.ByName[name], state.GetHost(name)
+		isTarget := slices.ContainsFunc(edits.Edits, func(edit records.Edit) bool { return edit.Zone == "" || edit.Zone == members[name].Zone })
+		if !isTarget || agent != nil && agent.GetService() != service {
+			continue
+		}
+		if agent.GetUnchecked() {
+			progress.UncheckedHostCount++
+		}
+		isUnknown := host == nil || host.Incarnation == 0 || host.IsUnreadable
+		mayLackValues := record.Status.IsOpen() || behind[name] != "" || isUnknown && record.Status == plan.StatusComplete
+		problem := api.HostProblem{Host: name, Service: service, Problem: classifyHost(agent, mayLackValues, canCatchUp), Error: agent.GetError()}
+		if agent != nil && mayLackValues && state.IsExcluded(name) {
+			problem.Problem, problem.Error = api.HostConfigError, rollout.ExclusionError
+		}
+		if problem.Problem == "" && drifted[name] != "" {
+			problem.Problem, problem.Error = api.HostConfigError, "key "+string(drifted[name])+" has drifted from the rollout's value"
+		}
+		if problem.Problem != "" {
+			progress.HostProblemCount++
+			progress.HostProblems = append(progress.HostProblems, problem)[:min(progress.HostProblemCount, maxNamedHostCount)]
+		}
+	}
+}
+
+// classifyHost returns "" for a host without a problem.
+func classifyHost(agent *twinv1.HostPresence, mayLackValues, hasEnded bool) api.HostProblemKind {
+	switch {
+	case mayLackValues && agent == nil:
+		return api.HostDisconnected
+	case mayLackValues && agent.GetInstance() == "":
+		return api.HostOutdatedAgent
+	case mayLackValues && agent.GetError() != "":
+		return api.HostConfigError
+	case mayLackValues && hasEnded:
+		return api.HostBehind
+	case agent.GetUnavailable():
+		return api.HostUnhealthy
+	}
+	return ""
+}

@@ -1,0 +1,235 @@
+// Package document builds the API's documents of rollouts and of the hosts' config from the records of the live push.
+package document
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+// Reader builds documents within one read of a records.Store.
+type Reader struct {
+	View   *ledger.View
+	Mirror *records.Mirror
+	// Recording is the newest one, and Agents holds those that are connected to this server, with those of controllers in Controllers.
+	Recording   *rollout.Recording
+	Agents      *rollout.Agents
+	Controllers *rollout.Membership
+
+	// catchUps is nil until it is needed.
+	catchUps map[string]*plan.CatchUp
+}
+
+// ComputeState returns a short digest of values, for the State of a document.
+func ComputeState(values ...any) string {
+	encoded, _ := json.Marshal(values) // Plain data always encodes.
+	return fmt.Sprintf("%.8x", sha256.Sum256(encoded))
+}
+
+// ConvertHalt returns the document of a committed halt.
+func ConvertHalt(record rollout.HaltRecord) api.Halt {
+	return api.Halt{
+		HaltRequest: api.HaltRequest{ID: record.ID, Rollout: record.Rollout, All: record.Rollout == ""},
+		Committed:   true, Cleared: record.IsCleared, Overridden: len(record.RevertedRollouts) > 0,
+		CreatedBy: record.CreatedBy, CreatedAt: record.CreatedAt,
+	}
+}
+
+// ListStoppingHalts returns the halts that stop a rollout in its current direction.
+func ListStoppingHalts(view *ledger.View, stopped *plan.Rollout) []rollout.HaltRecord {
+	return slices.DeleteFunc(view.ListHalts(), func(halt rollout.HaltRecord) bool {
+		return halt.Rollout != "" && halt.Rollout != stopped.ID || stopped.IsReversed && slices.Contains(halt.RevertedRollouts, stopped.ID)
+	})
+}
+
+// isInFleet reports whether the host has a connected agent, or is in the newest recording.
+func (r *Reader) isInFleet(host string) bool {
+	return r.Agents.ByName[host] != nil || r.Controllers.HasMember(host) || r.Recording.HasMember(host)
+}
+
+func (r *Reader) getCatchUp(rolloutID string) *plan.CatchUp {
+	if r.catchUps == nil {
+		r.catchUps = r.Mirror.State.ListCatchUps(r.isInFleet)
+	}
+	return cmp.Or(r.catchUps[rolloutID], &plan.CatchUp{})
+}
+
+// SummarizeRollout returns the document of a rollout without its stages.
+func (r *Reader) SummarizeRollout(record *plan.Rollout) (api.RolloutSummary, error) {
+	stages, err := records.ListStageSummaries(r.View, record.ID)
+	return r.summarizeRollout(record, stages), err
+}
+
+func (r *Reader) summarizeRollout(record *plan.Rollout, stages []records.StageSummary) api.RolloutSummary {
+	details, catchUp := records.DecodeDetails(record), r.getCatchUp(record.ID)
+	counts := r.countHosts(record, details.TargetHostCount, stages)
+	summary := api.RolloutSummary{
+		ID: record.ID, Status: convertStatus(record.Status), Direction: api.GetDirection(record.IsReversed || record.Status == plan.StatusRevertQueued),
+		Reason: record.Reason, WaitingFor: r.describeWait(record), Rehearsal: details.Rehearsal, Change: details.ChangeDigest, ChangeName: details.ChangeName,
+		Snapshot: cmp.Or(record.Snapshot, details.Snapshot), StartedBy: record.Actor, StartedAt: record.StartedAt, StageCount: len(stages),
+		TargetHostCount: max(details.TargetHostCount, counts.Updated), UpdatedHostCount: counts.Updated, UnhealthyHostCount: counts.Unhealthy,
+		Halts: []api.Halt{},
+	}
+	var haltIDs []string
+	for _, halt := range ListStoppingHalts(r.View, record) {
+		summary.Halts, haltIDs = append(summary.Halts, ConvertHalt(halt)), append(haltIDs, halt.ID)
+	}
+	if !record.Status.IsOpen() {
+		summary.EndedAt, summary.IsCatchingUp = record.EndedAt, catchUp.IsStaged || catchUp.IsPending || len(catchUp.FailedHosts) > 0
+	} else if len(haltIDs) > 0 {
+		summary.Status = api.RolloutHalted
+	}
+	failedStageCount := 0
+	if len(catchUp.FailedHosts) > 0 {
+		failedStageCount = len(stages)
+	}
+	summary.State, summary.Phase = ComputeState(record.Status, record.IsReversed, haltIDs, failedStageCount), selectPhase(&summary, record, catchUp)
+	return summary
+}
+
+func convertStatus(status plan.Status) api.RolloutStatus {
+	switch {
+	case status.IsOpen():
+		return api.RolloutRunning
+	case status == plan.StatusRefused:
+		return api.RolloutAborted
+	}
+	return api.RolloutStatus(status)
+}
+
+// countHosts adds the confirmations of a complete rollout's catch-ups to the counts of its end.
+func (r *Reader) countHosts(record *plan.Rollout, targetHostCount int, stages []records.StageSummary) plan.HostCounts {
+	if open, _ := r.Mirror.State.GetRollout(record.ID); open != nil && open.Status != plan.StatusRevertQueued {
+		return r.Mirror.State.CountHosts(record.ID)
+	}
+	counts := record.EndCounts
+	for index, stage := range stages {
+		if stage.IsCatchUp && stage.ID != "" && !record.IsReversed && counts.Updated < targetHostCount {
+			counts.Updated = min(targetHostCount, counts.Updated+r.Mirror.CountConfirmed(record.ID, &stages[index]))
+		}
+	}
+	counts.Unhealthy = max(counts.Unhealthy, len(r.getCatchUp(record.ID).FailedHosts))
+	return counts
+}
+
+func (r *Reader) describeWait(record *plan.Rollout) string {
+	_, targets := r.Mirror.State.GetRollout(record.ID)
+	if failed := r.getCatchUp(record.ID).FailedHosts; len(failed) > 0 && !record.Status.IsOpen() {
+		return fmt.Sprintf("the recovery of %s, which failed the catch-up, or `twin rollout resume %s`", cmp.Or(failed[0], "the hosts"), record.ID)
+	}
+	switch record.Status {
+	case plan.StatusQueued:
+		if owner := r.Mirror.State.FindLockOwner(record, targets); owner != nil {
+			return "the end of rollout " + owner.ID + ", which owns one of its keys"
+		}
+		return "the rehearsal of its start"
+	case plan.StatusRevertQueued:
+		return "the rehearsal of its revert"
+	case plan.StatusForward, plan.StatusReversing:
+		return record.WaitingFor
+	}
+	return ""
+}
+
+func selectPhase(summary *api.RolloutSummary, record *plan.Rollout, catchUp *plan.CatchUp) api.Phase {
+	selectByState := func(halted, waiting, advancing api.Phase) api.Phase {
+		switch {
+		case len(summary.Halts) > 0:
+			return halted
+		case summary.WaitingFor != "":
+			return waiting
+		}
+		return advancing
+	}
+	hasOwnHalt := slices.ContainsFunc(summary.Halts, func(halt api.Halt) bool { return !halt.All })
+	switch {
+	case record.Status == plan.StatusQueued:
+		return selectByState(api.Phase(api.RolloutHalted), api.PhaseQueued, api.PhaseQueued)
+	case record.Status == plan.StatusForward:
+		return selectByState(api.Phase(api.RolloutHalted), api.PhaseWaiting, api.Phase(api.RolloutRunning))
+	case record.Status.IsOpen():
+		return selectByState(api.PhaseRollbackHalted, api.PhaseRollbackWaiting, api.PhaseRollingBack)
+	case record.Status == plan.StatusRefused:
+		return api.PhaseRefused
+	case len(catchUp.FailedHosts) > 0:
+		return api.PhaseCatchUpFailed
+	case summary.IsCatchingUp || hasOwnHalt:
+		return selectByState(api.PhaseCatchUpHalted, api.PhaseCatchUpWaiting, api.PhaseCatchingUp)
+	case catchUp.IsBehind:
+		return selectByState(api.PhaseCatchUpHalted, api.PhaseCatchUpWaiting, api.PhaseCatchUpWaiting)
+	}
+	return api.Phase(summary.Status)
+}
+
+// DescribeRollout returns the document of a rollout. Its Edits are the caller's to describe.
+func (r *Reader) DescribeRollout(record *plan.Rollout, edits []records.ServiceEdits, includeHosts bool) (api.Rollout, error) {
+	stages, err := records.ListStageSummaries(r.View, record.ID)
+	if err != nil {
+		return api.Rollout{}, err
+	}
+	document := api.Rollout{
+		RolloutSummary: r.summarizeRollout(record, stages), Stages: []api.RolloutStage{}, Approval: (*api.Approval)(records.DecodeDetails(record).Approval),
+	}
+	for index := range stages {
+		stage := &stages[index]
+		entry := api.RolloutStage{
+			Index: index, Direction: api.GetDirection(stage.IsReverse), Budget: stage.Budget, HostCount: stage.HostCount,
+			ConfirmedCount: r.Mirror.CountConfirmed(record.ID, stage), BakeSeconds: stage.Bake.Seconds(), StartedAt: stage.StartedAt,
+			CatchUp: stage.IsCatchUp, ReleasedAt: stage.ClosedAt,
+		}
+		if len(stage.Snapshots) > 0 {
+			entry.Snapshot = stage.Snapshots[0]
+		}
+		if includeHosts {
+			hosts, hostsError := records.ListStageHosts(r.View, record.ID, index, stage)
+			entry.Hosts, err = hosts, cmp.Or(err, hostsError)
+		}
+		document.Stages = append(document.Stages, entry)
+	}
+	err = cmp.Or(err, r.addProgress(&document, record, edits, stages))
+	if document.Phase == api.Phase(document.Status) && hasHostsToCatchUp(&document) {
+		if document.Phase = api.PhaseCatchUpWaiting; len(document.Halts) > 0 {
+			document.Phase = api.PhaseCatchUpHalted
+		}
+	}
+	document.NextStep = describeNextStep(&document)
+	return document, err
+}
+
+func hasHostsToCatchUp(document *api.Rollout) bool {
+	canCatchUp := document.Status == api.RolloutComplete || document.Status == api.RolloutReverted
+	return canCatchUp && (document.HostProblemCount > len(document.HostProblems) ||
+		slices.ContainsFunc(document.HostProblems, func(host api.HostProblem) bool { return host.Problem != api.HostUnhealthy }))
+}
+
+// describeNextStep says when hosts change next. document lacks only NextStep.
+func describeNextStep(document *api.Rollout) string {
+	isActive := !document.Status.IsFinal() || document.IsCatchingUp
+	switch seconds := document.NextStageInSeconds; {
+	case document.Phase == api.PhaseCatchUpFailed:
+		return "after a resume, or the hosts' recovery"
+	case document.Phase == api.PhaseCatchUpHalted || len(document.Halts) > 0 && isActive:
+		return "after a resume"
+	case !isActive && document.Phase == api.PhaseCatchUpWaiting:
+		return "hosts catch up when they can"
+	case !isActive:
+		return "none"
+	case seconds != nil && *seconds > 0:
+		return fmt.Sprintf("in %v", time.Duration(math.Ceil(*seconds))*time.Second)
+	case document.WaitingFor != "":
+		return "waiting"
+	case document.IsCatchingUp:
+		return "hosts are catching up"
+	}
+	return "due"
+}
