@@ -13,6 +13,9 @@ type RolloutRequest struct {
 	DryRun bool `json:"dry_run,omitempty"`
 	// Supersede aborts the unfinished rollouts of the same keys.
 	Supersede bool `json:"supersede,omitempty"`
+	// Queue waits in order for the end of the unfinished rollouts of the same keys. The response does not wait for the start,
+	// and has PhaseQueued until then.
+	Queue bool `json:"queue,omitempty"`
 	// SupersedeOnly, if not empty, makes the gate refuse a start that would abort any other rollout.
 	SupersedeOnly []string `json:"supersede_only,omitempty"`
 }
@@ -37,6 +40,10 @@ type Phase string
 
 // The phases besides the values of RolloutStatus.
 const (
+	// PhaseQueued has the status RolloutRunning, and PhaseRefused, which follows it if the gate refuses the start, RolloutAborted.
+	PhaseQueued Phase = "queued"
+	PhaseRefused Phase = "refused"
+
 	PhaseWaiting         Phase = "waiting"
 	PhaseRollingBack     Phase = "rolling back"
 	PhaseRollbackWaiting Phase = "rollback waiting"
@@ -73,7 +80,7 @@ type RolloutSummary struct {
 	Phase Phase `json:"phase,omitempty"`
 	// State changes with the outcome, the direction, the halts and each failure of a catch-up. See ExpectedStateParameter.
 	State string `json:"state,omitempty"`
-	// Reason says why the rollout was reversed or aborted.
+	// Reason says why the rollout was reversed, aborted or refused.
 	Reason string `json:"reason,omitempty"`
 	// WaitingFor says what keeps the next stage from starting, other than a bake or a halt.
 	WaitingFor string `json:"waiting_for,omitempty"`

@@ -34,6 +34,10 @@ const configAdoptHelp = `Make the drifted values of a service's hosts their desi
 hosts hold becomes the committed one. Any other stays on its hosts until a rollout
 of the key replaces it. No host changes.`
 
+const configReleaseHelp = `End twin's management of a key and its members in one service. Every host keeps the
+value that it has, a later edit is no drift, and new hosts keep their image's value.
+Rehearsals take the key from fleet.yaml again.`
+
 func newConfigCommand() *cobra.Command {
 	export := &cobra.Command{
 		Use: "export", Short: "Print the current config as a fleet.yaml", Long: configExportHelp, Args: cobra.NoArgs,
@@ -60,7 +64,15 @@ func newConfigCommand() *cobra.Command {
 			}
 		}),
 	}
-	return newCommandGroup("config", "Show, export or adopt the config that the hosts run", newConfigShowCommand(), export, adopt)
+	release := &cobra.Command{
+		Use: "release SERVICE KEY", Short: "End twin's management of a key", Long: configReleaseHelp, Args: cobra.ExactArgs(2),
+		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, arguments []string) (api.Release, error) {
+			return cluster.ReleaseConfig(ctx, api.Release{Service: arguments[0], Key: arguments[1]})
+		}, func(output io.Writer, released api.Release) {
+			fmt.Fprintf(output, "twin no longer manages %s of %s. Every host keeps its value.\n", released.Key, released.Service)
+		}),
+	}
+	return newCommandGroup("config", "Show, export, adopt or release the config that the hosts run", newConfigShowCommand(), export, adopt, release)
 }
 
 func newConfigShowCommand() *cobra.Command {

@@ -22,7 +22,11 @@ const rolloutStartHelp = `Push a rehearsed change to the live hosts, in stages.
 The gate needs saved passing verdicts for every required scenario on the newest
 recording with the committed config, and has no bypass. If either has changed since
 the rehearsal, the command first rehearses the change again. Each stage is then
-rehearsed together with the other rollouts. A refusal exits with 1.`
+rehearsed together with the other rollouts. A refusal exits with 1.
+
+With --queue, the rollout waits in order for the unfinished rollouts of the same keys,
+and the command returns at once. The gate then rehearses it on the config of that
+time. A refusal ends it as aborted, with the phase refused and the reason.`
 
 func newRolloutCommand() *cobra.Command {
 	list := &cobra.Command{
@@ -71,9 +75,14 @@ func newRolloutStartCommand() *cobra.Command {
 				return err
 			}
 			return printResult(command, started, func(output io.Writer) {
-				if request.DryRun {
+				switch {
+				case request.DryRun && started.WaitingFor != "":
+					fmt.Fprintf(output, "Change %.12s would wait for %s. Nothing was queued.\n", started.Change, started.WaitingFor)
+				case started.Phase == api.PhaseQueued:
+					fmt.Fprintf(output, "Queued rollout %[1]s. It waits for %[2]s.\nFollow it:\ttwin rollout wait %[1]s\nStop it:\ttwin halt %[1]s\n", started.ID, started.WaitingFor)
+				case request.DryRun:
 					fmt.Fprintf(output, "The gate is open for change %.12s on snapshot %.12s. Nothing was started.\n", started.Change, started.Snapshot)
-				} else {
+				default:
 					fmt.Fprintf(output, "Started rollout %[1]s to %[2]s.\nFollow it:\ttwin rollout wait %[1]s\nStop it:\ttwin halt %[1]s\n",
 						started.ID, english.Plural(started.TargetHostCount, "host", ""))
 					writeMissingAgentsWarning(command.Context(), output, cluster)
@@ -83,6 +92,7 @@ func newRolloutStartCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "only ask the gate")
 	command.Flags().BoolVar(&request.Supersede, "supersede", false, "abort the unfinished rollouts of the same keys")
+	command.Flags().BoolVar(&request.Queue, "queue", false, "wait in order for the unfinished rollouts of the same keys")
 	command.Flags().StringVar(&changePath, "change", "", "refuse unless this change file is the rehearsed change")
 	return command
 }

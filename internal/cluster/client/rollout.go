@@ -170,3 +170,8 @@ func (c *Client) sendHaltToServer(ctx context.Context, address string, request a
 		}
 	}
 }
+
+// ReleaseConfig ends twin's management of a key.
+func (c *Client) ReleaseConfig(ctx context.Context, release api.Release) (api.Release, error) {
+	return Call[api.Release](ctx, c, http.MethodPost, "/v1/config/release", release)
+}

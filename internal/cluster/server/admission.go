@@ -23,7 +23,7 @@ func (a *startAttempt) checkAdmission(reader *document.Reader) error {
 	view, state := reader.View, reader.Mirror.State
 	a.locks = state.ListLocks(a.targets, a.admitted)
 	return cmp.Or(
-		a.listApprovalReasons(reader), a.checkEscapedKeys(view, state), a.checkControllerZones(state, &reader.Recording.Config),
+		a.listApprovalReasons(reader), a.checkEscapedKeys(view, state), a.checkNamesAreNew(state), a.checkControllerZones(state, &reader.Recording.Config),
 		view.CheckRehearsal(a.details.Rehearsal, a.details.ChangeDigest, getBuiltInReferences()), checkNotHalted(view, &plan.Rollout{Request: a.queued}),
 		view.CheckUpgradedControllers(a.change.ListControllerDigests()), a.checkLocks(view), a.checkApproval(view, a.drift),
 	)
@@ -73,6 +73,28 @@ func (a *startAttempt) checkEscapedKeys(view *ledger.View, state *plan.State) er
 				if pushed != nil && slices.ContainsFunc(pushed.Edits, func(other records.Edit) bool { return other.Key == otherForm }) {
 					return api.Errorf(api.CodeGateRefused, "%s and %s are one member of a config file, and a rollout has pushed the second to service %s",
 						edit.Key, otherForm, target.Service)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// checkNamesAreNew refuses to place a key that a rollout has removed. A host or an image that lacks the removal
+// still has the name at its old position, and no write moves a name.
+func (a *startAttempt) checkNamesAreNew(state *plan.State) error {
+	if len(a.queued.Layout.Orders) == 0 {
+		return nil
+	}
+	for _, target := range a.targets {
+		committed := state.GetService(target.Service).Committed
+		for _, scope := range committed.ListScopes() {
+			config := committed.SelectConfig(scope)
+			for _, setting := range config {
+				isRestored := func(edit plan.Edit) bool { return edit.Value != "" && edit.Path.Overlaps(setting.Path) }
+				if setting.Source.Rollout != "" && slices.ContainsFunc(target.Edits, isRestored) && config.ListValues().FormatJSON(setting.Path) == "" {
+					return api.Errorf(api.CodeGateRefused, "rollout %s removed key %s of %s, so hosts that missed it would keep the key's old position; "+
+						"revert that rollout, or delete `order` from the change if the position does not matter", setting.Source.Rollout, setting.Path, target.Service)
 				}
 			}
 		}

@@ -37,6 +37,7 @@ var errorCodes = []struct {
 	{ledger.ErrConflict, api.CodeConflict},
 	{ledger.ErrUpgradePending, api.CodeConflict},
 	{ledger.ErrGateRefused, api.CodeGateRefused},
+	{plan.ErrRefused, api.CodeGateRefused},
 	{blobstore.ErrInvalidChunk, api.CodeInvalidInput},
 	{blobstore.ErrDiskFull, api.CodeStorageFull},
 	{blobstore.ErrUnreadable, api.CodeUnavailable},

@@ -55,13 +55,13 @@ func (s *Server) createHalt(r *http.Request) (api.Halt, error) {
 			halt.ID, strings.Join(saved.RevertedRollouts, ", "))
 	}
 	s.logger.Info("halt committed", "halt", halt.ID, "rollout", halt.Rollout, "caller", halt.CreatedBy)
-	return convertHalt(saved), nil
+	return document.ConvertHalt(saved), nil
 }
 
 // rejectUnknownRollout fails only if a linearizable read proves in time that no rollout has the ID.
 func (s *Server) rejectUnknownRollout(ctx context.Context, id string) error {
 	findRollout := func(view *ledger.View) error {
-		_, err := view.FindRollout(id)
+		_, err := records.ReadRollout(view, id)
 		return err
 	}
 	if id == "" || s.ledger.ReadLocal(findRollout) == nil {
@@ -75,25 +75,17 @@ func (s *Server) rejectUnknownRollout(ctx context.Context, id string) error {
 	return nil
 }
 
-func convertHalt(record rollout.HaltRecord) api.Halt {
-	return api.Halt{
-		HaltRequest: api.HaltRequest{ID: record.ID, Rollout: record.Rollout, All: record.Rollout == ""},
-		Committed:   true, Cleared: record.IsCleared, Overridden: len(record.RevertedRollouts) > 0,
-		CreatedBy: record.CreatedBy, CreatedAt: record.CreatedAt,
-	}
-}
-
 // describeHalt returns a halt as the local replica has it, or else as uncommitted.
 func (s *Server) describeHalt(request api.HaltRequest) api.Halt {
-	document := api.Halt{HaltRequest: request}
+	described := api.Halt{HaltRequest: request}
 	// A recovering replica knows of no commit.
 	_ = s.ledger.ReadLocal(func(view *ledger.View) error {
 		if record, found := view.GetHalt(request.ID); found {
-			document = convertHalt(record)
+			described = document.ConvertHalt(record)
 		}
 		return nil
 	})
-	return document
+	return described
 }
 
 // collectHalts returns the uncleared halts that this server or the ledger has. It is
@@ -104,7 +96,7 @@ func (s *Server) collectHalts(ctx context.Context) (halts []api.Halt) {
 	isListed := map[string]bool{}
 	listCommitted := func(view *ledger.View) error {
 		for _, record := range view.ListHalts() {
-			halts, isListed[record.ID] = append(halts, convertHalt(record)), true
+			halts, isListed[record.ID] = append(halts, document.ConvertHalt(record)), true
 		}
 		return nil
 	}
@@ -153,7 +145,7 @@ func (s *Server) getHalt(r *http.Request) (api.HaltProgress, error) {
 }
 
 func (s *Server) resumeAllRollouts(r *http.Request) (api.HaltList, error) {
-	if err := s.applyIntervention(r, s.ledger.ResumeRollouts); err != nil {
+	if err := s.applyIntervention(r, s.resumeRollout); err != nil {
 		return api.HaltList{}, err
 	}
 	return s.listHalts(r)

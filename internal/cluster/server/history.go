@@ -29,7 +29,7 @@ func (s *Server) getHistory(r *http.Request) (api.History, error) {
 	}
 	rolloutID := r.URL.Query().Get("rollout")
 	err := s.readLedger(r.Context(), func(view *ledger.View) error {
-		if _, err := view.FindRollout(rolloutID); err != nil && rolloutID != "" {
+		if _, err := records.ReadRollout(view, rolloutID); err != nil && rolloutID != "" {
 			return err
 		}
 		for event := range view.ScanHistory(rolloutID) {

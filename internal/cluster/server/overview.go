@@ -55,23 +55,21 @@ func (l *leaderState) getRehearsalOverview(r *http.Request) (overview api.Rehear
 func (l *leaderState) addChangeContext(ctx context.Context, rehearsal *api.Rehearsal, overview *api.RehearsalOverview) error {
 	var change *spec.Change
 	var stored ledger.Snapshot
-	var policy *decodedPolicy
+	var rules ledger.PolicyRules
 	err := l.ledger.ReadLocal(func(view *ledger.View) error {
 		record, err := readRehearsal(view, rehearsal.ID)
 		if err == nil {
 			stored, _ = view.GetSnapshot(record.Snapshot)
 			change, err = record.decodeChange()
 		}
-		if err == nil {
-			policy, err = l.readPolicy(view)
-		}
+		rules = view.GetPolicyRules()
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	overview.Stages, overview.RecordingEnd = change.GetStages(), stored.RecordingEnd
-	overview.ComingStages = l.hub.PreviewStages(change, &policy.Policy)
+	overview.ComingStages = document.PreviewStages(change, rules, l.getRecording())
 	verdicts := make([]verdict.Verdict, len(rehearsal.Verdicts))
 	for index := range verdicts {
 		verdicts[index] = rehearsal.Verdicts[index].Verdict

@@ -13,19 +13,13 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// computeState returns a short digest of values.
-func computeState(values ...any) string {
-	encoded, _ := json.Marshal(values) // Plain data always encodes.
-	return fmt.Sprintf("%.8x", sha256.Sum256(encoded))
-}
-
 // readExpectedState returns "" if r is unconditional, or is the retry of a request that has acted.
 func (s *Server) readExpectedState(r *http.Request) (expected string, err error) {
 	if expected = r.URL.Query().Get(api.ExpectedStateParameter); expected == "" {
 		return "", nil
 	}
 	err = s.readLedger(r.Context(), func(view *ledger.View) error {
-		if _, hasStarted := view.GetRollout(getKeyDigest(r)[:rehearsalIDLength]); hasStarted || view.HasOperatorOutcome(getRequestID(r)) {
+		if _, err := records.ReadRollout(view, getKeyDigest(r)[:rehearsalIDLength]); err == nil || view.HasOperatorOutcome(getRequestID(r)) {
 			expected = ""
 		}
 		return nil
@@ -49,15 +43,16 @@ func (s *Server) checkRolloutState(r *http.Request) error {
 	if expected == "" || err != nil {
 		return err
 	}
-	return s.ledger.ReadLocal(func(view *ledger.View) error {
-		current, err := view.FindRollout(r.PathValue("id"))
+	return s.readDocuments(r.Context(), func(reader *document.Reader) error {
+		current, err := records.ReadRollout(reader.View, r.PathValue("id"))
 		if err != nil {
 			return err
 		}
-		if summary := summarizeRollout(view, current); summary.State != expected {
+		summary, err := reader.SummarizeRollout(current)
+		if err == nil && summary.State != expected {
 			return api.Errorf(api.CodeConflict, "nothing was done, because rollout %s has changed since it was shown; it is now: %s", summary.ID, summary.Phase)
 		}
-		return nil
+		return err
 	})
 }
 

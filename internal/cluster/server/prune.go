@@ -24,8 +24,8 @@ func (s *Server) pruneSnapshots(r *http.Request) (api.SnapshotList, error) {
 	}
 	var unused []ledger.Snapshot
 	err = s.readLedger(r.Context(), func(view *ledger.View) error {
-		unused = listUnusedRecordings(view, request)
-		return nil
+		unused, err = listUnusedRecordings(view, request)
+		return err
 	})
 	if err != nil {
 		return pruned, err
@@ -84,7 +84,7 @@ func (s *Server) deleteUnusedRecordings(ctx context.Context, requestID string, u
 	return deleted, nil
 }
 
-func listUnusedRecordings(view *ledger.View, request api.PruneRequest) (unused []ledger.Snapshot) {
+func listUnusedRecordings(view *ledger.View, request api.PruneRequest) (unused []ledger.Snapshot, err error) {
 	latest, _ := view.GetLatestRecording()
 	isUsed := map[string]bool{latest.ID: true}
 	markUsed := func(id string) {
@@ -94,12 +94,20 @@ func listUnusedRecordings(view *ledger.View, request api.PruneRequest) (unused [
 	for _, rehearsal := range view.ListUnfinishedRehearsals() {
 		markUsed(rehearsal.Snapshot)
 	}
-	rollouts := view.ListOpenRollouts()
-	if !request.EndedRollouts {
-		rollouts = view.ListRollouts(math.MaxInt)
+	for unfinished := range view.ScanUnfinishedRollouts() {
+		for _, id := range unfinished.Snapshots {
+			markUsed(id)
+		}
 	}
-	for _, r := range rollouts {
-		for _, id := range view.ListRolloutSnapshots(&r) {
+	for rolloutID := range records.ScanRolloutIDs(view) {
+		if request.EndedRollouts {
+			break
+		}
+		ids, err := records.ListSnapshots(view, rolloutID)
+		if err != nil {
+			return nil, err
+		}
+		for _, id := range ids {
 			markUsed(id)
 		}
 	}
@@ -108,5 +116,5 @@ func listUnusedRecordings(view *ledger.View, request api.PruneRequest) (unused [
 			unused = append(unused, recording)
 		}
 	}
-	return unused
+	return unused, nil
 }

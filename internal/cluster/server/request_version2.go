@@ -74,12 +74,12 @@ func hasResumed(r *http.Request, view *ledger.View, _ json.RawMessage) bool {
 }
 
 func hasAborted(r *http.Request, view *ledger.View, _ json.RawMessage) bool {
-	target, found := view.GetRollout(r.PathValue("id"))
+	target, err := records.ReadRollout(view, r.PathValue("id"))
 	isAbort := func(event ledger.Event) bool { return event.Kind == ledger.EventAborted }
-	return found && (target.Outcome == rollout.OutcomeAborted || slices.ContainsFunc(slices.Collect(view.ScanHistory(target.ID)), isAbort))
+	return err == nil && (target.Status == plan.StatusAborted || slices.ContainsFunc(slices.Collect(view.ScanHistory(target.ID)), isAbort))
 }
 
 func hasReverted(r *http.Request, view *ledger.View, _ json.RawMessage) bool {
-	target, _ := view.GetRollout(r.PathValue("id"))
-	return target.IsReversing
+	target, err := records.ReadRollout(view, r.PathValue("id"))
+	return err == nil && target.IsReversed
 }

@@ -13,10 +13,10 @@ import (
 // checkNotRepeated refuses a change whose factors refer to old values that a completed rollout has already multiplied,
 // as after the retry of a pipeline's job, unless a later rollout has restored them.
 func (a *startAttempt) checkNotRepeated(view *ledger.View) error {
-	multiplied := map[string][]rollout.Setting{}
+	multiplied := map[string][]records.Edit{}
 	for _, edit := range a.rehearsedEdits {
-		if len(a.change.Previous[edit.Service]) > 0 && hasFactor(a.change, edit.Service, edit.Setting) {
-			multiplied[edit.Service] = append(multiplied[edit.Service], edit.Setting)
+		if len(a.change.Previous[edit.Service]) > 0 && hasFactor(a.change, edit.Service, edit.Edit) {
+			multiplied[edit.Service] = append(multiplied[edit.Service], edit.Edit)
 		}
 	}
 	changesByRollout := map[string]*spec.Change{}
@@ -28,18 +28,21 @@ func (a *startAttempt) checkNotRepeated(view *ledger.View) error {
 	return nil
 }
 
-func (a *startAttempt) checkServiceHistory(view *ledger.View, service string, multiplied []rollout.Setting, changesByRollout map[string]*spec.Change) error {
+func (a *startAttempt) checkServiceHistory(view *ledger.View, service string, multiplied []records.Edit, changesByRollout map[string]*spec.Change) error {
 	previous := a.change.Previous[service]
 	// For each element of restoredFrom, a chain of later rollouts leads from those resources to the previous ones.
 	var restoredFrom []spec.Value
 	// refusal holds unless a chain has a start that twin did not push, which may be the result of the multiplying rollout.
 	var refusal error
-	for id, edit := range view.ScanServiceEdits(service) {
+	for id := range records.ScanRolloutIDs(view) {
 		if refusal != nil && len(restoredFrom) == 0 {
 			break
 		}
-		earlier, _ := view.GetRollout(id)
-		if earlier.Outcome != rollout.OutcomeComplete {
+		edit, earlier, err := readCompletedEdits(view, id, service)
+		if err != nil {
+			return err
+		}
+		if edit == nil {
 			continue
 		}
 		if changesByRollout[id] == nil {
@@ -52,7 +55,7 @@ func (a *startAttempt) checkServiceHistory(view *ledger.View, service string, mu
 		if chainIndex >= 0 {
 			restoredFrom = slices.Delete(restoredFrom, chainIndex, chainIndex+1)
 		}
-		if chainIndex >= 0 || restoresPrevious(previous, newResources, edit.Settings) {
+		if chainIndex >= 0 || restoresPrevious(previous, newResources, edit.Edits) {
 			if oldResources == "" || previous[spec.OldResourcesKey] == "" {
 				return nil
 			}
@@ -62,13 +65,13 @@ func (a *startAttempt) checkServiceHistory(view *ledger.View, service string, mu
 			}
 			continue
 		}
-		isSameChange := earlier.ChangeDigest == a.start.Definition.ChangeDigest && maps.Equal(pushed.Previous[service], previous)
+		isSameChange := earlier.ChangeDigest == a.details.ChangeDigest && maps.Equal(pushed.Previous[service], previous)
 		if !hasSameResources && !isSameChange {
 			continue
 		}
-		for _, setting := range edit.Settings {
-			if hasFactor(pushed, service, setting) && slices.ContainsFunc(multiplied, func(current rollout.Setting) bool {
-				return current.Key == setting.Key && current.Zone == setting.Zone && !rollout.EqualValues(current.Key, current.Old, setting.Old)
+		for _, setting := range edit.Edits {
+			if hasFactor(pushed, service, setting) && slices.ContainsFunc(multiplied, func(current records.Edit) bool {
+				return current.Key == setting.Key && current.Zone == setting.Zone && !revision.EqualValues(current.Key, current.Old, setting.Old)
 			}) {
 				refusal = api.Errorf(api.CodeGateRefused, "rollout %s has already pushed this change, or another with the same `previous`; "+
 					"it would multiply %s of %s again; create the change from the version that runs now", id, setting.Key, service)
@@ -79,6 +82,19 @@ func (a *startAttempt) checkServiceHistory(view *ledger.View, service string, mu
 		return nil
 	}
 	return refusal
+}
+
+// readCompletedEdits returns no edits unless the rollout is complete, and has edited service.
+func readCompletedEdits(view *ledger.View, rolloutID, service string) (*records.ServiceEdits, records.Details, error) {
+	edits, err := records.FindEdits(view, rolloutID, service)
+	if edits == nil || err != nil {
+		return nil, records.Details{}, err
+	}
+	record, err := records.ReadRollout(view, rolloutID)
+	if err != nil || record.Status != plan.StatusComplete {
+		return nil, records.Details{}, err
+	}
+	return edits, records.DecodeDetails(record), nil
 }
 
 // readChangeOrEmpty returns an empty change for that of an earlier release, which may no longer be valid.
@@ -92,19 +108,19 @@ func readChangeOrEmpty(view *ledger.View, rehearsalID string) *spec.Change {
 }
 
 // hasFactor reports whether change multiplies the key of setting by a factor other than 1.
-func hasFactor(change *spec.Change, service string, setting rollout.Setting) bool {
+func hasFactor(change *spec.Change, service string, setting records.Edit) bool {
 	factor, isMultiplied := change.GetEdit(service, setting.Zone).Multiply[setting.Key]
 	return isMultiplied && factor != spec.One
 }
 
 // restoresPrevious reports whether a rollout with newResources and settings results in the values of previous.
-func restoresPrevious(previous spec.Settings, newResources spec.Value, settings []rollout.Setting) bool {
+func restoresPrevious(previous spec.Settings, newResources spec.Value, settings []records.Edit) bool {
 	if oldResources := previous[spec.OldResourcesKey]; oldResources != "" {
 		return oldResources == newResources
 	}
 	for key, value := range previous {
-		if !slices.ContainsFunc(settings, func(setting rollout.Setting) bool {
-			return setting.Key == key && rollout.EqualValues(key, setting.Value, rollout.NewValue(value))
+		if !slices.ContainsFunc(settings, func(setting records.Edit) bool {
+			return setting.Key == key && revision.EqualValues(key, setting.Value, revision.NewValue(value))
 		}) {
 			return false
 		}

@@ -36,7 +36,7 @@ func (l *leaderState) getService(r *http.Request) (api.Service, error) {
 	if !found {
 		return api.Service{}, api.Errorf(api.CodeNotFound, "service %.200q does not exist%s", name, spec.SuggestName(name, fleet.ServiceNames()))
 	}
-	service := api.Service{Callers: []api.ServiceCall{}, Callees: []api.ServiceCall{}, Changes: []api.ServiceChange{}}
+	service := api.Service{Callers: []api.ServiceCall{}, Callees: []api.ServiceCall{}}
 	for _, call := range fleet.Calls {
 		describeCall := func(peer int) api.ServiceCall {
 			return api.ServiceCall{Service: fleet.Services[peer].Name, Kind: call.Kind.String(), Share: call.Share}
@@ -52,16 +52,6 @@ func (l *leaderState) getService(r *http.Request) (api.Service, error) {
 		slices.SortStableFunc(calls, func(a, b api.ServiceCall) int { return cmp.Compare(b.Share, a.Share) })
 	}
 	service.ServiceSummary = api.ServiceSummary{Name: name, HostCount: len(recording.ListMembers(name)), CallerCount: len(service.Callers)}
-	err = l.ledger.ReadLocal(func(view *ledger.View) error {
-		for id, edit := range view.ScanServiceEdits(name) {
-			pushed, _ := view.GetRollout(id)
-			change := api.ServiceChange{RolloutSummary: summarizeRollout(view, &pushed), Edits: l.describeRolloutEdits(view, pushed.Rehearsal, edit)}
-			service.Changes = append(service.Changes, change)
-			if len(service.Changes) == maxServiceChangeCount {
-				break
-			}
-		}
-		return nil
-	})
+	service.Changes, err = l.listChanges(r.Context(), name, maxServiceChangeCount)
 	return service, err
 }

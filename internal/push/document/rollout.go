@@ -130,7 +130,7 @@ func (r *Reader) describeWait(record *plan.Rollout) string {
 	switch record.Status {
 	case plan.StatusQueued:
 		if owner := r.Mirror.State.FindLockOwner(record, targets); owner != nil {
-			return "the end of rollout " + owner.ID + ", which owns one of its keys"
+			return DescribeLockWait(owner)
 		}
 		return "the rehearsal of its start"
 	case plan.StatusRevertQueued:
@@ -139,6 +139,11 @@ func (r *Reader) describeWait(record *plan.Rollout) string {
 		return record.WaitingFor
 	}
 	return ""
+}
+
+// DescribeLockWait returns the WaitingFor of a queued rollout.
+func DescribeLockWait(owner *plan.Rollout) string {
+	return "the end of rollout " + owner.ID + ", which owns one of its keys"
 }
 
 func selectPhase(summary *api.RolloutSummary, record *plan.Rollout, catchUp *plan.CatchUp) api.Phase {

@@ -9,7 +9,8 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/push/records"
+	"github.com/kobaltline/twin/internal/push/revision"
 )
 
 // inferredKeys are the keys whose defaults come from telemetry.
@@ -66,36 +67,11 @@ func DescribeConfig(fleet *snapshot.Fleet, inferred Inferred, service string) (a
 		}
 		document.Services[name] = map[string]api.ConfigValue{}
 		for key, setting := range values {
-			value := DescribeValue(&fleet.Config, rollout.Setting{Key: key}, rollout.NewValue(setting.Value))
+			value := DescribeValue(&fleet.Config, records.Edit{Key: key}, revision.NewValue(setting.Value))
 			document.Services[name][key] = api.ConfigValue{Value: *value, Origin: setting.Origin}
 		}
 	}
 	return document, nil
-}
-
-// ListOverrides returns the values of a service that only one zone or only some hosts have, or that the model cannot read.
-func ListOverrides(fleet *snapshot.Fleet, service string, config rollout.ServiceConfig) (overrides []api.ConfigOverride) {
-	addOverride := func(setting rollout.Setting, hosts []string) {
-		overrides = append(overrides, api.ConfigOverride{
-			Service: service, Key: setting.Key, Value: DescribeValue(&fleet.Config, setting, setting.Value),
-			Zone: setting.Zone, Hosts: hosts, Rollout: setting.Rollout,
-		})
-	}
-	config = config.SelectEffective(&fleet.Config, fleet.Zones, service)
-	for _, setting := range config.Committed {
-		if setting.Zone != "" || isUnreadable(&fleet.Config, setting) {
-			addOverride(setting, nil)
-		}
-	}
-	for _, layer := range config.Layers {
-		for _, setting := range layer.Settings {
-			setting.Rollout = layer.Rollout
-			if len(layer.Hosts) > 0 {
-				addOverride(setting, slices.Sorted(maps.Keys(layer.Hosts)))
-			}
-		}
-	}
-	return overrides
 }
 
 // ExportConfig returns the fleet.yaml that states the config which fleet pins. That format has no values of
@@ -109,7 +85,7 @@ func ExportConfig(fleet *snapshot.Fleet) spec.FleetConfig {
 		for _, edit := range fleet.ListCurrentEdits(service, nil) {
 			edit = edit.FilterKeys(func(key string) bool { return spec.IsPlatformKey(key) == (service == "") })
 			for _, parent := range edit.ListKeys() {
-				maps.DeleteFunc(copied, func(key string, _ spec.Value) bool { return rollout.ContainsKey(parent, key) })
+				maps.DeleteFunc(copied, func(key string, _ spec.Value) bool { return revision.Path(parent).Contains(revision.Path(key)) })
 			}
 			if isTopLayer {
 				maps.Copy(copied, edit.Set)

@@ -12,7 +12,9 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
+	"github.com/kobaltline/twin/internal/push/revision"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -20,7 +22,7 @@ import (
 // The Value of a secret key is its reference.
 type KeyEdit struct {
 	Service string
-	rollout.Setting
+	records.Edit
 	// IsOldInferred is true if Old comes from telemetry, and so may differ in each recording.
 	IsOldInferred bool
 }
@@ -36,11 +38,11 @@ func ResolveValues(fleet *snapshot.Fleet, inferred Inferred, service, zone strin
 // ResolveEdits fixes the old and the new value of every key of change on the config that fleet pins.
 func ResolveEdits(fleet *snapshot.Fleet, inferred Inferred, change *spec.Change) (edits Edits, err error) {
 	for _, name := range slices.Sorted(maps.Keys(change.Controllers)) {
-		setting := rollout.Setting{Key: spec.ControllerKeyPrefix + string(name), Value: encodeValue(change.Controllers[name])}
+		setting := records.Edit{Key: spec.ControllerKeyPrefix + string(name), Value: encodeValue(change.Controllers[name])}
 		if previous := fleet.GetController(name); previous.Executable != "" {
 			setting.Old = encodeValue(previous)
 		}
-		edits = append(edits, KeyEdit{Setting: setting})
+		edits = append(edits, KeyEdit{Edit: setting})
 	}
 	for _, service := range append([]string{""}, fleet.ServiceNames()...) {
 		if !change.TargetsService(service) {
@@ -56,9 +58,9 @@ func ResolveEdits(fleet *snapshot.Fleet, inferred Inferred, change *spec.Change)
 	return edits, nil
 }
 
-func encodeValue(process spec.ControllerProcess) rollout.Value {
+func encodeValue(process spec.ControllerProcess) revision.Value {
 	encoded, _ := json.Marshal(process) // Plain data always encodes.
-	return rollout.Value(encoded)
+	return revision.Value(encoded)
 }
 
 // listDistinctZones returns the zones in which the change or the current config of a service may differ from the rest.
@@ -89,17 +91,17 @@ func (e Edits) appendZone(fleet *snapshot.Fleet, inferred Inferred, change *spec
 	before, beforeError := ResolveValues(fleet, inferred, service, zone)
 	after, afterError := ResolveValues(fleet, inferred, service, zone, edit)
 	for _, key := range listReplacedKeys(edit, before, change.GetEdit(service, "")) {
-		resolved := KeyEdit{Service: service, Setting: rollout.Setting{Key: key}}
+		resolved := KeyEdit{Service: service, Edit: records.Edit{Key: key}}
 		// An assumed value of such a key must not return as a pushed one, in a recording or after a revert.
 		if old, exists := before[key]; exists && (old.Origin != spec.OriginDefault || !spec.IsFittedKey(key)) {
-			resolved.Old = rollout.NewValue(fleet.Config.RedactValue(key, old.Value))
+			resolved.Old = revision.NewValue(fleet.Config.RedactValue(key, old.Value))
 			resolved.IsOldInferred, resolved.IsSecret = old.Origin == spec.OriginInferred, isSecret(&fleet.Config, key, old.Value)
 		}
 		if value, isSet := edit.Set[key]; isSet {
-			resolved.Value = rollout.NewValue(value)
+			resolved.Value = revision.NewValue(value)
 			resolved.IsSecret = resolved.IsSecret && !fleet.Config.IsDeclaredPublic(key) || isSecret(&fleet.Config, key, value)
 		} else if _, isMultiplied := edit.Multiply[key]; isMultiplied {
-			resolved.Value = rollout.NewValue(after[key].Value)
+			resolved.Value = revision.NewValue(after[key].Value)
 		}
 		if zone == "" || !e.endsWithEdit(resolved) {
 			resolved.Zone = zone
@@ -119,7 +121,7 @@ func listReplacedKeys(edit spec.Edit, before map[string]spec.Setting, wider spec
 		}
 	}
 	members = slices.DeleteFunc(members, func(member string) bool {
-		return !slices.ContainsFunc(edited, func(key string) bool { return rollout.ContainsKey(key, member) })
+		return !slices.ContainsFunc(edited, func(key string) bool { return revision.Path(key).Contains(revision.Path(member)) })
 	})
 	return slices.Compact(slices.Sorted(slices.Values(append(members, edited...))))
 }
@@ -145,7 +147,7 @@ func IsSecretReference(value spec.Value) bool {
 }
 
 // DescribeValue returns a value as the API shows it: nil if the key is absent, and never a secret.
-func DescribeValue(fleet *spec.FleetConfig, setting rollout.Setting, value rollout.Value) *spec.Value {
+func DescribeValue(fleet *spec.FleetConfig, setting records.Edit, value revision.Value) *spec.Value {
 	switch {
 	case value == "":
 		return nil
@@ -161,7 +163,7 @@ func (e Edits) Describe(fleet *spec.FleetConfig) []api.KeyEdit {
 	for index, edit := range e {
 		described[index] = api.KeyEdit{
 			Service: edit.Service, Zone: edit.Zone, Key: edit.Key, IsOldUnknown: edit.IsOldUnknown,
-			Old: DescribeValue(fleet, edit.Setting, edit.Old), New: DescribeValue(fleet, edit.Setting, edit.Value),
+			Old: DescribeValue(fleet, edit.Edit, edit.Old), New: DescribeValue(fleet, edit.Edit, edit.Value),
 		}
 		if edit.Service == "" && strings.HasPrefix(edit.Key, spec.ControllerKeyPrefix) {
 			described[index].Old, described[index].New = describeController(edit.Old), describeController(edit.Value)
@@ -170,7 +172,7 @@ func (e Edits) Describe(fleet *spec.FleetConfig) []api.KeyEdit {
 	return described
 }
 
-func describeController(value rollout.Value) *spec.Value {
+func describeController(value revision.Value) *spec.Value {
 	var process spec.ControllerProcess
 	_ = json.Unmarshal([]byte(value), &process) // Fails only for the empty value, which is the stock controller.
 	return new(process.Describe())
@@ -205,15 +207,17 @@ func (i editIndex) findEdit(target KeyEdit) KeyEdit {
 	return edit
 }
 
-// CheckUnchanged returns an error that names the first edit in which current differs from the rehearsed e.
-func (e Edits) CheckUnchanged(fleet *spec.FleetConfig, current Edits) error {
+// CheckUnchanged returns an error that names the first edit in which current differs from the rehearsed e, in its new value
+// or, unless ignoresOld is true, in its old one.
+func (e Edits) CheckUnchanged(fleet *spec.FleetConfig, current Edits, ignoresOld bool) error {
 	rehearsedIndex, currentIndex := e.buildIndex(), current.buildIndex()
 	for _, target := range slices.Concat(current, e) {
 		// A service that has joined the fleet since is rehearsed at the start.
 		if rehearsedIndex[target.Service] == nil || currentIndex[target.Service] == nil {
 			continue
 		}
-		if previous, edit := rehearsedIndex.findEdit(target), currentIndex.findEdit(target); previous.removeInferred() != edit.removeInferred() {
+		previous, edit := rehearsedIndex.findEdit(target), currentIndex.findEdit(target)
+		if previous.Value != edit.Value || !ignoresOld && previous.removeInferred() != edit.removeInferred() {
 			described := Edits{previous, edit}.Describe(fleet)
 			return fmt.Errorf("it was rehearsed as %v, and would now be %v", described[0], described[1])
 		}
@@ -231,130 +235,52 @@ func (e Edits) ComputeApprovalKey(changeDigest string) string {
 	return fmt.Sprintf("%x", hash.Sum(nil))
 }
 
-// GroupServices returns the edits with each distinct list of settings once.
-func (e Edits) GroupServices() (groups []ledger.ServiceEdit) {
-	byService := map[string][]rollout.Setting{}
+// GroupByService returns the edits by service, sorted by its name.
+func (e Edits) GroupByService() (groups []records.ServiceEdits) {
+	byService := map[string][]records.Edit{}
 	for _, edit := range e {
-		byService[edit.Service] = append(byService[edit.Service], edit.Setting)
+		byService[edit.Service] = append(byService[edit.Service], edit.Edit)
 	}
-	groupIndexes := map[string]int{}
 	for _, service := range slices.Sorted(maps.Keys(byService)) {
-		content, _ := json.Marshal(byService[service]) // Plain data always encodes.
-		index, found := groupIndexes[string(content)]
-		if !found {
-			index, groupIndexes[string(content)] = len(groups), len(groups)
-			groups = append(groups, ledger.ServiceEdit{Settings: byService[service]})
-		}
-		groups[index].Services = append(groups[index].Services, service)
+		groups = append(groups, records.ServiceEdits{Service: service, Edits: byService[service]})
 	}
 	return groups
 }
 
-// InvertRollout returns the change that undoes a completed rollout. recording pins no pushes.
-func InvertRollout(recording *snapshot.Fleet, r *rollout.Rollout, rolloutEdits []ledger.RolloutEdit) (*spec.Change, error) {
-	restored := make([]ledger.RolloutEdit, len(rolloutEdits))
-	for index, edit := range rolloutEdits {
-		restored[index] = ledger.RolloutEdit{Service: edit.Service, Settings: listRestoredSettings(&recording.Config, edit)}
-		if err := setRestoredControllers(recording, edit, restored[index].Settings); err != nil {
-			return nil, err
-		}
-	}
-	return BuildChange(recording, "revert of rollout "+r.ID, r.Stages, restored)
-}
-
-// BuildChange returns the change that gives the settings of rolloutEdits to the recorded hosts. It may modify them.
-func BuildChange(recording *snapshot.Fleet, name string, stages []spec.Stage, rolloutEdits []ledger.RolloutEdit) (*spec.Change, error) {
-	change := &spec.Change{Name: name, Rollout: stages}
-	services := recording.ServiceNames()
-	var edits Edits
-	for _, edit := range rolloutEdits {
-		settings := edit.Settings
-		if edit.Service == "" {
-			platform, controllers, err := splitControllers(settings)
-			if err != nil {
-				return nil, err
+// BuildTargets returns the targets of a rollout of e, sorted by service. unseal returns the value for which a secret's reference stands.
+func (e Edits) BuildTargets(unseal func(key string, reference spec.Value) (spec.Value, error)) (targets []plan.Target, err error) {
+	for _, group := range e.GroupByService() {
+		target := plan.Target{Service: group.Service}
+		for _, edit := range group.Edits {
+			pushed := plan.Edit{Path: revision.ParsePath(edit.Key), Key: edit.Key, Value: string(edit.Value), Zone: edit.Zone, IsSecret: edit.IsSecret}
+			// The edit of a mapping has already replaced its members.
+			if edit.Value == "" && slices.ContainsFunc(target.Edits, func(parent plan.Edit) bool { return parent.Zone == edit.Zone && parent.Path.Contains(pushed.Path) }) {
+				continue
 			}
-			change.Controllers, change.Services.Group = controllers, spec.GroupAll
-			for _, push := range groupSettings("", platform) {
-				change.Edits = append(change.Edits, spec.ScopedEdit{Edit: push.Edit})
+			if !edit.IsSecret && !IsSecretReference(edit.Old.Decode()) && edit.Old.Decode() != spec.RedactedValue {
+				pushed.Old = string(edit.Old)
 			}
-		} else if index := slices.Index(services, edit.Service); index >= 0 {
-			settings = selectRecordedZones(recording, &recording.Services[index], settings)
-			for _, setting := range slices.DeleteFunc(settings, func(s rollout.Setting) bool { return spec.IsPlatformKey(s.Key) }) {
-				edits = append(edits, KeyEdit{Service: edit.Service, Setting: setting})
+			if edit.IsSecret && edit.Value != "" {
+				value, err := unseal(edit.Key, edit.Value.Decode())
+				if err != nil {
+					return nil, err
+				}
+				pushed.Value = string(revision.NewValue(value))
 			}
+			target.Edits, target.Paths = append(target.Edits, pushed), target.Paths.Add(pushed.Path)
 		}
+		targets = append(targets, target)
 	}
-	for _, group := range edits.GroupServices() {
-		if change.Services.Group == "" {
-			change.Services.Names = append(change.Services.Names, group.Services...)
-		}
-		for _, push := range groupSettings("", group.Settings) {
-			change.Edits = append(change.Edits, spec.ScopedEdit{Services: spec.ServiceSet{Names: group.Services}, Zones: push.Zones, Edit: push.Edit})
-		}
-	}
-	slices.Sort(change.Services.Names)
-	return fillEmptyChange(change), nil
+	return targets, nil
 }
 
-// fillEmptyChange adds an edit without effect if change has none, because a change needs a key.
-func fillEmptyChange(change *spec.Change) *spec.Change {
-	if len(change.Edits)+len(change.Controllers) == 0 {
-		change.Services.Group = spec.GroupAll
-		change.Edits = []spec.ScopedEdit{{Edit: spec.Edit{Multiply: map[string]spec.Ratio{"cpu_cost": spec.One}}}}
-	}
-	return change
-}
-
-// selectRecordedZones returns settings under the current names of their zones, without the zones in which service has no host.
-func selectRecordedZones(recording *snapshot.Fleet, service *snapshot.Service, settings []rollout.Setting) []rollout.Setting {
-	config := rollout.ServiceConfig{Committed: settings}
-	return slices.DeleteFunc(config.SelectEffective(&recording.Config, recording.Zones, service.Name).Committed, func(setting rollout.Setting) bool {
-		isInZone := func(slot snapshot.Slot) bool { return recording.Zones[slot.Zone].Name == setting.Zone }
-		return setting.Zone != "" && !slices.ContainsFunc(service.Slots, isInZone)
-	})
-}
-
-// listRestoredSettings returns the values that a service has once edit is reverted.
-func listRestoredSettings(fleet *spec.FleetConfig, edit ledger.RolloutEdit) (restored []rollout.Setting) {
-	replaced := rollout.ServiceConfig{Committed: edit.Replaced}
-	for _, setting := range addRemovedMembers(fleet, edit) {
-		given := rollout.GetGivenValue(fleet, edit.Service, setting.Key)
-		if !setting.IsOldUnknown && rollout.EqualValues(setting.Key, given, setting.Value) {
-			given = "" // fleet.yaml was exported since.
-		}
-		if setting.Old == rollout.NewValue(spec.RedactedValue) { // A public value has replaced a secret one.
-			setting.Old, setting.IsSecret = "", true
-		}
-		// A migrated rollout has no old values.
-		setting.Value = cmp.Or(setting.Old, replaced.ResolveHost("", setting.Zone)[setting.Key].Value, given)
-		if setting.Old = ""; isUnreadable(fleet, setting) {
-			setting.Value = ""
-		}
-		restored = append(restored, setting)
-	}
-	// A secret member has no old value of its own, and returns with its adopted mapping.
-	return slices.DeleteFunc(slices.Clone(restored), func(member rollout.Setting) bool {
-		return member.Value == "" && slices.ContainsFunc(restored, func(parent rollout.Setting) bool {
-			return parent.Zone == member.Zone && parent.Value.ListLeaves(parent.Key)[member.Key] != ""
-		})
-	})
-}
-
-// addRemovedMembers returns the settings of edit with one for each member that it removed. A rollout of an older release has none.
-func addRemovedMembers(fleet *spec.FleetConfig, edit ledger.RolloutEdit) []rollout.Setting {
-	settings, members := slices.Clip(edit.Settings), slices.Clip(edit.Replaced)
-	for _, key := range rollout.ListGivenKeys(fleet, edit.Service) {
-		members = append(members, rollout.Setting{Key: key, IsSecret: fleet.IsSecret(key)})
-	}
-	for _, parent := range edit.Settings {
-		for _, member := range members {
-			removal := rollout.Setting{Key: member.Key, Zone: cmp.Or(parent.Zone, member.Zone), IsSecret: member.IsSecret, Sequence: parent.Sequence}
-			isSame := func(other rollout.Setting) bool { return other.Key == removal.Key && other.Zone == removal.Zone }
-			if member.Key != parent.Key && rollout.ContainsKey(parent.Key, member.Key) && !slices.ContainsFunc(settings, isSame) {
-				settings = append(settings, removal)
-			}
+// ListReplacedExecutables returns the digests of the controller executables that edits of the platform replace.
+func ListReplacedExecutables(edits []records.Edit) (digests []string) {
+	for _, edit := range edits {
+		var process spec.ControllerProcess
+		if strings.HasPrefix(edit.Key, spec.ControllerKeyPrefix) && json.Unmarshal([]byte(edit.Old), &process) == nil && process.Digest != "" {
+			digests = append(digests, process.Digest)
 		}
 	}
-	return settings
+	return digests
 }

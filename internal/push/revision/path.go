@@ -80,6 +80,14 @@ func (p Paths) OverlapsAny(paths Paths) bool { return slices.ContainsFunc(paths,
 // Select returns the elements for which isSelected is true.
 func (p Paths) Select(isSelected func(Path) bool) Paths { return selectElements(p, isSelected) }
 
+// ListNames returns the elements as strings.
+func (p Paths) ListNames() (names []string) {
+	for _, path := range p {
+		names = append(names, string(path))
+	}
+	return names
+}
+
 // ListRoots returns the elements that no other element contains.
 func (p Paths) ListRoots() Paths {
 	return p.Select(func(path Path) bool { return !p.Covers(path.GetParent()) })

@@ -112,9 +112,11 @@ func (v *View) FindDeletedSnapshot(requestID string) (deleted Snapshot, found bo
 	return deleteSnapshotCommand.findOutcome(v, requestID)
 }
 
-// FindRevert returns the outcome of RevertRollout for requestID.
-func (v *View) FindRevert(requestID string) (found bool, err error) {
-	_, found, err = revertRolloutCommand.findOutcome(v, requestID)
+// FindEarlierIntervention returns the outcome that an abort or a revert of an earlier release has stored for requestID.
+func (v *View) FindEarlierIntervention(requestID string) (found bool, err error) {
+	if _, found, err = revertRolloutCommand.findOutcome(v, requestID); !found {
+		_, found, err = abortRolloutCommand.findOutcome(v, requestID)
+	}
 	return found, err
 }
 

@@ -208,9 +208,14 @@ func (v *View) CheckStart(start *RolloutStart, now time.Time) error {
 	if len(definition.Stages) == 0 {
 		return newRefusal(ErrInvalid, "rollout %s has no stages", definition.ID)
 	}
-	_, required, err := v.decodePolicy(start.BuiltIn)
-	if !slices.Contains(required, start.BuiltIn.Rollback) {
-		required = append(required, start.BuiltIn.Rollback)
+	return v.CheckStartVerdicts(definition.ChangeDigest, definition.Snapshot, start.BuiltIn)
+}
+
+// CheckStartVerdicts is CheckRequiredVerdicts that also requires the built-in rollback scenario.
+func (v *View) CheckStartVerdicts(change, snapshotID string, builtIn BuiltInScenarios) error {
+	_, required, err := v.decodePolicy(builtIn)
+	if !slices.Contains(required, builtIn.Rollback) {
+		required = append(required, builtIn.Rollback)
 	}
-	return cmp.Or(err, v.checkVerdicts(definition.ChangeDigest, definition.Snapshot, required))
+	return cmp.Or(err, v.checkVerdicts(change, snapshotID, required))
 }
