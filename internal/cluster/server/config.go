@@ -153,7 +153,7 @@ func (s *Server) compareAllHosts() api.HostDifferences {
 	_ = s.push.ReadLocal(func(view *ledger.View, mirror *records.Mirror) error {
 		reader := s.newDocumentReader(view, mirror)
 		for _, service := range mirror.State.ListServiceNames() {
-			if service != "" {
+			if service != "" && service != plan.SpareService {
 				reader.CompareHosts(service, &cache.differences)
 			}
 		}

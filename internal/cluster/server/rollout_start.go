@@ -117,7 +117,7 @@ func (a *startAttempt) queueRollout(ctx context.Context) error {
 		if err := a.checkAdmission(a.newDocumentReader(view, mirror)); err != nil {
 			return err
 		}
-		records.AttachEdits(decision, a.queued.ID, a.edits.GroupByService())
+		decision.Attachments = records.EncodeEdits(a.queued.ID, a.edits.GroupByService())
 		return decision.QueueRollout(a.buildRequest(), a.targets)
 	})
 	if err == nil {

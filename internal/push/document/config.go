@@ -10,7 +10,6 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/revision"
-	"github.com/kobaltline/twin/internal/push/rollout"
 )
 
 // describeValue returns a value as the API shows it: nil if the key is absent, and never a secret.
@@ -66,9 +65,7 @@ func (r *Reader) CompareHosts(service string, differences *api.HostDifferences) 
 			continue
 		}
 		difference := *cmp.Or(behind[host.Name], &api.HostDifference{Host: host.Name, Service: service})
-		if difference.Error = host.Error; r.Mirror.State.IsExcluded(host.Name) {
-			difference.Error = rollout.ExclusionError
-		}
+		difference.Error = r.Mirror.State.DescribeHostError(host)
 		differences.BehindCount++
 		differences.Behind = append(differences.Behind, difference)[:min(differences.BehindCount, maxNamedHostCount)]
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/health"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/push/revision"
@@ -17,7 +18,7 @@ import (
 // maxNamedHostCount bounds each list of hosts in a document.
 const maxNamedHostCount = 100
 
-func (r *Reader) addProgress(document *api.Rollout, record *plan.Rollout, edits []records.ServiceEdits, stages []records.StageSummary) error {
+func (r *Reader) addProgress(document *api.Rollout, record *plan.Rollout, edits []records.ServiceEdits, stages []records.StageSummary) {
 	stepIndex := record.PassedStageCount
 	if len(stages) > 0 && document.Status == api.RolloutRunning && record.Status != plan.StatusRevertQueued {
 		document.NextStageInSeconds = new(0.0)
@@ -45,12 +46,21 @@ func (r *Reader) addProgress(document *api.Rollout, record *plan.Rollout, edits 
 		steps := record.Plan[min(stepIndex, len(record.Plan)-1):]
 		document.ComingStages = listComingStages(steps, r.View.GetPolicyRules(), serviceSizes, document.TargetHostCount, document.UpdatedHostCount)
 	}
-	return r.addHealth(&document.RolloutProgress, stages)
+	addHealth(&document.RolloutProgress, record.Checks)
 }
 
-// addHealth adds the measurements of the last stage that has some.
-func (r *Reader) addHealth(progress *api.RolloutProgress, stages []records.StageSummary) error {
-	return nil
+func addHealth(progress *api.RolloutProgress, results []plan.Check) {
+	for check := range health.CheckCount {
+		if index := slices.IndexFunc(results, func(result plan.Check) bool { return result.Name == check.String() }); index >= 0 {
+			result := results[index]
+			progress.Health = append(progress.Health, api.HealthCheck{
+				Check: result.Name, Service: result.Service,
+				Measured: float64(result.Measured) / float64(spec.One), Allowed: float64(result.Allowed) / float64(spec.One),
+			})
+		} else if len(results) > 0 {
+			progress.Unmeasured = append(progress.Unmeasured, check.String())
+		}
+	}
 }
 
 // PreviewStages returns the stages that a rollout of change would have on the hosts of recording.
@@ -140,8 +150,8 @@ func (r *Reader) addHostProblems(progress *api.RolloutProgress, record *plan.Rol
 		isUnknown := host == nil || host.Incarnation == 0 || host.IsUnreadable
 		mayLackValues := record.Status.IsOpen() || behind[name] != "" || isUnknown && record.Status == plan.StatusComplete
 		problem := api.HostProblem{Host: name, Service: service, Problem: classifyHost(agent, mayLackValues, canCatchUp), Error: agent.GetError()}
-		if agent != nil && mayLackValues && state.IsExcluded(name) {
-			problem.Problem, problem.Error = api.HostConfigError, rollout.ExclusionError
+		if agent != nil && mayLackValues && !isUnknown && state.DescribeHostError(host) != "" {
+			problem.Problem, problem.Error = api.HostConfigError, state.DescribeHostError(host)
 		}
 		if problem.Problem == "" && drifted[name] != "" {
 			problem.Problem, problem.Error = api.HostConfigError, "key "+string(drifted[name])+" has drifted from the rollout's value"

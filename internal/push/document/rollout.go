@@ -52,14 +52,18 @@ func ListStoppingHalts(view *ledger.View, stopped *plan.Rollout) []rollout.HaltR
 	})
 }
 
+func (r *Reader) isConnected(host string) bool {
+	return r.Agents.ByName[host] != nil || r.Controllers.HasMember(host)
+}
+
 // isInFleet reports whether the host has a connected agent, or is in the newest recording.
 func (r *Reader) isInFleet(host string) bool {
-	return r.Agents.ByName[host] != nil || r.Controllers.HasMember(host) || r.Recording.HasMember(host)
+	return r.isConnected(host) || r.Recording.HasMember(host)
 }
 
 func (r *Reader) getCatchUp(rolloutID string) *plan.CatchUp {
 	if r.catchUps == nil {
-		r.catchUps = r.Mirror.State.ListCatchUps(r.isInFleet)
+		r.catchUps = r.Mirror.State.ListCatchUps()
 	}
 	return cmp.Or(r.catchUps[rolloutID], &plan.CatchUp{})
 }
@@ -85,15 +89,15 @@ func (r *Reader) summarizeRollout(record *plan.Rollout, stages []records.StageSu
 		summary.Halts, haltIDs = append(summary.Halts, ConvertHalt(halt)), append(haltIDs, halt.ID)
 	}
 	if !record.Status.IsOpen() {
-		summary.EndedAt, summary.IsCatchingUp = record.EndedAt, catchUp.IsStaged || catchUp.IsPending || len(catchUp.FailedHosts) > 0
+		summary.EndedAt, summary.IsCatchingUp = record.EndedAt, catchUp.IsStaged || len(catchUp.Failures) > 0 || slices.ContainsFunc(catchUp.WritableHosts, r.isConnected)
 	} else if len(haltIDs) > 0 {
 		summary.Status = api.RolloutHalted
 	}
 	failedStageCount := 0
-	if len(catchUp.FailedHosts) > 0 {
+	if len(catchUp.Failures) > 0 {
 		failedStageCount = len(stages)
 	}
-	summary.State, summary.Phase = ComputeState(record.Status, record.IsReversed, haltIDs, failedStageCount), selectPhase(&summary, record, catchUp)
+	summary.State, summary.Phase = ComputeState(record.Status, record.IsReversed, haltIDs, failedStageCount), r.selectPhase(&summary, record, catchUp)
 	return summary
 }
 
@@ -118,14 +122,18 @@ func (r *Reader) countHosts(record *plan.Rollout, targetHostCount int, stages []
 			counts.Updated = min(targetHostCount, counts.Updated+r.Mirror.CountConfirmed(record.ID, &stages[index]))
 		}
 	}
-	counts.Unhealthy = max(counts.Unhealthy, len(r.getCatchUp(record.ID).FailedHosts))
+	counts.Unhealthy = max(counts.Unhealthy, len(r.getCatchUp(record.ID).Failures))
 	return counts
 }
 
 func (r *Reader) describeWait(record *plan.Rollout) string {
 	_, targets := r.Mirror.State.GetRollout(record.ID)
-	if failed := r.getCatchUp(record.ID).FailedHosts; len(failed) > 0 && !record.Status.IsOpen() {
-		return fmt.Sprintf("the recovery of %s, which failed the catch-up, or `twin rollout resume %s`", cmp.Or(failed[0], "the hosts"), record.ID)
+	if failures := r.getCatchUp(record.ID).Failures; len(failures) > 0 && !record.Status.IsOpen() {
+		remedy := "the recovery of its hosts, or `twin rollout resume " + record.ID + "`"
+		if failures[0].NeedsResume {
+			remedy = "`twin rollout resume " + record.ID + "`"
+		}
+		return remedy + ", because the catch-up has failed: " + cmp.Or(failures[0].Reason, "a host is unhealthy")
 	}
 	switch record.Status {
 	case plan.StatusQueued:
@@ -146,7 +154,7 @@ func DescribeLockWait(owner *plan.Rollout) string {
 	return "the end of rollout " + owner.ID + ", which owns one of its keys"
 }
 
-func selectPhase(summary *api.RolloutSummary, record *plan.Rollout, catchUp *plan.CatchUp) api.Phase {
+func (r *Reader) selectPhase(summary *api.RolloutSummary, record *plan.Rollout, catchUp *plan.CatchUp) api.Phase {
 	selectByState := func(halted, waiting, advancing api.Phase) api.Phase {
 		switch {
 		case len(summary.Halts) > 0:
@@ -166,11 +174,11 @@ func selectPhase(summary *api.RolloutSummary, record *plan.Rollout, catchUp *pla
 		return selectByState(api.PhaseRollbackHalted, api.PhaseRollbackWaiting, api.PhaseRollingBack)
 	case record.Status == plan.StatusRefused:
 		return api.PhaseRefused
-	case len(catchUp.FailedHosts) > 0:
+	case len(catchUp.Failures) > 0:
 		return api.PhaseCatchUpFailed
 	case summary.IsCatchingUp || hasOwnHalt:
 		return selectByState(api.PhaseCatchUpHalted, api.PhaseCatchUpWaiting, api.PhaseCatchingUp)
-	case catchUp.IsBehind:
+	case slices.ContainsFunc(catchUp.BehindHosts, r.isInFleet):
 		return selectByState(api.PhaseCatchUpHalted, api.PhaseCatchUpWaiting, api.PhaseCatchUpWaiting)
 	}
 	return api.Phase(summary.Status)
@@ -201,7 +209,7 @@ func (r *Reader) DescribeRollout(record *plan.Rollout, edits []records.ServiceEd
 		}
 		document.Stages = append(document.Stages, entry)
 	}
-	err = cmp.Or(err, r.addProgress(&document, record, edits, stages))
+	r.addProgress(&document, record, edits, stages)
 	if document.Phase == api.Phase(document.Status) && hasHostsToCatchUp(&document) {
 		if document.Phase = api.PhaseCatchUpWaiting; len(document.Halts) > 0 {
 			document.Phase = api.PhaseCatchUpHalted

@@ -28,6 +28,8 @@ type Rehearsal struct {
 type Result struct {
 	// Evidence has an entry for each mix if all have passed.
 	Evidence []plan.Rehearsed
+	// Start, if the step is a start, replaces what was queued.
+	Start *plan.Start
 	// Failure says why the step must not be taken.
 	Failure string
 	// Obstacle says why there is neither.
@@ -218,7 +220,12 @@ func (g *Gate) concludeRehearsal(e *entry) *plan.Decision {
 		e.repeatCount++
 		e.rehearsal = nil
 	default:
-		err := decision.TakeStep(e.step, done.recording, result.Evidence)
+		var err error
+		if result.Start != nil {
+			err = decision.TakeStart(result.Start, result.Evidence)
+		} else {
+			err = decision.TakeStep(e.step, done.recording, result.Evidence)
+		}
 		if err == nil {
 			return decision
 		}

@@ -89,7 +89,9 @@ func (s *State) listExpectations(service *serviceState) map[string]drift.Expecta
 	return expectations
 }
 
-func findLaterTime(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
+func findLaterTime(a, b time.Time) time.Time {
+	return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare)
+}
 
 // findChangeTime returns the time from which an import must show the committed value of path. No import does during a rollback.
 func (s *State) findChangeTime(service *serviceState, path revision.Path) (changedAt time.Time) {

@@ -20,7 +20,13 @@ func (s *State) ListHolders(rolloutID string, target *Target) (holders []*Host) 
 	}
 	for _, host := range s.findService(target.Service).hosts {
 		view := s.getView(host)
-		if host.IsController || !view.holdsTarget(lock{rollout, target}, view.observed) {
+		if rollout.Status == StatusForward && len(view.drift) == 0 {
+			if view.holdsRollout(rollout) && len(listOwnedPaths(view.desired, rolloutID)) > 0 {
+				holders = append(holders, host.Host)
+			}
+			continue
+		}
+		if host.IsController || !view.holdsTarget(lock{rollout, target}, view.observed) || len(listOwnedPaths(view.selectAfter(target), rolloutID)) == 0 {
 			continue
 		}
 		// A host whose own value is the rollout's has nothing to withdraw.
@@ -36,7 +42,7 @@ func (s *State) CountHosts(rolloutID string) (counts HostCounts) {
 	_, targets := s.GetRollout(rolloutID)
 	for index := range targets {
 		for _, host := range s.ListHolders(rolloutID, &targets[index]) {
-			if counts.Updated++; s.hosts[host.Name].presence == PresenceUnhealthy {
+			if counts.Updated++; host.IsUnhealthy {
 				counts.Unhealthy++
 			}
 		}
@@ -44,38 +50,42 @@ func (s *State) CountHosts(rolloutID string) (counts HostCounts) {
 	return counts
 }
 
-// CatchUp is the state of the delivery of one source to the hosts that have missed it.
+// CatchUp is the state of the delivery of one rollout's values to the hosts that have missed it.
 type CatchUp struct {
-	// IsStaged is true while a stage is open, and IsPending while a connected host waits for one.
-	IsStaged, IsPending bool
-	// FailedHosts is sorted by service, and has an empty name for a failure without a known host.
-	FailedHosts []string
+	// IsStaged is true while a stage is open.
+	IsStaged bool
+	// BehindHosts lack a value, and WritableHosts are those of them that can apply one.
+	BehindHosts, WritableHosts []string
+	Failures                   []Failure
 }
 
-// ListCatchUps returns the unfinished catch-ups by the ID of their rollout.
+// ListCatchUps returns the unfinished catch-ups by the ID of their rollout. It reads no presence, so every server has the same result.
 func (s *State) ListCatchUps() map[string]*CatchUp {
 	catchUps := map[string]*CatchUp{}
-	visitSources := func(write *Write, visit func(*CatchUp)) {
-		for _, source := range write.Sources {
-			if catchUps[source.Rollout] == nil {
-				catchUps[source.Rollout] = &CatchUp{}
-			}
-			visit(catchUps[source.Rollout])
+	getCatchUp := func(rolloutID string) *CatchUp {
+		if catchUps[rolloutID] == nil {
+			catchUps[rolloutID] = &CatchUp{}
 		}
+		return catchUps[rolloutID]
 	}
 	for _, stage := range s.ListStages() {
-		for index := range stage.Writes {
-			if stage.Rollout == "" && !stage.IsReverse {
-				visitSources(&stage.Writes[index], func(catchUp *CatchUp) { catchUp.IsStaged = true })
+		if stage.Rollout == "" && !stage.IsReverse {
+			for _, source := range stage.Writes[0].Sources {
+				getCatchUp(source.Rollout).IsStaged = true
 			}
 		}
 	}
-	for _, service := range s.listUnsettledServices() {
-		for _, write := range service.summary.pending {
-			visitSources(write, func(catchUp *CatchUp) { catchUp.IsPending = catchUp.IsPending || !write.IsReverse })
-		}
+	for _, service := range listSortedValues(s.services) {
 		for _, failure := range service.Failures {
-			visitSources(&failure.Write, func(catchUp *CatchUp) { catchUp.FailedHosts = append(catchUp.FailedHosts, failure.Host) })
+			for _, source := range failure.Sources {
+				getCatchUp(source.Rollout).Failures = append(getCatchUp(source.Rollout).Failures, failure)
+			}
+		}
+		for _, difference := range s.ListBehind(service.Name) {
+			catchUp, view := getCatchUp(difference.Rollout), s.getView(s.hosts[difference.Host])
+			if catchUp.BehindHosts = append(catchUp.BehindHosts, view.Name); view.isWritable && len(view.Failed) == 0 {
+				catchUp.WritableHosts = append(catchUp.WritableHosts, view.Name)
+			}
 		}
 	}
 	return catchUps
@@ -110,15 +120,34 @@ type Lock struct {
 	Path    revision.Path
 }
 
-// ListLocks returns one Lock for each open rollout that holds or awaits a path of the edits of targets.
-func (s *State) ListLocks(targets []Target) (locks []Lock) {
+// ListLocks returns one Lock for each open rollout that holds a path of targets, or awaits it before own does. own is nil for a new rollout.
+func (s *State) ListLocks(targets []Target, own *Rollout) (locks []Lock) {
 	for _, target := range targets {
 		for _, l := range s.findService(target.Service).locks {
-			index := slices.IndexFunc(target.Edits, func(edit Edit) bool { return l.Paths.Overlaps(edit.Path) })
-			if index >= 0 && !slices.ContainsFunc(locks, func(listed Lock) bool { return listed.Rollout == l.rollout.Rollout }) {
-				locks = append(locks, Lock{l.rollout.Rollout, target.Service, target.Edits[index].Path})
+			isAhead := own == nil || l.rollout.ID != own.ID && (l.rollout.Status != StatusQueued || l.rollout.Sequence < own.Sequence)
+			index := slices.IndexFunc(target.Paths, l.Paths.Overlaps)
+			if isAhead && index >= 0 && !slices.ContainsFunc(locks, func(listed Lock) bool { return listed.Rollout == l.rollout.Rollout }) {
+				locks = append(locks, Lock{l.rollout.Rollout, target.Service, target.Paths[index]})
 			}
 		}
 	}
 	return locks
 }
+
+// ListSources returns the IDs of the rollouts that have given a committed value to a path of service, or hold or await its lock.
+func (s *State) ListSources(service string, path revision.Path) (ids []string) {
+	found := s.findService(service)
+	for _, scope := range found.Committed.ListScopes() {
+		ids = append(ids, found.Committed.SelectConfig(scope).FindSource(path).Rollout)
+	}
+	for _, l := range found.locks {
+		if l.Paths.Overlaps(path) {
+			ids = append(ids, l.rollout.ID)
+		}
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id string) bool { return id == "" })
+}
+
+// GetDesired returns the config that a host with a record should have.
+func (s *State) GetDesired(host string) revision.Config { return s.getView(s.hosts[host]).desired }

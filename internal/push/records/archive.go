@@ -16,7 +16,7 @@ import (
 
 // This file reads the history of rollouts. What an earlier release recorded stays in the tables of ledger version 3.
 
-// Edit is the old and the new value of one key, as documents show them. A secret value is never stored in it.
+// Edit is the old and the new value of one key, as documents show them. A secret value is only a reference, except in a rollout of ledger version 3.
 type Edit struct {
 	Key      string         `json:"key"`
 	Zone     string         `json:"zone,omitempty"`
@@ -51,11 +51,12 @@ type StageSummary struct {
 	Snapshots []string `json:"snapshots,omitempty"`
 }
 
-// AttachEdits stores the edits of a rollout with decision.
-func AttachEdits(decision *plan.Decision, rolloutID string, edits []ServiceEdits) {
+// EncodeEdits returns the records of a rollout's edits.
+func EncodeEdits(rolloutID string, edits []ServiceEdits) (attachments []plan.Attachment) {
 	for _, service := range edits {
-		decision.Attachments = append(decision.Attachments, plan.Attachment{Kind: kindEdits, Name: rolloutID + "\x00" + service.Service, Value: service})
+		attachments = append(attachments, plan.Attachment{Kind: kindEdits, Name: rolloutID + "\x00" + service.Service, Value: service})
 	}
+	return attachments
 }
 
 // summarizeStage returns a summary for each rollout of stage. A forward stage that also brings other values is only its own rollout's.
@@ -224,4 +225,18 @@ func FindStageIndex(view *ledger.View, rolloutID, stageID string) int {
 		index++
 	}
 	return index
+}
+
+// ListSnapshots returns the IDs of the snapshots on which a rollout and its stages have passed.
+func ListSnapshots(view *ledger.View, rolloutID string) ([]string, error) {
+	record, err := ReadRollout(view, rolloutID)
+	if err != nil {
+		return nil, err
+	}
+	ids := []string{record.Snapshot}
+	summaries, err := ListStageSummaries(view, rolloutID)
+	for _, summary := range summaries {
+		ids = append(ids, summary.Snapshots...)
+	}
+	return ids, err
 }

@@ -30,12 +30,6 @@ func (v Value) Decode() (value spec.Value) {
 	return value
 }
 
-// NewValue is the inverse of Value.Decode.
-func NewValue(value spec.Value) Value {
-	encoded, _ := value.MarshalJSON() // Valid JSON and strings always encode.
-	return Value(encoded)
-}
-
 // EqualValues reports whether two values of key mean the same, as 240s and 4m do for a built-in key.
 func EqualValues(key string, a, b Value) bool {
 	return a == b || a != "" && b != "" && spec.EqualValues(key, a.Decode(), b.Decode())
