@@ -8,7 +8,6 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/mix"
-	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 

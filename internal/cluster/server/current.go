@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,7 +14,10 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/migration"
 	"github.com/kobaltline/twin/internal/push/mix"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/push/supervisor"
 	"github.com/kobaltline/twin/internal/store/ledger"
@@ -188,7 +190,9 @@ func (s *Server) pinCommitted(ctx context.Context) (pinnedConfig, error) {
 	if err != nil {
 		return pinnedConfig{}, err
 	}
-	pinned, err := s.pinMix(ctx, key.recordingID, func(recording *snapshot.Snapshot) (snapshot.Mix, error) { return mix.BuildCommitted(&recording.Fleet, config) })
+	pinned, err := s.pinMix(ctx, key.recordingID, func(recording *snapshot.Snapshot) (snapshot.Mix, error) {
+		return mix.BuildCommitted(&recording.Fleet, config)
+	})
 	if err == nil {
 		s.current.pinned, s.current.pinnedKey = pinned, key
 	}

@@ -32,6 +32,8 @@ type Result struct {
 	Start *plan.Start
 	// Failure says why the step must not be taken.
 	Failure string
+	// IsFinal is true if no other recording can end the failure, as when the change no longer fits the fleet.
+	IsFinal bool
 	// Obstacle says why there is neither.
 	Obstacle string
 }
@@ -209,7 +211,7 @@ func (g *Gate) concludeRehearsal(e *entry) *plan.Decision {
 	isCurrent := done.recording == g.state.GetRecordingID() && done.interventionCount == g.state.GetProgress().InterventionCount
 	switch {
 	case result.Failure != "" && e.claim.Rollout != "":
-		decision.RejectStep(e.step, done.recording, result.Failure)
+		decision.RejectStep(e.step, done.recording, result.Failure, result.IsFinal)
 		return decision
 	case result.Failure != "":
 		g.isolateCatchUps(e)

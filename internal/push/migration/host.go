@@ -13,6 +13,9 @@ import (
 	"github.com/kobaltline/twin/internal/push/rollout"
 )
 
+// migratedIncarnation precedes the plan.Host.Incarnation of every later arrival.
+const migratedIncarnation = 1
+
 type oldHost struct {
 	rollout.HostConfig
 	desiredConfig rollout.DesiredConfig
@@ -21,10 +24,13 @@ type oldHost struct {
 	// stated holds the keys that have a state, and known those whose held value the ledger can tell.
 	stated, known            revision.Paths
 	held, originals, desired revision.Values
+	timeline                 plan.Timeline
+	// isUnhealthy is true if the host has failed since an unfinished rollout wrote to it.
+	isUnhealthy bool
 }
 
 func (h *oldHost) getScope() revision.Scope {
-	return revision.Scope{Zone: h.Zone, Host: h.Name, Incarnation: 1}
+	return revision.Scope{Zone: h.Zone, Host: h.Name, Incarnation: migratedIncarnation}
 }
 
 func parsePaths(keys []string) (paths revision.Paths) {
@@ -92,9 +98,10 @@ func (s *serviceConverter) convertHosts() {
 	managed := s.record.Committed.Paths
 	for _, old := range s.hosts {
 		host := &plan.Host{
-			Identity: plan.Identity{Name: old.Name, Service: old.Service, Zone: old.Zone, Trust: plan.TrustVerified, IsController: old.IsController},
+			Identity: plan.Identity{Name: old.Name, Service: s.record.Name, Zone: old.Zone, Trust: plan.TrustVerified, IsController: old.IsController},
 			Instance: old.Instance, RequestID: old.RequestID, Incarnation: old.getScope().Incarnation, Generation: 1,
 			Observed: old.held, ReportedPaths: old.known.ListRoots(), ReconciledPaths: managed.Select(old.stated.Covers).ListRoots(),
+			Timeline: sortTimeline(old.timeline), IsUnhealthy: old.isUnhealthy,
 		}
 		if old.Error == rollout.ExclusionError {
 			host.Trust = plan.TrustNone

@@ -68,7 +68,7 @@ func TestStatesOfVersion2ConvertAfterTheirUpgrade(t *testing.T) {
 func TestHostThatTheConvertedConfigWouldChangeKeepsItsValue(t *testing.T) {
 	store := historytest.Extract(t, "5bbaea3b").OpenStore("final")
 	testsupport.RequireNoError(t, ledger.ReadStore(store, func(view *ledger.View) error {
-		c := &converter{view: view, recording: &rollout.Recording{}, decision: plan.NewState().BeginDecision(time.Time{})}
+		c := newConverter(view, &rollout.Recording{}, plan.NewState().BeginDecision(time.Time{}))
 		c.convertRecords()
 		service := c.decision.Services["api"]
 		service.Committed = service.Committed.SetPath("", "flag", nil, revision.Source{})

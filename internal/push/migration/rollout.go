@@ -4,10 +4,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/push/revision"
 	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -17,6 +21,11 @@ type oldRollout struct {
 	// limits and lastStage belong to its last forward stage, and maxBudget to any.
 	limits               revision.Limits
 	lastStage, maxBudget int
+	stages               []rollout.Stage
+	// These functions read the ledger once.
+	getFixedSet            func() *verdict.FixedSet
+	listDiscardedAdoptions func() []ledger.PastAdoption
+	getListingTimes        func() map[string]listingTimes
 }
 
 // getRollout returns the zero value for an unknown ID.
@@ -30,10 +39,19 @@ func (c *converter) getRollout(id string) *oldRollout {
 	if !found {
 		return old
 	}
-	old.Rollout, old.edits = r, c.view.ListRolloutEdits(id)
+	old.Rollout, old.edits, old.stages = r, c.view.ListRolloutEdits(id), c.view.ListStages(id)
+	old.listDiscardedAdoptions = sync.OnceValue(func() []ledger.PastAdoption { return c.view.ListDiscardedAdoptions(&r) })
+	old.getFixedSet = sync.OnceValue(func() *verdict.FixedSet {
+		var fixed verdict.FixedSet
+		for _, saved := range c.view.GetVerdicts(r.ChangeDigest, r.Snapshot) {
+			fixed.Add(saved.Canonical)
+		}
+		return &fixed
+	})
+	old.getListingTimes = sync.OnceValue(func() map[string]listingTimes { return c.readListingTimes(old) })
 	old.limits = revision.Limits{Budget: r.Stages[0].Budget.CountHosts(r.TargetHostCount), Bake: r.Stages[0].Bake.Standard()}
 	old.maxBudget = old.limits.Budget
-	for _, stage := range c.view.ListStages(id) {
+	for _, stage := range old.stages {
 		if !stage.IsReverse && !stage.IsCatchUp {
 			old.limits, old.lastStage, old.maxBudget = revision.Limits{Budget: stage.Budget, Bake: stage.Bake.Standard()}, stage.Index, max(old.maxBudget, stage.Budget)
 		}
@@ -41,24 +59,14 @@ func (c *converter) getRollout(id string) *oldRollout {
 	return old
 }
 
-func (old *oldRollout) getStatus() plan.Status {
-	switch {
-	case old.HasEnded():
-		return plan.Status(old.Outcome)
-	case old.IsReversing:
-		return plan.StatusReversing
-	}
-	return plan.StatusForward
-}
-
 // convertRollout must get the rollouts in the order of listRollouts. An ended one gets no EndContext, so its revert is rehearsed.
 func (c *converter) convertRollout(old *oldRollout) {
-	converted := &plan.Rollout{
-		Request: plan.Request{
-			ID: old.ID, Actor: old.StartedBy, Plan: old.Stages, AcceptedServices: old.AcceptedServices,
-			Layout: plan.Layout{NestedPaths: parsePaths(old.NestedKeys), Orders: old.Order},
-		},
-		Status: old.getStatus(), Reason: old.Reason, PassedStageCount: max(0, old.CountPlanSteps()-1), Limits: old.limits, MaxBudget: old.maxBudget,
+	converted := records.ConvertRollout(&old.Rollout)
+	converted.Layout = plan.Layout{NestedPaths: parsePaths(old.NestedKeys), Orders: old.Order}
+	converted.PassedStageCount, converted.Limits, converted.MaxBudget = max(0, old.CountPlanSteps()-1), old.limits, old.maxBudget
+	converted.Measurements = convertMeasurements(&old.Checkpoint)
+	if strings.HasPrefix(old.WaitingFor, plan.WaitingForOperator) && !old.HasEnded() {
+		converted.WaitingFor = old.WaitingFor
 	}
 	if old.StageFailure != nil {
 		converted.Failure = &plan.RehearsalFailure{Message: old.StageFailure.Message, Recordings: old.StageFailure.Recordings}
@@ -66,43 +74,68 @@ func (c *converter) convertRollout(old *oldRollout) {
 	targets := []plan.Target{}
 	for _, edit := range old.edits {
 		service := c.services[edit.Service]
-		target := service.convertTarget(old, edit)
+		service.addFix(old, edit)
+		target, change := service.convertTarget(old, edit)
+		service.addPast(old, &target, change)
 		if converted.Status == plan.StatusComplete || converted.Status == plan.StatusAborted {
 			service.record.AddLayout(target.Paths, converted.Layout)
 		}
-		converted.UnknownPaths, targets = converted.UnknownPaths.Add(service.listUnknownPaths(edit)...), append(targets, target)
+		converted.UnknownPaths, targets = converted.UnknownPaths.Add(service.listUnknownPaths(old, edit)...), append(targets, target)
 	}
 	c.decision.Rollouts[old.ID], c.decision.Targets[old.ID] = converted, targets
 	if converted.Status == plan.StatusForward {
-		c.repeatLastStage(old, targets)
+		converted.FixedServices = slices.DeleteFunc(slices.Clone(old.Services), func(service string) bool { return !old.getFixedSet().Contains(service) })
+		c.convertStages(old, converted, targets)
 	}
 	if old.HasFailedCatchUp() {
 		c.keepFailure(old, targets)
+	} else if old.IsCatchingUp && converted.Status == plan.StatusComplete {
+		c.repeatCatchUpStage(old, targets)
 	}
 }
 
-func (s *serviceConverter) listUnknownPaths(edit ledger.RolloutEdit) (paths revision.Paths) {
+func (s *serviceConverter) listUnknownPaths(old *oldRollout, edit ledger.RolloutEdit) (paths revision.Paths) {
 	for _, setting := range edit.Settings {
 		isUnknown := func(host *oldHost) bool { return host.Keys[setting.Key].IsOriginalUnknown }
-		if setting.IsOldUnknown || slices.ContainsFunc(s.hosts, isUnknown) {
+		if setting.IsOldUnknown || slices.ContainsFunc(s.hosts, isUnknown) || s.mayHaveDiscardedAdoption(old, edit, setting.Key) {
 			paths = paths.Add(revision.ParsePath(setting.Key))
 		}
 	}
 	return paths
 }
 
+// mayHaveDiscardedAdoption reports whether a completion before ledger version 3 may have replaced the adopted values of single hosts.
+// That release kept no record of them. A host returns by itself to its value of a key that had never been pushed.
+func (s *serviceConverter) mayHaveDiscardedAdoption(old *oldRollout, edit ledger.RolloutEdit, key string) bool {
+	overlapsKey := func(other string) bool { return revision.ParsePath(other).Overlaps(revision.ParsePath(key)) }
+	isPushed := func(setting rollout.Setting) bool { return setting.Corrects == nil && overlapsKey(setting.Key) }
+	isRecovered := slices.ContainsFunc(edit.ReplacedLayers, func(layer rollout.Layer) bool { return layer.Rollout == "" })
+	if old.Outcome != rollout.OutcomeComplete || old.ContextDigest != "" || isRecovered || !slices.ContainsFunc(edit.Replaced, isPushed) {
+		return false
+	}
+	return slices.ContainsFunc(old.listDiscardedAdoptions(), func(adoption ledger.PastAdoption) bool {
+		// A later commit of the key had deleted the adopted values.
+		isSuperseded := func(setting rollout.Setting) bool {
+			return setting.Zone == "" && setting.Sequence > adoption.Sequence && rollout.ContainsKey(setting.Key, key)
+		}
+		return adoption.Service == edit.Service && slices.ContainsFunc(adoption.Keys, overlapsKey) && !slices.ContainsFunc(edit.Replaced, isSuperseded)
+	})
+}
+
+// valueChange holds the revisions of a rollout's paths without it and with it.
+type valueChange struct{ before, after revision.Revision }
+
 // convertTarget also takes an ended rollout out of s.config, as its revert would.
-func (s *serviceConverter) convertTarget(old *oldRollout, edit ledger.RolloutEdit) plan.Target {
+func (s *serviceConverter) convertTarget(old *oldRollout, edit ledger.RolloutEdit) (target plan.Target, change valueChange) {
 	target, settings := plan.Target{Service: edit.Service}, s.selectEffective(rollout.ServiceConfig{Committed: edit.Settings}).Committed
 	slices.SortStableFunc(settings, compareSettings)
 	for _, setting := range settings {
 		path := revision.ParsePath(setting.Key)
-		target.Edits, target.Paths = append(target.Edits, plan.Edit{Path: path, Value: string(setting.Value), Zone: setting.Zone, IsSecret: setting.IsSecret}), target.Paths.Add(path)
+		converted := plan.Edit{Path: path, Key: setting.Key, Value: string(setting.Value), Old: string(setting.Old), Zone: setting.Zone, IsSecret: setting.IsSecret}
+		target.Edits, target.Paths = append(target.Edits, converted), target.Paths.Add(path)
 	}
 	source, layer := revision.Source{Rollout: old.ID}, (*rollout.Layer)(nil)
 	switch old.Outcome {
-	case rollout.OutcomeReverted:
-		return target
 	case rollout.OutcomeComplete:
 		s.config.UncommitSettings(edit.Settings, edit.Replaced)
 		for _, replaced := range edit.ReplacedLayers {
@@ -116,14 +149,17 @@ func (s *serviceConverter) convertTarget(old *oldRollout, edit ledger.RolloutEdi
 			own.Hosts, own.Settings = nil, nil
 		}
 	}
-	target.After = s.buildRevision(s.config, target.Paths)
-	if old.HasEnded() {
-		target.Before = target.After
-	}
+	change.before = s.buildRevision(s.config, target.Paths)
+	change.after, target.After = change.before, change.before
 	for _, setting := range settings {
-		target.After = s.applySetting(target.After, scopedSetting{setting, layer}, source)
+		change.after, target.After = s.applySetting(change.after, scopedSetting{setting, nil}, source), s.applySetting(target.After, scopedSetting{setting, layer}, source)
 	}
-	return target
+	if old.Outcome == rollout.OutcomeReverted {
+		target.After = revision.Revision{}
+	} else if old.HasEnded() {
+		target.Before = change.before
+	}
+	return target, change
 }
 
 // listChanges returns those that take a host from before to after in a rollout's paths.
@@ -138,25 +174,60 @@ func findTarget(targets []plan.Target, service string) *plan.Target {
 	return nil
 }
 
-// repeatLastStage bakes and judges the hosts of a rollout's last stage again. It permits no write.
-func (c *converter) repeatLastStage(old *oldRollout, targets []plan.Target) {
-	stage := &plan.Stage{ID: fmt.Sprintf("%016x-%s", 0, old.ID), Rollout: old.ID, Bake: old.limits.Bake, Phase: plan.PhaseSealed}
-	for _, name := range c.view.ListStageHosts(old.ID, old.lastStage) {
+// listWrites returns those of an old stage, as settled ones.
+func (c *converter) listWrites(old *oldRollout, index int, targets []plan.Target) (writes []plan.Write) {
+	for _, name := range c.view.ListStageHosts(old.ID, index) {
 		record, _ := c.view.GetRolloutHost(old.ID, name)
 		target := findTarget(targets, record.Service)
-		if target == nil {
+		if target == nil || record.Stage != index {
 			continue
 		}
-		if service := c.services[record.Service]; service.findHost(name) != nil {
-			host := service.findHost(name)
-			stage.Writes = append(stage.Writes, plan.Write{
-				Scope: host.getScope(), Service: host.Service, Changes: listChanges(host, service.record.Committed, target),
-				Sources: []plan.Source{{Source: revision.Source{Rollout: old.ID}}}, WasHealthy: true,
+		service := c.services[record.Service]
+		if host := service.findHost(name); host != nil {
+			before, source := service.record.Committed, revision.Source{Rollout: old.ID}
+			if old.HasEnded() {
+				before, source.Limits = target.Before, old.limits
+			}
+			host.isUnhealthy = host.isUnhealthy || record.IsUnhealthy
+			writes = append(writes, plan.Write{
+				Scope: host.getScope(), Service: host.Service, Changes: listChanges(host, before, target), Sources: []plan.Source{{Source: source}},
+				WasHealthy: true, IsApplied: record.Status == rollout.HostConfirmed,
 			})
 		}
 	}
-	if len(stage.Writes) > 0 {
-		c.decision.Stages = append(c.decision.Stages, stage)
+	return writes
+}
+
+// newStage returns the converted form of an old stage, which sorts before all new ones and permits no write.
+func (c *converter) newStage(old *oldRollout, stage *rollout.Stage, targets []plan.Target) *plan.Stage {
+	return &plan.Stage{
+		ID: fmt.Sprintf("%016x-%08x-%s", 0, stage.Index, old.ID), Writes: c.listWrites(old, stage.Index, targets), Bake: stage.Bake.Standard(), Budget: stage.Budget,
+		Phase: plan.PhaseSealed,
+	}
+}
+
+// convertStages closes the forward stages of a running rollout, except the last, whose hosts bake and are judged again.
+func (c *converter) convertStages(old *oldRollout, converted *plan.Rollout, targets []plan.Target) {
+	for index := range old.stages {
+		stage := c.newStage(old, &old.stages[index], targets)
+		stage.Rollout, stage.Indexes = old.ID, map[string]int{old.ID: old.stages[index].Index}
+		converted.StagedAt, converted.FirstStagePosition = old.stages[index].StartedAt, migratedIncarnation
+		switch {
+		case len(stage.Writes) == 0:
+		case old.stages[index].Index == old.lastStage:
+			c.decision.Stages = append(c.decision.Stages, stage)
+		default:
+			c.decision.ClosedStages = append(c.decision.ClosedStages, stage)
+		}
+	}
+}
+
+// repeatCatchUpStage bakes and judges the hosts of a completed rollout's open catch-up stage again.
+func (c *converter) repeatCatchUpStage(old *oldRollout, targets []plan.Target) {
+	if count := len(old.stages); count > 0 && old.stages[count-1].IsCatchUp && len(old.Charged) > 0 {
+		if stage := c.newStage(old, &old.stages[count-1], targets); len(stage.Writes) > 0 {
+			c.decision.Stages = append(c.decision.Stages, stage)
+		}
 	}
 }
 
@@ -180,6 +251,6 @@ func (c *converter) keepFailure(old *oldRollout, targets []plan.Target) {
 	}
 	for _, failure := range failures {
 		record := c.services[failure.Service].record
-		record.Failures = append(record.Failures, plan.Failure{Write: failure})
+		record.Failures = append(record.Failures, plan.Failure{Write: failure, Reason: old.Checkpoint.Failure.Reason})
 	}
 }

@@ -24,6 +24,9 @@ type serviceConverter struct {
 	reversingPaths revision.Paths
 	// originals states the hosts' own values of all managed paths.
 	originals revision.Revision
+	// baseline is nil unless a rollout has accepted a trade-off, which the commit with the revision acceptedRevision did.
+	baseline         *plan.Reference
+	acceptedRevision uint64
 }
 
 func (c *converter) getService(name string) *serviceConverter {

@@ -12,6 +12,9 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
+// importSource marks an imported value, which replaces a pushed one although fleet.yaml states it.
+var importSource = revision.Source{Rollout: "import"}
+
 // findMember returns nil for a host without a record.
 func (s *service) findMember(name string) *plan.Host {
 	if index, found := slices.BinarySearchFunc(s.Members, name, func(host *plan.Host, name string) int { return cmp.Compare(host.Name, name) }); found {
@@ -65,7 +68,10 @@ func (s *service) getSharedConfig(zone string) revision.Config {
 			return isLiveControllerPath(path) && isHeld && (values.GetValue(path) != "" || config.FindSource(path).Rollout != "")
 		})
 	}
-	return config.CaptureLeaves(s.Imported)
+	for _, leaf := range s.Imported {
+		config = config.SetPath(leaf.Path, revision.Values{leaf}, importSource)
+	}
+	return config
 }
 
 // getHostConfig returns the config of a host without the values of omittedRollout, with the source of each value that has one.

@@ -135,7 +135,9 @@ func AddRestoredCosts(inverse *spec.Change, pinned *snapshot.Fleet, required *pl
 			added.Zones = inverse.ListZones(target.Service)
 		}
 		addFactor := func(key string, factor, tolerated, envelope spec.Ratio) {
-			affectsKey := func(path revision.Path) bool { return slices.Contains(pinned.Config.ListAffectedKeys(string(path)), key) }
+			affectsKey := func(path revision.Path) bool {
+				return slices.Contains(pinned.Config.ListAffectedKeys(string(path)), key)
+			}
 			if factor > max(tolerated, spec.One) && !slices.ContainsFunc(target.Paths, affectsKey) {
 				added.Multiply[key] = factor * spec.One / cmp.Or(envelope, spec.One)
 			}

@@ -48,7 +48,7 @@ func BuildStage(recording *snapshot.Fleet, step *plan.Step, required *plan.Mix) 
 }
 
 // listTargetPushes returns a push for each zone of target's edits. Their values fix the results of a `multiply`.
-func listTargetPushes(target *plan.Target, hosts []string) (pushes []snapshot.Push) {
+func listTargetPushes(target *plan.Target, hosts []string) []snapshot.Push {
 	byZone := map[string]assignments{}
 	for _, edit := range target.Edits {
 		if byZone[edit.Zone] == nil {
@@ -58,14 +58,7 @@ func listTargetPushes(target *plan.Target, hosts []string) (pushes []snapshot.Pu
 			byZone[edit.Zone][cmp.Or(edit.Key, string(edit.Path))] = revision.Value(edit.Value).Decode()
 		}
 	}
-	for _, zone := range slices.Sorted(maps.Keys(byZone)) {
-		push := snapshot.Push{Service: target.Service, Hosts: hosts, Edit: byZone[zone].toEdit()}
-		if zone != "" {
-			push.Zones = []string{zone}
-		}
-		pushes = append(pushes, push)
-	}
-	return pushes
+	return listZonePushes(target.Service, hosts, byZone)
 }
 
 // Difference is the rehearsal of a step that has no change of its own.

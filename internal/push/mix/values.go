@@ -1,9 +1,11 @@
 package mix
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -149,6 +151,9 @@ func (s *service) resolveConfig(config revision.Config) assignments {
 			resolved[key] = original.Value.Decode()
 		}
 	}
+	for _, leaf := range s.Record.AdoptedImports {
+		resolved[s.Record.GetKey(leaf.Path)] = leaf.Value.Decode()
+	}
 	return resolved
 }
 
@@ -245,12 +250,18 @@ func (s *service) splitByEffects(resolved assignments) (edits []spec.Edit) {
 	if len(resolved) == 0 {
 		return nil
 	}
-	getPushTime := func(key string) int64 { return s.Record.LastPushes[revision.ParsePath(key)].EndedAt.UnixMilli() }
+	getPushTime := func(key string) int64 {
+		// What an import has observed is later than every push.
+		if path := revision.ParsePath(key); s.Record.AdoptedImports.GetValue(path) == "" && s.Imported.GetValue(path) == "" {
+			return s.Record.LastPushes[path].EndedAt.UnixMilli()
+		}
+		return math.MaxInt64
+	}
 	keys := slices.Sorted(maps.Keys(resolved))
 	if !slices.ContainsFunc(keys, func(key string) bool { return len(s.fleet.Config.Keys[key].Effects) > 0 }) {
 		return []spec.Edit{resolved.toEdit()}
 	}
-	slices.SortStableFunc(keys, func(a, b string) int { return int(getPushTime(a) - getPushTime(b)) })
+	slices.SortStableFunc(keys, func(a, b string) int { return cmp.Compare(getPushTime(a), getPushTime(b)) })
 	first := resolved.selectKeys(func(key string) bool { return resolved[key] == "" })
 	layers, pushTimes := []assignments{first}, map[string]int64{}
 	for _, key := range keys {

@@ -57,17 +57,22 @@ func (d *Decision) TakeStep(step *Step, recordingID string, evidence []Rehearsed
 }
 
 // RejectStep records that a step has failed its rehearsal on a recording, or cannot be taken. A start and a revert are refused.
-// A stage or a commit must then pass on two other recordings, and a second failure halts the rollout.
-func (d *Decision) RejectStep(step *Step, recordingID, message string) {
+// A stage or a commit must then pass on two other recordings, and a second or a final failure halts the rollout.
+func (d *Decision) RejectStep(step *Step, recordingID, message string, isFinal bool) {
 	switch rollout := d.state.rollouts[step.Rollout]; {
 	case rollout == nil:
 	case rollout.Status != StatusForward:
 		d.refuseRequest(rollout, message)
-	case rollout.Failure == nil:
+	case rollout.Failure == nil && !isFinal:
 		d.editRollout(rollout.ID).Failure = &RehearsalFailure{Message: message, Recordings: []string{recordingID}}
 	default:
+		if !isFinal {
+			message = "has failed on a second recording: " + message
+		} else {
+			message = "cannot be rehearsed: " + message
+		}
 		halted := d.editRollout(rollout.ID)
-		halted.Failure, halted.WaitingFor = nil, fmt.Sprintf("%sstage %d has failed on a second recording: %s", WaitingForOperator, rollout.StageCount, message)
+		halted.Failure, halted.WaitingFor = nil, fmt.Sprintf("%sstage %d %s", WaitingForOperator, rollout.StageCount, message)
 		d.GateHalts = append(d.GateHalts, Halt{ID: fmt.Sprintf("gate-%.32s-%d", rollout.ID, d.Progress.Number), Rollout: rollout.ID})
 	}
 }

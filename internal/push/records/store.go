@@ -96,6 +96,9 @@ func (s *Store) CommitDecision(ctx context.Context, requestID string, decide fun
 			if isDecided, err := view.FindDecision(requestID); isDecided {
 				return err
 			}
+			if !view.HasPushRecords() {
+				return ledger.ErrUpgradePending
+			}
 			decision = mirror.State.BeginDecision(time.Now())
 			if err = decide(view, mirror, decision); err == nil {
 				command, err = mirror.EncodeDecision(decision, s.builtIn)
