@@ -145,7 +145,9 @@ func (c *converter) readListingTimes(old *oldRollout) map[string]listingTimes {
 // addPast adds the measurements and the transitions of a rollout. It must get the newest one first.
 func (s *serviceConverter) addPast(old *oldRollout, target *plan.Target, change valueChange) {
 	if measured := old.Checkpoint.StartupTimes[target.Service]; measured.Mean > 0 && old.Outcome == rollout.OutcomeComplete && len(s.record.StartupTimes) < maxPastCount {
-		s.record.StartupTimes = slices.Insert(s.record.StartupTimes, 0, plan.StartupTime{Rollout: old.ID, Zones: old.Zones[target.Service], Mean: measured.Mean, Stated: measured.Stated})
+		s.record.StartupTimes = slices.Insert(s.record.StartupTimes, 0, plan.StartupTime{
+			Rollout: old.ID, EndedAt: old.EndedAt, Zones: old.Zones[target.Service], Mean: measured.Mean, Stated: measured.Stated,
+		})
 	}
 	if old.HasEnded() && old.EndedAt.Before(s.recording.End.Add(-pastDuration)) {
 		return

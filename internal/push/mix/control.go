@@ -137,7 +137,11 @@ func (s *service) listMeasurements(options *controlOptions) (pushes []snapshot.P
 	}
 	var replaced revision.Paths
 	if target := findTarget(options.targets, s.name); target != nil {
-		replaced = target.Paths
+		for _, edit := range target.Edits {
+			if edit.Zone == "" {
+				replaced = replaced.Add(edit.Path)
+			}
+		}
 	}
 	for _, cost := range costs {
 		isReplaced := len(cost.AbortedPaths) > 0 && replaced.CoversAll(cost.AbortedPaths)

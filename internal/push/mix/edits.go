@@ -253,10 +253,6 @@ func (e Edits) BuildTargets(unseal func(key string, reference spec.Value) (spec.
 		target := plan.Target{Service: group.Service}
 		for _, edit := range group.Edits {
 			pushed := plan.Edit{Path: revision.ParsePath(edit.Key), Key: edit.Key, Value: string(edit.Value), Zone: edit.Zone, IsSecret: edit.IsSecret}
-			// The edit of a mapping has already replaced its members.
-			if edit.Value == "" && slices.ContainsFunc(target.Edits, func(parent plan.Edit) bool { return parent.Zone == edit.Zone && parent.Path.Contains(pushed.Path) }) {
-				continue
-			}
 			if !edit.IsSecret && !IsSecretReference(edit.Old.Decode()) && edit.Old.Decode() != spec.RedactedValue {
 				pushed.Old = string(edit.Old)
 			}

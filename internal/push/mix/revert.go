@@ -157,12 +157,9 @@ func AddRestoredCosts(inverse *spec.Change, pinned *snapshot.Fleet, required *pl
 
 // computeRestoredStartupFactor divides the last startup time that was measured before rollout by the longest that has been stated or measured since.
 func computeRestoredStartupFactor(pinned *snapshot.Fleet, rollout *plan.Rollout, service *plan.Service) spec.Ratio {
-	index := slices.IndexFunc(service.StartupTimes, func(measured plan.StartupTime) bool { return measured.Rollout == rollout.ID })
-	if index < 0 {
-		return 0
-	}
-	restored, own := plan.SelectStartupTime(service.StartupTimes[:index]), service.StartupTimes[index]
+	earlier := slices.DeleteFunc(slices.Clone(service.StartupTimes), func(measured plan.StartupTime) bool { return !measured.EndedAt.Before(rollout.EndedAt) })
+	restored, own := plan.SelectStartupTime(earlier), rollout.Measurements[service.Name]
 	current, _ := pinned.Config.Resolve(service.Name, spec.Inferred{}, pinned.ListServiceEdits(service.Name)...) // A run reports the error.
-	divisor := max(own.Mean, cmp.Or(own.Stated, restored.Stated), plan.SelectStartupTime(service.StartupTimes).Mean, current.StartupTime, minStartupTime)
+	divisor := max(own.StartupTime, cmp.Or(own.StatedStartupTime, restored.Stated), plan.SelectStartupTime(service.StartupTimes).Mean, current.StartupTime, minStartupTime)
 	return spec.Ratio(restored.Mean) * spec.One / spec.Ratio(divisor)
 }

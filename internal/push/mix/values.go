@@ -147,7 +147,7 @@ func (s *service) resolveConfig(config revision.Config) assignments {
 		key := s.Record.GetKey(path)
 		_, isAssigned := resolved[key]
 		if len(original.Reverted) > 0 && !isAssigned && !resolved.removesParent(key) && spec.IsPlatformKey(key) == (s.name == "") &&
-			isEcho(key, original, s.getGivenValue(key)) && !areEqual(key, config.GetValue(path).Decode(), s.getGivenValue(key)) {
+			config.GetValue(path) == "" && isEcho(key, original, s.getGivenValue(key)) {
 			resolved[key] = original.Value.Decode()
 		}
 	}
@@ -166,7 +166,7 @@ func (s *service) isInformative(path revision.Path, key string, value spec.Value
 	if given == spec.RedactedValue || areEqual(key, given, value) {
 		return false
 	}
-	return given != "" || s.Record.Adopted.Covers(path) || s.recording.IsModelled(path)
+	return given != "" || isEcho(key, s.Record.Originals[path], given) || s.Record.Adopted.Covers(path) || s.recording.IsModelled(path)
 }
 
 // maskSecret replaces a secret value with a reference that differs for each rollout, so that a start notices a newer one.
@@ -215,9 +215,13 @@ func (s *service) addUnpushedValue(selected assignments, key string) {
 	if selected[key] = value; value != "" {
 		return
 	}
-	for member, given := range mergeSettings(s.listGivenLayers()...) {
-		if member != key && path.Contains(revision.Path(member)) && given != spec.RedactedValue {
-			selected[member] = given
+	members := mergeSettings(s.listGivenLayers()...)
+	for member, original := range s.Record.Originals {
+		members[string(member)] = cmp.Or(members[string(member)], original.Value.Decode())
+	}
+	for member, memberValue := range members {
+		if member != key && path.Contains(revision.Path(member)) && memberValue != "" && memberValue != spec.RedactedValue {
+			selected[member] = memberValue
 		}
 	}
 }
@@ -258,7 +262,7 @@ func (s *service) splitByEffects(resolved assignments) (edits []spec.Edit) {
 		return math.MaxInt64
 	}
 	keys := slices.Sorted(maps.Keys(resolved))
-	if !slices.ContainsFunc(keys, func(key string) bool { return len(s.fleet.Config.Keys[key].Effects) > 0 }) {
+	if resolved[spec.AssumedCoresKey] == "" && !slices.ContainsFunc(keys, func(key string) bool { return len(s.fleet.Config.Keys[key].Effects) > 0 }) {
 		return []spec.Edit{resolved.toEdit()}
 	}
 	slices.SortStableFunc(keys, func(a, b string) int { return cmp.Compare(getPushTime(a), getPushTime(b)) })
@@ -269,13 +273,14 @@ func (s *service) splitByEffects(resolved assignments) (edits []spec.Edit) {
 			continue
 		}
 		affected := slices.DeleteFunc(s.fleet.Config.ListAffectedKeys(key), func(name string) bool { return name == "cpu_cost" })
+		// A CPU target refers only to the capacity of its own push.
+		if key == spec.AssumedCoresKey {
+			affected = append(affected, targetCPUKey)
+		}
 		if slices.ContainsFunc(affected, func(name string) bool { return pushTimes[name] != 0 && pushTimes[name] != getPushTime(key) }) {
 			layers, pushTimes = append(layers, assignments{}), map[string]int64{}
 		}
 		layers[len(layers)-1][key] = resolved[key]
-		if cores := resolved[spec.AssumedCoresKey]; key == targetCPUKey && cores != "" {
-			layers[len(layers)-1][spec.AssumedCoresKey] = cores
-		}
 		for _, name := range affected {
 			pushTimes[name] = getPushTime(key)
 		}

@@ -35,6 +35,7 @@ type CPUCost struct {
 // StartupTime is the time that the hosts of Zones, or of all if that is empty, needed to start after a completed rollout.
 type StartupTime struct {
 	Rollout string        `json:"rollout"`
+	EndedAt time.Time     `json:"ended_at"`
 	Zones   []string      `json:"zones,omitempty"`
 	Mean    spec.Duration `json:"mean"`
 	Stated  spec.Duration `json:"stated,omitempty"`
@@ -73,7 +74,7 @@ func (d *Decision) addMeasurement(rollout *Rollout, target *Target, isAborted bo
 	service.CPUCosts = slices.DeleteFunc(slices.Concat(service.CPUCosts, costs), func(cost CPUCost) bool { return d.state.isExpired(cost.AppliedAt) })
 	if measured.StartupTime > 0 && !isAborted {
 		kept := service.StartupTimes[max(0, len(service.StartupTimes)+1-maxStartupTimeCount):]
-		service.StartupTimes = append(slices.Clip(kept), StartupTime{rollout.ID, target.listZones(), measured.StartupTime, measured.StatedStartupTime})
+		service.StartupTimes = append(slices.Clip(kept), StartupTime{rollout.ID, d.WallTime, target.listZones(), measured.StartupTime, measured.StatedStartupTime})
 	}
 }
 

@@ -1,0 +1,88 @@
+package mix
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/revision"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
+)
+
+func TestOnlyAPersonMovesTheBaseline(t *testing.T) {
+	for _, test := range []struct {
+		// steps holds values of replicas, which is 12 before them. A "!" marks an accept, and "cost" another key's step.
+		config, steps string
+		expected      int
+	}{
+		{"", "11 10 9", 12},
+		{"# imported", "11 10 9", 12},
+		{"services: {api: {replicas: 12}}", "11 10 9", 12},
+		{"services: {api: {replicas: 10}}", "11 10 9", 10},
+		{"", "11 10! 9 8", 10},
+		{"services: {api: {replicas: 12}}", "11 10! 9", 10},
+		{"services: {api: {replicas: 9}}", "11! 10 9 8", 9},
+		{"services: {api: {replicas: 12}}", "14! 12 11", 12},
+		{"", "11 cost! cost 10 9", 11},
+		{"", "11 cost!", 11},
+		{"", "cost! 11 10", 12},
+	} {
+		f := newTestFleet(t, snapshottest.Fleet{Services: []snapshottest.Service{{Name: "api", HostCount: 9, CPU: 0.4}}})
+		f.inferred = Inferred{"api": {Replicas: 12}}
+		if strings.HasSuffix(test.config, "12}}") {
+			f.recording.Config.Services = map[string]spec.Settings{"api": {"replicas": "12"}}
+		}
+		for step := range strings.FieldsSeq(test.steps) {
+			value, hasAccept := strings.CutSuffix(step, "!")
+			settings, request := "replicas: "+value, plan.Request{}
+			if value == "cost" {
+				settings = "cpu_cost: 2"
+			}
+			if hasAccept {
+				request.AcceptedServices = []string{"api"}
+			}
+			f.commitRollout(f.startChange(parseChange("services: [api], set: {"+settings+"}"), request))
+		}
+		f.recording.Config = snapshottest.New(t, snapshottest.Fleet{Services: []snapshottest.Service{{Name: "api", HostCount: 9, CPU: 0.4}}, ConfigYAML: test.config}).Config
+		if test.config == "# imported" {
+			f.recording.Config.Imported = map[string]spec.Settings{"api": {"replicas": "9"}}
+		}
+		pinned := f.pinCommitted()
+		baseline := testsupport.RequireValue(pinned.Config.Resolve("api", spec.Inferred{Replicas: 9}, pinned.ListBaselineEdits("api")...))
+		testsupport.AssertEqual(t, "baseline after "+test.steps+" with "+test.config, baseline.Replicas, test.expected)
+	}
+}
+
+func TestAcceptMovesNoBaselineOfAnUnrelatedService(t *testing.T) {
+	recording := snapshottest.New(t, snapshottest.Fleet{
+		Services: []snapshottest.Service{{Name: "api", HostCount: 3, CPU: 0.4}, {Name: "db", HostCount: 3, CPU: 0.4}, {Name: "web", HostCount: 3, CPU: 0.4}},
+		Calls:    []snapshottest.Call{{Caller: "api", Callee: "db", Share: 1}},
+	})
+	for _, test := range []struct{ key, accepted, expected string }{{"banner", "api", "api"}, {"cpu_cost", "api", "api db"}, {"cpu_cost", "", "api db web"}} {
+		var edits []plan.Target
+		for _, service := range recording.Services {
+			edits = append(edits, plan.Target{Service: service.Name, Edits: []plan.Edit{{Path: revision.Path(test.key), Value: "2"}}})
+		}
+		services := ListAcceptedServices(&recording.Fleet, []spec.Acceptance{{Service: test.accepted}}, edits)
+		testsupport.AssertEqual(t, test.key+" with an accept for "+test.accepted, strings.Join(services, " "), test.expected)
+	}
+}
+
+func TestAcceptMovesTheBaselineOfAnIndirectCause(t *testing.T) {
+	var description snapshottest.Fleet
+	for _, name := range []string{"api", "db", "idle", "web"} {
+		description.Services = append(description.Services, snapshottest.Service{Name: name, HostCount: 3, CPU: 0.4})
+	}
+	description.Calls = []snapshottest.Call{{Caller: "web", Callee: "api", Share: 1}, {Caller: "api", Callee: "db", Share: 1}}
+	recording := snapshottest.New(t, description)
+	for _, test := range []struct{ edited, accepted, expected string }{{"idle web", "db", "web"}, {"db idle", "web", "db"}, {"idle", "db", "idle"}} {
+		var targets []plan.Target
+		for service := range strings.FieldsSeq(test.edited) {
+			targets = append(targets, plan.Target{Service: service, Edits: []plan.Edit{{Path: "call_factor", Value: "2"}}})
+		}
+		services := ListAcceptedServices(&recording.Fleet, []spec.Acceptance{{Service: test.accepted}}, targets)
+		testsupport.AssertEqual(t, test.edited+" with an accept for "+test.accepted, strings.Join(services, " "), test.expected)
+	}
+}
