@@ -3,9 +3,7 @@ package server
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/controller"
@@ -15,13 +13,8 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/controllers"
 	"github.com/kobaltline/twin/internal/model/controllers/pusher"
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/push/gate"
 )
-
-// maxPusherWait bounds how long a decision blocks the rollout's driver, which also judges health and reverses.
-const maxPusherWait = 2 * time.Second
-
-var errPusherPending = errors.New("no worker has answered yet")
 
 // livePusher is the pusher that a rollout was rehearsed with: the one that its change installs, or else its
 // snapshot's. A worker runs an executable, so that none runs on a machine with a server's credentials.
@@ -29,36 +22,38 @@ type livePusher struct {
 	// ctx is the rollout's; controller.Pusher's method does not take one.
 	ctx         context.Context
 	leaderState *leaderState
-	rollout     *rollout.Rollout
-	// input is nil until the rehearsal is loaded. isStock is valid from then on.
-	input   *scheduler.Input
-	isStock bool
-	// pending is the call that has outlasted maxPusherWait, or nil.
+	rolloutID   string
+	onAnswer    func()
+	// target is nil until a call has loaded it.
+	target *pusherTarget
+	// pending is the call whose result Decide has yet to return, or nil.
 	pending *pusherCall
 }
 
-// pusherCall is one decision on a worker. decision and err may be read once done is closed.
+// pusherTarget is the input with which a worker finds a rollout's pusher.
+type pusherTarget struct {
+	scheduler.Input
+	isStock bool
+}
+
+// pusherCall is one decision on a worker. The fields after done may be read once that is closed.
 type pusherCall struct {
 	// key holds what a later input must share for the decision to apply to it.
 	key      string
 	cancel   context.CancelFunc
 	done     chan struct{}
+	target   *pusherTarget
 	decision controller.Decision
 	err      error
 }
 
-func (l *leaderState) openPusher(ctx context.Context, r *rollout.Rollout) controller.Pusher {
-	return &livePusher{ctx: ctx, leaderState: l, rollout: r}
+func (l *leaderState) openPusher(ctx context.Context, rolloutID string, onAnswer func()) controller.Pusher {
+	return &livePusher{ctx: ctx, leaderState: l, rolloutID: rolloutID, onAnswer: onAnswer}
 }
 
-// Decide implements controller.Pusher. It returns errPusherPending while a worker still decides.
+// Decide implements controller.Pusher. It does not block, and returns gate.ErrPusherPending instead.
 func (p *livePusher) Decide(input *controller.PusherInput, decision *controller.Decision) error {
-	if p.input == nil {
-		if err := p.loadInput(); err != nil {
-			return err
-		}
-	}
-	if p.isStock {
+	if p.target != nil && p.target.isStock {
 		return pusher.Controller{}.Decide(input, decision)
 	}
 	if key := formatPusherKey(input); p.pending == nil || p.pending.key != key {
@@ -66,18 +61,21 @@ func (p *livePusher) Decide(input *controller.PusherInput, decision *controller.
 	}
 	select {
 	case <-p.pending.done:
-		call := p.pending
-		p.pending, *decision = nil, call.decision
-		if call.err != nil {
-			p.input = nil // Its snapshot may be a copy that was pruned.
-		}
-		return call.err
-	case <-time.After(maxPusherWait):
-		return errPusherPending
+	default:
+		return gate.ErrPusherPending
 	}
+	call := p.pending
+	if p.pending, p.target = nil, nil; call.err != nil {
+		return call.err // The target's snapshot may be a copy that was pruned.
+	}
+	if p.target = call.target; p.target.isStock {
+		return p.Decide(input, decision)
+	}
+	*decision = call.decision
+	return nil
 }
 
-// formatPusherKey omits the time and the host counts, which the planner applies to a decision again.
+// formatPusherKey omits the time and the host counts, which the gate applies to a decision again.
 func formatPusherKey(input *controller.PusherInput) string {
 	observed := input.Observation.Rollout
 	key := fmt.Appendln(nil, input.State, observed.StagesStarted, observed.AppliedAt)
@@ -87,30 +85,28 @@ func formatPusherKey(input *controller.PusherInput) string {
 	return string(key)
 }
 
-func (p *livePusher) loadInput() error {
-	change, topology, err := p.leaderState.loadRolloutRehearsal(p.ctx, p.rollout)
+func (p *livePusher) loadTarget(ctx context.Context) (*pusherTarget, error) {
+	rehearsal, err := p.leaderState.loadRolloutRehearsal(ctx, p.rolloutID)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if change == nil {
-		return fmt.Errorf("snapshot %s is deleted", p.rollout.Snapshot)
+	change, topology := rehearsal.Change, rehearsal.Topology
+	if topology == nil {
+		return nil, fmt.Errorf("snapshot %s is deleted", rehearsal.Snapshot)
 	}
 	_, isPinned := topology.Config.UpgradeControllers(change).Controllers[spec.Pusher]
 	if isPinned && topology.Manifest.ModelVersion < snapshot.ModelVersion {
 		// Workers refuse the snapshot of a rollout that an older release has started.
-		if topology, err = p.leaderState.deriveSnapshot(p.ctx, topology, topology.Mix); err != nil {
-			return err
+		if topology, err = p.leaderState.deriveSnapshot(ctx, topology, topology.Mix); err != nil {
+			return nil, err
 		}
 	}
-	input := &scheduler.Input{SnapshotID: topology.ID, BaseID: topology.Manifest.BaseID, HostCount: topology.Manifest.HostCount}
+	target := &pusherTarget{scheduler.Input{SnapshotID: topology.ID, BaseID: topology.Manifest.BaseID, HostCount: topology.Manifest.HostCount}, !isPinned}
 	if len(change.Controllers) > 0 {
-		input.ChangeDigest = change.Digest()
-		if input.ChangeJSON, err = json.Marshal(spec.Change{Services: spec.ServiceSet{Group: spec.GroupAll}, Controllers: change.Controllers}); err != nil {
-			return err
-		}
+		target.ChangeDigest = change.Digest()
+		target.ChangeJSON, err = json.Marshal(spec.Change{Services: spec.ServiceSet{Group: spec.GroupAll}, Controllers: change.Controllers})
 	}
-	p.input, p.isStock = input, !isPinned
-	return nil
+	return target, err
 }
 
 // startCall replaces the pending call.
@@ -119,13 +115,18 @@ func (p *livePusher) startCall(key string, request []byte) {
 		p.pending.cancel()
 	}
 	ctx, cancel := context.WithCancel(p.ctx)
-	call := &pusherCall{key: key, cancel: cancel, done: make(chan struct{})}
+	call := &pusherCall{key: key, cancel: cancel, done: make(chan struct{}), target: p.target}
 	p.pending = call
-	target := *p.input
 	go func() {
+		defer p.onAnswer()
 		defer close(call.done)
 		defer cancel()
-		call.err = p.decideOnWorker(ctx, target, request, &call.decision)
+		if call.target == nil {
+			call.target, call.err = p.loadTarget(ctx)
+		}
+		if call.err == nil && !call.target.isStock {
+			call.err = p.decideOnWorker(ctx, call.target.Input, request, &call.decision)
+		}
 	}()
 }
 
@@ -142,6 +143,6 @@ func (p *livePusher) decideOnWorker(ctx context.Context, target scheduler.Input,
 	if err := controllers.NewSet().Pusher.Finish(reply, decision); err != nil {
 		return err
 	}
-	// The planner indexes with the actions' targets, so it must not rely on the worker's validation.
+	// The gate indexes with the actions' targets, so it must not rely on the worker's validation.
 	return new(controllers.Validator).CheckDecision(controller.RolePusher, request, decision)
 }

@@ -156,7 +156,7 @@ func openServer(config Config, draining <-chan struct{}) (s *Server, err error) 
 		return nil, errors.Join(fmt.Errorf("open the chunk store: %w", err), s.close())
 	}
 	s.push = records.NewStore(s.ledger, getBuiltInReferences(), records.DefaultMaxReverseBake)
-	s.hub = supervisor.NewHub(s.ledger, s.logger)
+	s.hub = supervisor.NewHub(s.ledger, s.push, s.logger)
 	s.topologies, s.metrics = newTopologyCache(s.blobs.Get), newMetrics(s)
 	s.hub.GetRecording = s.getRecording
 	topologies.Store(s.topologies)

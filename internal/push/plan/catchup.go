@@ -7,8 +7,8 @@ import (
 	"github.com/kobaltline/twin/internal/push/revision"
 )
 
-// listServices returns the sorted services of a stage's writes.
-func (stage *Stage) listServices() []string {
+// ListServices returns the sorted services of a stage's writes.
+func (stage *Stage) ListServices() []string {
 	isListed := map[string]bool{}
 	for _, write := range stage.Writes {
 		isListed[write.Service] = true
@@ -31,7 +31,7 @@ func (s *State) findUndecidedServices() map[string]bool {
 
 // storeCatchUpFindings gives each service of a catch-up stage its part of findings.
 func (d *Decision) storeCatchUpFindings(stage *Stage, findings Findings) {
-	for _, name := range stage.listServices() {
+	for _, name := range stage.ListServices() {
 		own, stored := Findings{IsRepeat: findings.IsRepeat}, d.getService(name).Findings
 		for _, suspect := range findings.Suspects {
 			if suspect.Service == "" || suspect.Service == name {

@@ -234,7 +234,7 @@ func (s *State) getFindings(stage *Stage) (findings Findings) {
 	if rollout := s.rollouts[stage.Rollout]; rollout != nil {
 		return rollout.Findings
 	}
-	for _, name := range stage.listServices() {
+	for _, name := range stage.ListServices() {
 		stored := s.GetService(name).Findings
 		findings.IsRepeat, findings.Suspects = findings.IsRepeat || stored.IsRepeat, append(findings.Suspects, stored.Suspects...)
 	}

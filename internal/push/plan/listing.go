@@ -68,7 +68,7 @@ func (s *State) ReadStageState(id string, earlier []*Stage) (result StageState, 
 		}
 	}
 	if rollout == nil {
-		services := stage.listServices()
+		services := stage.ListServices()
 		result.TargetCount = len(services)
 		result.HasRequiredHost = slices.ContainsFunc(services, func(name string) bool { return s.getSummary(s.services[name]).hasCatchUp() })
 		return result, true

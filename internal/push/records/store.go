@@ -25,11 +25,18 @@ type Store struct {
 	mutex     sync.Mutex
 	mirror    *Mirror
 	recording plan.Recording
+	presences map[string]HostPresence
+}
+
+// HostPresence is a server's view of the agent that names Service.
+type HostPresence struct {
+	Service  string
+	Presence plan.Presence
 }
 
 // NewStore returns the store of the server with the given replica.
 func NewStore(replica *ledger.Ledger, builtIn ledger.BuiltInScenarios, maxReverseBake time.Duration) *Store {
-	return &Store{ledger: replica, builtIn: builtIn, mirror: NewMirror(maxReverseBake)}
+	return &Store{ledger: replica, builtIn: builtIn, mirror: NewMirror(maxReverseBake), presences: map[string]HostPresence{}}
 }
 
 // Run syncs the mirror after each change of the ledger until ctx ends, so that no request has to load a backlog.
@@ -55,6 +62,18 @@ func (s *Store) SetRecording(recording plan.Recording) {
 	s.mirror.State.SetRecording(recording)
 }
 
+// SetPresences replaces the presences of the hosts in changes.
+func (s *Store) SetPresences(changes map[string]HostPresence) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for host, named := range changes {
+		if s.presences[host] = named; named.Presence == plan.PresenceAbsent {
+			delete(s.presences, host)
+		}
+		s.mirror.State.SetPresence(host, named.Service, named.Presence)
+	}
+}
+
 // ReadLocal calls read with the local replica's view, which may be stale, and with the mirror of that view.
 func (s *Store) ReadLocal(read func(*ledger.View, *Mirror) error) error {
 	s.mutex.Lock()
@@ -67,6 +86,9 @@ func (s *Store) ReadLocal(read func(*ledger.View, *Mirror) error) error {
 		}
 		if s.mirror.State != previous {
 			s.mirror.State.SetRecording(s.recording)
+			for host, named := range s.presences {
+				s.mirror.State.SetPresence(host, named.Service, named.Presence)
+			}
 		}
 		readError = read(view, s.mirror)
 		return nil

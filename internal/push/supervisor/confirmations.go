@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -32,18 +33,14 @@ func (h *Hub) listKnownHosts() []string {
 		return known.names
 	}
 	// A recovering replica keeps the previous list.
-	_ = h.ledger.ReadLocal(func(view *ledger.View) error {
+	_ = h.store.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) error {
 		names := slices.Clone(recording.Spares)
 		for _, service := range recording.ListServices() {
 			for _, member := range recording.ListMembers(service) {
 				names = append(names, member.Name)
 			}
 		}
-		isKnown := func(name string) bool {
-			_, found := view.GetHostConfig(name)
-			return found
-		}
-		known.names = slices.DeleteFunc(names, func(name string) bool { return recording.IsDown[name] || !isKnown(name) })
+		known.names = slices.DeleteFunc(names, func(name string) bool { return recording.IsDown[name] || mirror.State.GetHost(name) == nil })
 		known.recording, known.readAt = recording, time.Now()
 		return nil
 	})

@@ -3,165 +3,181 @@ package supervisor
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
+	"sync"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/push/evidence"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
+	"github.com/kobaltline/twin/internal/push/revision"
+	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// recentRolloutCount bounds the search for ended rollouts whose stages a CPU reading still covers.
-const recentRolloutCount = 16
+const (
+	// recentRolloutCount bounds a new leader's search for ended rollouts whose stages a CPU reading still covers.
+	recentRolloutCount = 16
+	// writeRetention bounds how far back a CPU reading is corrected.
+	writeRetention = 6 * time.Hour
+)
 
-// cpuCorrector computes the Observation.CPUCorrections of one rollout. It is not safe for concurrent use.
-type cpuCorrector struct {
-	loadRehearsal func(context.Context, *rollout.Rollout) (*spec.Change, *snapshot.Snapshot, error)
-	// effects caches the results of loadEffects by rollout ID.
-	effects map[string]map[string]spec.Ratio
+// recentWrite is one source of a write that a stage has listed.
+type recentWrite struct {
+	host     string
+	source   plan.Source
+	listedAt time.Time
 }
 
-// cpuInfluences holds what, beside the rollout's own change, explains the CPU readings of its current stage.
-type cpuInfluences struct {
-	// replacedValues holds, for each host of the stage, those of its previous values that came from an adoption or an aborted rollout.
-	replacedValues map[rollout.Member]spec.Settings
-	writes         []concurrentWrite
+// recentWrites indexes the writes of recent stages by service. It is safe for concurrent use.
+type recentWrites struct {
+	mutex     sync.Mutex
+	byService map[string][]recentWrite
+	// lastStageID is that of the newest stage in byService.
+	lastStageID string
 }
 
-// concurrentWrite is a host that another rollout has listed within the time of the readings.
-type concurrentWrite struct {
-	rollout *rollout.Rollout
-	record  rollout.HostRecord
-	// pastShare is the part of the past reading that follows the write.
-	pastShare float64
-}
-
-// influenceView is implemented by *ledger.View.
-type influenceView interface {
-	GetServiceConfig(service string) rollout.ServiceConfig
-	ListRollouts(limit int) []rollout.Rollout
-	ListRolloutHosts(rolloutID string) map[string]rollout.HostRecord
-}
-
-func readCPUInfluences(view influenceView, current *rollout.Observation, now time.Time) (influences cpuInfluences) {
-	r, stageStart, configs := current.Rollout, now, map[string]*rollout.ServiceConfig{}
-	influences.replacedValues = map[rollout.Member]spec.Settings{}
-	for _, record := range current.Records {
-		if record.Stage != r.CountStages()-1 {
-			continue
-		}
-		if stageStart = record.ListedAt; configs[record.Service] == nil {
-			configs[record.Service] = new(view.GetServiceConfig(record.Service))
-		}
-		if values := listReplacedValues(*configs[record.Service], r.ID, record.Member); len(values) > 0 {
-			influences.replacedValues[record.Member] = values
+// loadStages adds the stages that an earlier leader has started.
+func (w *recentWrites) loadStages(view *ledger.View, state *plan.State) error {
+	var rolloutIDs []string
+	for id := range records.ScanRolloutIDs(view) {
+		if rolloutIDs = append(rolloutIDs, id); len(rolloutIDs) == recentRolloutCount {
+			break
 		}
 	}
-	// An agent compares the time since the start of the stage with as much time before it.
-	windowStart, others := stageStart.Add(-now.Sub(stageStart)), map[string]*rollout.Rollout{}
-	for _, other := range append(view.ListRollouts(recentRolloutCount), current.Open...) {
-		if other.ID != r.ID && (!other.HasEnded() || other.IsCatchingUp || other.EndedAt.After(windowStart)) && !slices.Contains(r.ListMeasuredRollouts(), other.ID) {
-			others[other.ID] = &other
-		}
+	for _, rollout := range state.ListRollouts() {
+		rolloutIDs = append(rolloutIDs, rollout.ID)
 	}
-	for _, other := range others {
-		if !slices.ContainsFunc(other.Services, func(service string) bool { return configs[service] != nil }) {
-			continue
-		}
-		for _, record := range view.ListRolloutHosts(other.ID) {
-			if record.ListedAt.After(windowStart) && record.Status == rollout.HostConfirmed {
-				pastShare := float64(max(0, stageStart.Sub(record.ListedAt))) / float64(max(1, now.Sub(stageStart)))
-				influences.writes = append(influences.writes, concurrentWrite{other, record, pastShare})
+	stages := state.ListStages()
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(rolloutIDs))) {
+		summaries, err := records.ListStageSummaries(view, id)
+		for _, summary := range summaries {
+			if err == nil && summary.ID != "" && time.Since(summary.StartedAt) < min(writeRetention, 4*summary.Bake+time.Hour) {
+				var stage *plan.Stage
+				if stage, err = records.ReadStage(view, &summary); stage != nil {
+					stages = append(stages, stage)
+				}
 			}
 		}
-	}
-	return influences
-}
-
-// listReplacedValues returns the values that host has from other layers, for the keys of the layer of rolloutID.
-func listReplacedValues(config rollout.ServiceConfig, rolloutID string, host rollout.Member) spec.Settings {
-	own := config.FindLayer(rolloutID)
-	if own == nil || len(config.Layers) == 1 {
-		return nil
-	}
-	config.Layers = slices.DeleteFunc(slices.Clone(config.Layers), func(layer rollout.Layer) bool { return layer.Rollout == rolloutID })
-	values, held, committed := spec.Settings{}, config.ResolveHost(host.Name, host.Zone), config.ResolveHost("", host.Zone)
-	for _, setting := range own.Settings {
-		if value := held[setting.Key].Value; value != "" && value != committed[setting.Key].Value && !setting.IsSecret {
-			values[setting.Key] = value.Decode()
+		if err != nil {
+			return err
 		}
 	}
-	return values
+	slices.SortFunc(stages, func(a, b *plan.Stage) int { return cmp.Compare(a.ID, b.ID) })
+	w.addStages(stages)
+	return nil
 }
 
-func (c *cpuCorrector) computeCorrections(ctx context.Context, current *rollout.Observation, influences cpuInfluences) (map[string]rollout.CPUCorrection, error) {
-	corrections := map[string]rollout.CPUCorrection{}
-	if len(influences.replacedValues) > 0 {
-		_, topology, err := c.loadRehearsal(ctx, current.Rollout)
+// addStages ignores those of the sorted stages that it has had.
+func (w *recentWrites) addStages(stages []*plan.Stage) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.byService == nil {
+		w.byService = map[string][]recentWrite{}
+	}
+	for _, stage := range stages {
+		if stage.ID <= w.lastStageID {
+			continue
+		}
+		w.lastStageID = stage.ID
+		for _, write := range stage.Writes {
+			kept := w.byService[write.Service]
+			for len(kept) > 0 && stage.StartedAt.Sub(kept[0].listedAt) > writeRetention {
+				kept = kept[1:]
+			}
+			for _, source := range write.Sources {
+				kept = append(kept, recentWrite{write.Host, source, stage.StartedAt})
+			}
+			w.byService[write.Service] = kept
+		}
+	}
+}
+
+// listWrites returns a slice that stays valid.
+func (w *recentWrites) listWrites(service string) []recentWrite {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.byService[service]
+}
+
+// replacedValues holds the values that a forward stage replaces on one host, where they were not those of its zone.
+type replacedValues struct {
+	service string
+	values  spec.Settings
+}
+
+// listReplacedValues returns them by host. They come from an adoption, an aborted rollout or the host's own config.
+func listReplacedValues(state *plan.State, stage *plan.Stage) map[string]replacedValues {
+	replaced := map[string]replacedValues{}
+	if stage.Rollout == "" {
+		return replaced
+	}
+	for _, write := range stage.Writes {
+		committed, values := state.GetService(write.Service).Committed.SelectConfig(revision.Scope{Zone: write.Zone}), spec.Settings{}
+		for _, change := range write.Changes {
+			if change.From != "" && change.From != committed.GetValue(change.Path) && !state.IsSecret(write.Service, change.Path) {
+				values[string(change.Path)] = change.From.Decode()
+			}
+		}
+		if len(values) > 0 {
+			replaced[write.Host] = replacedValues{write.Service, values}
+		}
+	}
+	return replaced
+}
+
+// computeCPUCorrections returns what, beside the stage's own values, explains the CPU readings of its services at now.
+func (s *Supervisor) computeCPUCorrections(
+	ctx context.Context, stage *plan.Stage, replaced map[string]replacedValues, policy *spec.Policy, now time.Time,
+) (map[string]evidence.CPUCorrection, error) {
+	corrections := map[string]evidence.CPUCorrection{}
+	if len(replaced) > 0 {
+		rehearsal, err := s.LoadRehearsal(ctx, stage.Rollout)
 		if err != nil {
 			return nil, err
 		}
-		for host, values := range influences.replacedValues {
+		for host, own := range replaced {
 			// A modelled cost is an upper bound, so its removal need not save anything.
-			corrections[host.Name] = rollout.CPUCorrection{Factor: max(spec.One, computeReplacedFactor(topology, host.Service, values))}
+			corrections[host] = evidence.CPUCorrection{Factor: max(spec.One, computeReplacedFactor(rehearsal, own))}
 		}
 	}
-	usedEffects := map[string]map[string]spec.Ratio{}
-	for _, write := range influences.writes {
-		id := write.rollout.ID
-		if usedEffects[id] == nil {
-			effects, err := c.loadEffects(ctx, write.rollout, current.Policy)
-			if err != nil {
-				return nil, fmt.Errorf("load the effects of rollout %s: %w", id, err)
+	// An agent compares the time since the start of the stage with as much time before it.
+	age := max(1, now.Sub(stage.StartedAt))
+	for _, service := range stage.ListServices() {
+		for _, write := range s.writes.listWrites(service) {
+			id := write.source.Rollout
+			if id == "" || id == stage.Rollout || stage.Rollout == "" && stage.Writes[0].HasRollout(id) || !write.listedAt.After(stage.StartedAt.Add(-age)) {
+				continue
 			}
-			usedEffects[id] = effects
-		}
-		effect := cmp.Or(usedEffects[id][write.record.Service], spec.One)
-		if write.record.IsReverse {
-			effect = spec.One * spec.One / effect
-		}
-		if name := write.record.Name; effect != spec.One {
-			// A modelled decrease need not occur.
-			increase := max(0, effect-spec.One)
-			factor := scaleFactor(corrections[name].Factor, int64(spec.One+increase), int64(spec.One)+int64(write.pastShare*float64(increase)))
-			corrections[name] = rollout.CPUCorrection{Factor: factor, IsUpperBound: true}
+			limits, err := s.loadRolloutLimits(ctx, id, policy)
+			if err != nil {
+				return nil, err
+			}
+			effect := cmp.Or(limits.Services[service].Envelope.CPUCost*spec.One/cmp.Or(policy.Envelope.CPUCost, spec.One), spec.One)
+			if write.source.IsReverse {
+				effect = spec.One * spec.One / effect
+			}
+			if effect != spec.One {
+				// A modelled decrease need not occur. pastShare is the part of the past reading that follows the write.
+				increase, pastShare := max(0, effect-spec.One), float64(max(0, stage.StartedAt.Sub(write.listedAt)))/float64(age)
+				factor := scaleFactor(corrections[write.host].Factor, int64(spec.One+increase), int64(spec.One)+int64(pastShare*float64(increase)))
+				corrections[write.host] = evidence.CPUCorrection{Factor: factor, IsUpperBound: true}
+			}
 		}
 	}
-	c.effects = usedEffects
 	return corrections, nil
 }
 
-// computeReplacedFactor returns the CPU of service under the committed config, divided by that with values. It is 0 if unknown.
-func computeReplacedFactor(topology *snapshot.Snapshot, service string, values spec.Settings) spec.Ratio {
-	if topology == nil {
+// computeReplacedFactor returns the CPU of a service under the committed config, divided by that with the replaced values. It is 0 if unknown.
+func computeReplacedFactor(rehearsal *Rehearsal, replaced replacedValues) spec.Ratio {
+	if rehearsal.Topology == nil {
 		return 0
 	}
-	edits := slices.Clip(topology.ListCurrentEdits(service, nil))
-	committed, committedError := topology.Config.Resolve(service, spec.Inferred{}, edits...)
-	held, heldError := topology.Config.Resolve(service, spec.Inferred{}, append(edits, spec.Edit{Set: values})...)
+	fleet, edits := &rehearsal.Topology.Config, rehearsal.listCurrentEdits(replaced.service)
+	committed, committedError := fleet.Resolve(replaced.service, spec.Inferred{}, edits...)
+	held, heldError := fleet.Resolve(replaced.service, spec.Inferred{}, append(edits, spec.Edit{Set: replaced.values})...)
 	if committedError != nil || heldError != nil || held.CPUCost == 0 {
 		return 0
 	}
 	return committed.CPUCost * spec.One / held.CPUCost
-}
-
-// loadEffects returns, by service, the factor on CPU with which other was rehearsed, beyond the policy's envelope.
-func (c *cpuCorrector) loadEffects(ctx context.Context, other *rollout.Rollout, policy *spec.Policy) (map[string]spec.Ratio, error) {
-	if effects, isCached := c.effects[other.ID]; isCached {
-		return effects, nil
-	}
-	change, topology, err := c.loadRehearsal(ctx, other)
-	if err != nil {
-		return nil, err
-	}
-	limits, err := computeLimits(other, change, topology, policy)
-	if err != nil {
-		return nil, err
-	}
-	effects := map[string]spec.Ratio{}
-	for name, service := range limits.Services {
-		effects[name] = service.Envelope.CPUCost * spec.One / cmp.Or(policy.Envelope.CPUCost, spec.One)
-	}
-	return effects, nil
 }

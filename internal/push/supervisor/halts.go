@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -59,9 +60,12 @@ func (h *Hub) ListHalts() []*twinv1.Halt {
 	return h.halts.ListHalts()
 }
 
-// Run exchanges halts with the ledger until ctx ends.
+// Run exchanges halts with the ledger, and gives the store the hosts' presences, until ctx ends.
 func (h *Hub) Run(ctx context.Context) {
+	var following sync.WaitGroup
+	defer following.Wait()
 	defer close(h.stopped)
+	following.Go(func() { h.followConnections(ctx) })
 	changed, unsubscribe := h.ledger.Subscribe(ledger.TableHalts)
 	defer unsubscribe()
 	for {

@@ -1,6 +1,6 @@
 // Package supervisor is a server's part of the live push. Every server runs a Hub, which
 // broadcasts halts to the relays and grants permits. The leader also runs a Supervisor,
-// which proposes stages.
+// which performs the I/O of the gate.
 package supervisor
 
 import (
@@ -15,6 +15,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/push/permit"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/store/ledger"
@@ -33,8 +36,11 @@ type Hub struct {
 	IsRecordingLost atomic.Bool
 
 	ledger *ledger.Ledger
-	logger *slog.Logger
-	known  knownHosts
+	store  *records.Store
+	// hasPresences is set once store has a presence of every host that is known.
+	hasPresences atomic.Bool
+	logger       *slog.Logger
+	known        knownHosts
 	// haltArrivals holds a value while Run has not seen a new halt.
 	haltArrivals chan struct{}
 	// stopped is closed when Run returns.
@@ -49,9 +55,9 @@ type Hub struct {
 }
 
 // NewHub returns the hub of the server with the given replica.
-func NewHub(replica *ledger.Ledger, logger *slog.Logger) *Hub {
+func NewHub(replica *ledger.Ledger, store *records.Store, logger *slog.Logger) *Hub {
 	return &Hub{
-		Presence: newPresence(), ledger: replica, logger: logger, haltArrivals: make(chan struct{}, 1), stopped: make(chan struct{}),
+		Presence: newPresence(), ledger: replica, store: store, logger: logger, haltArrivals: make(chan struct{}, 1), stopped: make(chan struct{}),
 		uncommitted: map[string]rollout.HaltRecord{}, sessions: map[*relaySession]bool{},
 	}
 }
@@ -91,64 +97,77 @@ func (h *Hub) grantPermits(ctx context.Context, batch *twinv1.GrantPermitsReques
 	if status := h.ledger.GetStatus(); status.Leader == "" {
 		return nil, ledger.ErrUnavailable
 	}
-	var grant rollout.Grant
-	var refusal error
-	var deferredHosts []string
-	err := h.ledger.Read(ctx, func(view *ledger.View) error {
+	var grants batchGrants
+	err := h.store.Read(ctx, func(view *ledger.View, mirror *records.Mirror) error {
 		for _, request := range batch.GetRequests() {
 			if h.haltIfLost(view, request.GetHost(), request.GetPositions()) {
 				return errLossUncommitted
 			}
 		}
-		recording := h.GetRecording()
-		if refusal = h.checkMayReconcile(view, recording, batch); refusal != nil {
-			for _, request := range batch.GetRequests() {
-				request.Instance = "" // Only its halts count.
-			}
-		} else if recording.ID == "" && h.IsRecordingLost.Load() {
-			deferredHosts = deferDriftedHosts(view, batch)
-		}
-		duplicates := h.refuseDuplicates(view, batch)
-		grant = rollout.GrantPermits(view, recording, h.ListHalts(), batch)
-		for _, index := range duplicates {
-			grant.Response.Replies[index].Duplicate = true
-		}
-		return nil
+		return h.answerBatch(&grants, view, mirror, batch)
 	})
+	if h.holdReportedHalts(grants.unknownHalts); err != nil {
+		return nil, err
+	}
+	refused, err := h.ledger.RecordReports(ctx, grants.reports)
 	if err != nil {
 		return nil, err
 	}
-	h.holdReportedHalts(grant.UnknownHalts)
-	if refusal != nil {
-		return nil, refusal
+	// A host ignores an empty reply, and asks again.
+	for _, index := range refused {
+		grants.reportReplies[index].Reset()
 	}
-	if len(grant.Updates) > 0 {
-		refusedHosts, err := h.ledger.UpdateHosts(ctx, grant.Updates)
-		if err != nil {
-			return nil, err
-		}
-		grant.VoidReplies(refusedHosts)
-	}
-	grant.VoidReplies(deferredHosts)
 	position := h.ledger.GetPosition()
-	for _, reply := range grant.Response.GetReplies() {
+	for _, reply := range grants.response.GetReplies() {
 		reply.Position = position
-		if permit := reply.GetPermit(); permit != nil {
-			permit.IssuedUnixMs = time.Now().UnixMilli()
-		}
 	}
-	return grant.Response, nil
+	return &grants.response, nil
 }
 
-// checkMayReconcile returns an error, which sends the relay to another server, if this one would misjudge the batch's hosts.
-func (h *Hub) checkMayReconcile(view *ledger.View, recording *rollout.Recording, batch *twinv1.GrantPermitsRequest) error {
-	if len(batch.GetRequests()) == 0 {
-		return nil
+// batchGrants collects the results of a batch. reportReplies holds the reply that depends on each of reports.
+type batchGrants struct {
+	response      twinv1.GrantPermitsResponse
+	reports       []ledger.Report
+	reportReplies []*twinv1.PermitReply
+	unknownHalts  []*twinv1.Halt
+}
+
+// answerBatch fills in the unknown halts also if it returns an error.
+func (h *Hub) answerBatch(grants *batchGrants, view *ledger.View, mirror *records.Mirror, batch *twinv1.GrantPermitsRequest) error {
+	for _, halt := range batch.GetHalts() {
+		if record, found := view.GetHalt(halt.GetId()); !found {
+			grants.unknownHalts = append(grants.unknownHalts, halt)
+		} else if record.IsCleared {
+			grants.response.ClearedHalts = append(grants.response.ClearedHalts, halt.GetId())
+		}
 	}
-	if view.HasCurrentConfig() && !view.HasVersion3() { // Servers of ledger version 2 would misread the host records of this release.
-		return ledger.ErrUpgradePending
+	recording, pathHalts, now := h.GetRecording(), slices.Concat(h.ListHalts(), batch.GetHalts()), time.Now()
+	var refusal error
+	if len(batch.GetRequests()) > 0 {
+		refusal = h.checkMayPlan(view, recording)
 	}
-	if recording.ID == "" && !h.IsRecordingLost.Load() { // Without fleet.yaml, every drift would count as corrected.
+	for _, request := range batch.GetRequests() {
+		isDuplicate := h.isDuplicate(mirror.State, request)
+		if refusal != nil || isDuplicate {
+			request.Instance = "" // Only its halts count.
+		}
+		identified := permit.Request{PermitRequest: request, Identity: permit.IdentifyHost(mirror.State, recording, request), PathHalts: pathHalts}
+		grant, err := permit.AnswerRequest(mirror, view, identified, now)
+		if err != nil {
+			return err
+		}
+		grant.Reply.Duplicate = isDuplicate
+		grants.response.Replies, grants.unknownHalts = append(grants.response.Replies, grant.Reply), append(grants.unknownHalts, grant.UnknownHalts...)
+		if grant.Report != nil {
+			grants.reports, grants.reportReplies = append(grants.reports, *grant.Report), append(grants.reportReplies, grant.Reply)
+		}
+	}
+	return refusal
+}
+
+// checkMayPlan returns an error if this server would misjudge the hosts. That sends a relay to another server.
+func (h *Hub) checkMayPlan(view *ledger.View, recording *rollout.Recording) error {
+	if recording.ID == "" && !h.IsRecordingLost.Load() { // Without fleet.yaml, no key would be secret and no host recorded.
 		if latest, found := view.GetLatestRecording(); found {
 			return fmt.Errorf("%w: this server has not loaded recording %.12s yet", ledger.ErrUnavailable, latest.ID)
 		}
@@ -156,36 +175,8 @@ func (h *Hub) checkMayReconcile(view *ledger.View, recording *rollout.Recording,
 	return nil
 }
 
-// deferDriftedHosts removes the instances of the requests whose drift a missing fleet.yaml would erase, and returns
-// their hosts. It exempts the hosts of a rollback, which must work without any recording.
-func deferDriftedHosts(view *ledger.View, batch *twinv1.GrantPermitsRequest) (hosts []string) {
-	isDrifted := map[string]bool{}
-	for name := range view.ScanDriftedHosts() {
-		isDrifted[name] = true
-	}
-	for _, request := range batch.GetRequests() {
-		isReverting := func(r rollout.Rollout) bool {
-			_, hasRecord := view.GetRolloutHost(r.ID, request.GetHost())
-			return r.IsReversing && hasRecord
-		}
-		if isDrifted[request.GetHost()] && !slices.ContainsFunc(view.ListOpenRollouts(), isReverting) {
-			request.Instance, hosts = "", append(hosts, request.GetHost())
-		}
-	}
-	return hosts
-}
-
-// refuseDuplicates returns the indexes of the requests whose host belongs to another agent: the one that the
-// ledger knows, for as long as that is connected. It removes their instances, without which they get no permit.
-func (h *Hub) refuseDuplicates(view *ledger.View, batch *twinv1.GrantPermitsRequest) (indexes []int) {
-	for index, request := range batch.GetRequests() {
-		others := h.Presence.listOtherInstances(request.GetHost(), request.GetInstance())
-		if len(others) == 0 {
-			continue
-		}
-		if known, _ := view.GetHostConfig(request.GetHost()); slices.Contains(others, known.Instance) {
-			request.Instance, indexes = "", append(indexes, index)
-		}
-	}
-	return indexes
+// isDuplicate reports whether the host of request belongs to another agent: the one that the ledger knows, for as long as that is connected.
+func (h *Hub) isDuplicate(state *plan.State, request *twinv1.PermitRequest) bool {
+	known := state.GetHost(request.GetHost())
+	return known != nil && known.Instance != request.GetInstance() && slices.Contains(h.Presence.listOtherInstances(request.GetHost(), request.GetInstance()), known.Instance)
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -16,43 +17,24 @@ import (
 // maxLifecycleBatchSize keeps a command below the ledger's size limit.
 const maxLifecycleBatchSize = 1000
 
-// lifecycleRecorder derives the hosts' lifecycles from the presence during one term of leadership. Planners use a change
+// fleetView is the presence of all hosts, with the lifecycles that include it.
+type fleetView struct {
+	agents     *rollout.Agents
+	lifecycles rollout.Lifecycles
+}
+
+// lifecycleRecorder derives the hosts' lifecycles from the presence during one term of leadership. Judges use a change
 // at once. It is committed in the background, so that the next leader continues from it.
 type lifecycleRecorder struct {
-	// agents is the presence that current reflects. It is nil until the stored lifecycles are loaded.
-	agents *rollout.Agents
-
-	// mutex guards pending, and the writes of current against commitChanges.
+	// mutex guards all fields.
 	mutex   sync.Mutex
-	current rollout.Lifecycles
+	current fleetView
 	// pending holds the hosts whose current lifecycles are not committed.
 	pending map[rollout.Member]bool
 }
 
-// observeAgents returns the lifecycles that include agents. Only one goroutine may call it.
-func (r *lifecycleRecorder) observeAgents(view *ledger.View, agents *rollout.Agents, recordingID string) rollout.Lifecycles {
-	if r.agents == agents {
-		return r.current
-	}
-	previous := r.current
-	if r.agents == nil {
-		previous = loadLifecycles(view)
-	}
-	next, changed := previous.ObserveAgents(agents, recordingID, time.Now().UnixMilli())
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.pending == nil {
-		r.pending = map[rollout.Member]bool{}
-	}
-	for _, member := range changed {
-		r.pending[member] = true
-	}
-	r.agents, r.current = agents, next
-	return next
-}
-
-// loadLifecycles continues the clock from the stored times, because this server's wall clock may be behind its predecessor's.
-func loadLifecycles(view *ledger.View) rollout.Lifecycles {
+// newLifecycleRecorder continues the clock from the stored times, because this server's wall clock may be behind its predecessor's.
+func newLifecycleRecorder(view *ledger.View, stages []*plan.Stage) *lifecycleRecorder {
 	loaded := rollout.Lifecycles{ByService: map[string]map[string]health.Lifecycle{}}
 	for record := range view.ScanLifecycles() {
 		if loaded.ByService[record.Service] == nil {
@@ -61,10 +43,31 @@ func loadLifecycles(view *ledger.View) rollout.Lifecycles {
 		loaded.ByService[record.Service][record.Host] = health.Lifecycle(record.Lifecycle)
 		loaded.Clock = max(loaded.Clock, record.ObservedAt)
 	}
-	for _, r := range view.ListOpenRollouts() {
-		loaded.Clock = max(loaded.Clock, r.Checkpoint.LifecycleClock)
+	for _, stage := range stages {
+		loaded.Clock = max(loaded.Clock, stage.LifecycleClock)
 	}
-	return loaded
+	return &lifecycleRecorder{current: fleetView{lifecycles: loaded}, pending: map[rollout.Member]bool{}}
+}
+
+func (r *lifecycleRecorder) getView() fleetView {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.current
+}
+
+// observeAgents makes the view include agents. Only one goroutine at a time may call it.
+func (r *lifecycleRecorder) observeAgents(agents *rollout.Agents, recordingID string) {
+	previous := r.getView()
+	if previous.agents == agents {
+		return
+	}
+	next, changed := previous.lifecycles.ObserveAgents(agents, recordingID, time.Now().UnixMilli())
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, member := range changed {
+		r.pending[member] = true
+	}
+	r.current = fleetView{agents, next}
 }
 
 // takePending removes a batch from pending, and returns its records.
@@ -72,8 +75,8 @@ func (r *lifecycleRecorder) takePending() (records []ledger.HostLifecycle) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for member := range maps.Keys(r.pending) {
-		lifecycle := ledger.Lifecycle(r.current.ByService[member.Service][member.Name])
-		records = append(records, ledger.HostLifecycle{Service: member.Service, Host: member.Name, ObservedAt: r.current.Clock, Lifecycle: lifecycle})
+		lifecycle := ledger.Lifecycle(r.current.lifecycles.ByService[member.Service][member.Name])
+		records = append(records, ledger.HostLifecycle{Service: member.Service, Host: member.Name, ObservedAt: r.current.lifecycles.Clock, Lifecycle: lifecycle})
 		if delete(r.pending, member); len(records) == maxLifecycleBatchSize {
 			break
 		}
@@ -89,7 +92,7 @@ func (r *lifecycleRecorder) restorePending(records []ledger.HostLifecycle) {
 	}
 }
 
-// commitChanges returns when ctx ends. Before ledger version 4 every attempt is refused, and the changes stay pending.
+// commitChanges returns when ctx ends.
 func (r *lifecycleRecorder) commitChanges(ctx context.Context, hub *Hub) {
 	warnings := rate.Sometimes{Interval: time.Minute}
 	repeatUntilDone(ctx, nil, func(ctx context.Context) time.Duration {

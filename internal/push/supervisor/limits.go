@@ -3,109 +3,206 @@ package supervisor
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"maps"
 	"math"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/evidence"
 	"github.com/kobaltline/twin/internal/push/health"
-	"github.com/kobaltline/twin/internal/push/rollout"
-	"github.com/kobaltline/twin/internal/store/ledger"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
 )
 
-// loadMergedLimits returns the limits of r, widened by the rehearsed effects of r.ListMeasuredRollouts.
-func (s *Supervisor) loadMergedLimits(ctx context.Context, r *rollout.Rollout, policy *spec.Policy) (merged *rollout.Limits, err error) {
-	members := []*rollout.Rollout{r}
-	for _, id := range r.ListMeasuredRollouts() {
-		err := s.Hub.ledger.ReadLocal(func(view *ledger.View) error {
-			if member, found := view.GetRollout(id); found {
-				members = append(members, &member)
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
+// cachedLimitsCount exceeds the number of rollouts that are under way at once.
+const cachedLimitsCount = 1024
+
+// Rehearsal is the input with which a rollout passed at its start.
+type Rehearsal struct {
+	records.Details
+	// Change is nil for the values without a rollout.
+	Change *spec.Change
+	// Edits is sorted by service.
+	Edits []records.ServiceEdits
+	// Topology is the snapshot without its telemetry. If that is deleted, it is the newest recording and IsSubstituted is true, or nil.
+	Topology      *snapshot.Snapshot
+	IsSubstituted bool
+}
+
+// listCurrentEdits returns the config of service before the change.
+func (r *Rehearsal) listCurrentEdits(service string) []spec.Edit {
+	edits := slices.Clip(r.Topology.ListCurrentEdits(service, nil))
+	index, found := slices.BinarySearchFunc(r.Edits, service, func(edits records.ServiceEdits, name string) int { return cmp.Compare(edits.Service, name) })
+	if !r.IsSubstituted || !found {
+		return edits
+	}
+	previous := spec.Edit{Set: spec.Settings{}}
+	for _, edit := range r.Edits[index].Edits {
+		if edit.Old != "" && !edit.IsSecret {
+			previous.Set[edit.Key] = edit.Old.Decode()
 		}
 	}
-	for _, member := range members {
-		change, topology, err := s.LoadRehearsal(ctx, member)
+	return slices.Clip(append(edits, previous))
+}
+
+// limitsKey holds all that the limits of a rollout depend on.
+type limitsKey struct {
+	rolloutID    string
+	envelope     spec.Envelope
+	maxErrorRate spec.Ratio
+}
+
+// loadRolloutLimits returns the effect that the stages of a rollout tolerate. Callers must not modify it.
+func (s *Supervisor) loadRolloutLimits(ctx context.Context, rolloutID string, policy *spec.Policy) (*evidence.Limits, error) {
+	key := limitsKey{rolloutID, policy.Envelope, policy.MaxErrorRate}
+	if limits, isCached := s.limits.Get(key); isCached {
+		return limits, nil
+	}
+	rehearsal, err := s.LoadRehearsal(ctx, rolloutID)
+	if err != nil {
+		return nil, fmt.Errorf("load the rehearsal of rollout %s: %w", rolloutID, err)
+	}
+	limits, err := computeLimits(rehearsal, policy)
+	if err != nil && rehearsal.IsSubstituted {
+		s.Hub.logger.Warn("a rollout has only the envelope as its limit, because its change does not fit the newest recording", "rollout", rolloutID, "error", err)
+		rehearsal.Topology = nil
+		limits, err = computeLimits(rehearsal, policy)
+	}
+	if err == nil {
+		s.limits.Add(key, limits)
+	}
+	return limits, err
+}
+
+// loadStageLimits returns the limits of a stage's rollout, or for a catch-up the combined effects of its sources.
+func (s *Supervisor) loadStageLimits(ctx context.Context, stage *plan.Stage, policy *spec.Policy) (*evidence.Limits, error) {
+	if stage.Rollout != "" {
+		return s.loadRolloutLimits(ctx, stage.Rollout, policy)
+	}
+	merged, isChanged := &evidence.Limits{Services: map[string]evidence.ServiceLimits{}}, map[string]bool{}
+	for _, write := range stage.Writes {
+		isChanged[write.Service] = true
+	}
+	services := slices.Sorted(maps.Keys(isChanged))
+	// All writes of a catch-up have the same sources.
+	for _, source := range stage.Writes[0].Sources {
+		limits, err := s.loadSourceLimits(ctx, source, services, policy)
 		if err != nil {
 			return nil, err
 		}
-		limits, err := computeLimits(member, change, topology, policy)
-		if err != nil {
-			return nil, err
-		}
-		if merged == nil {
-			merged = limits
-		} else {
-			mergeLimits(merged, limits, member, policy.Envelope)
-		}
+		mergeLimits(merged, limits, services, source.IsReverse, policy.Envelope)
 	}
 	return merged, nil
 }
 
-// mergeLimits adds to merged the effect of member, whose own limits include tolerance.
-func mergeLimits(merged, limits *rollout.Limits, member *rollout.Rollout, tolerance spec.Envelope) {
+// loadSourceLimits limits no factor of a value without a rollout, whose effect is unknown.
+func (s *Supervisor) loadSourceLimits(ctx context.Context, source plan.Source, services []string, policy *spec.Policy) (*evidence.Limits, error) {
+	if source.Rollout != "" {
+		return s.loadRolloutLimits(ctx, source.Rollout, policy)
+	}
+	rehearsal, err := s.LoadRehearsal(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	common := evidence.ServiceLimits{Limits: health.Limits{MaxErrorRate: policy.MaxErrorRate}}
+	limits := &evidence.Limits{Services: map[string]evidence.ServiceLimits{}}
+	for _, name := range services {
+		own := common
+		if rehearsal.Topology != nil {
+			if current, err := rehearsal.Topology.Config.Resolve(name, spec.Inferred{}, rehearsal.listCurrentEdits(name)...); err == nil && current.Reload == spec.ReloadRestart {
+				own.RestartTime = current.StartupTime * spec.Duration(cmp.Or(policy.Envelope.StartupTime, spec.One)) / spec.Duration(spec.One)
+			}
+		}
+		limits.Services[name] = own
+	}
+	addCallers(limits, rehearsal.Topology, common)
+	return limits, nil
+}
+
+// mergeLimits adds to merged the effect that the delivery or the withdrawal of a source has on services. Its own limits include tolerance.
+func mergeLimits(merged, limits *evidence.Limits, services []string, isReverse bool, tolerance spec.Envelope) {
 	mergeFactor := func(own, other, tolerance spec.Ratio) spec.Ratio {
 		if own == 0 || other == 0 {
 			return 0
 		}
 		after, before := int64(other), int64(cmp.Or(tolerance, spec.One))
-		if member.IsReversing {
+		if isReverse {
 			after, before, other = before, after, 0
 		}
-		// A decrease does not count, because some hosts of the stage may already have member's values.
+		// A decrease does not count, because some hosts of the stage may already have the source's values.
 		return max(own, other, scaleFactor(own, after, before))
 	}
-	for _, name := range member.Services {
-		if own, found := merged.Services[name]; found {
-			other := limits.Services[name]
-			own.Envelope.CPUCost = mergeFactor(own.Envelope.CPUCost, other.Envelope.CPUCost, tolerance.CPUCost)
-			own.Envelope.StartupTime = mergeFactor(own.Envelope.StartupTime, other.Envelope.StartupTime, tolerance.StartupTime)
-			own.RestartTime = max(own.RestartTime, other.RestartTime)
-			merged.Services[name] = own
+	for _, name := range services {
+		own, other := merged.Services[name], limits.Services[name]
+		if _, found := merged.Services[name]; !found {
+			own = other
+			own.Envelope = tolerance
+		}
+		own.Envelope.CPUCost = mergeFactor(own.Envelope.CPUCost, other.Envelope.CPUCost, tolerance.CPUCost)
+		own.Envelope.StartupTime = mergeFactor(own.Envelope.StartupTime, other.Envelope.StartupTime, tolerance.StartupTime)
+		own.RestartTime, own.IsUnmonitored = max(own.RestartTime, other.RestartTime), own.IsUnmonitored || other.IsUnmonitored
+		merged.Services[name] = own
+	}
+	for _, name := range services {
+		for _, caller := range merged.Services[name].Callers {
+			if _, found := merged.Services[caller]; !found {
+				other := limits.Services[caller]
+				merged.Services[caller] = evidence.ServiceLimits{Limits: health.Limits{MaxErrorRate: other.MaxErrorRate}, IsUnmonitored: other.IsUnmonitored}
+			}
 		}
 	}
 }
 
-// computeLimits returns the effect that r's stages tolerate. change and topology come from
-// Supervisor.LoadRehearsal. If topology is nil, the limits have no modelled effect and no callers.
-func computeLimits(r *rollout.Rollout, change *spec.Change, topology *snapshot.Snapshot, policy *spec.Policy) (*rollout.Limits, error) {
-	common := rollout.ServiceLimits{Limits: health.Limits{MaxErrorRate: min(spec.Ratio(r.Pusher.MaxErrorRate), policy.MaxErrorRate)}}
-	services := map[string]rollout.ServiceLimits{}
-	for _, name := range r.Services {
-		limits := common
-		if topology == nil {
-			limits.Envelope.CPUCost = max(policy.Envelope.CPUCost, change.Envelope.CPUCost)
-			limits.Envelope.StartupTime = max(policy.Envelope.StartupTime, change.Envelope.StartupTime)
-		} else if err := addRehearsedEffect(&limits, name, change, topology, policy); err != nil {
-			return nil, err
-		}
-		services[name] = limits
-	}
-	if topology == nil {
-		return &rollout.Limits{Services: services}, nil
-	}
-	for _, call := range topology.Calls {
-		caller, callee := topology.Services[call.Caller].Name, topology.Services[call.Callee].Name
-		if _, isChanged := slices.BinarySearch(r.Services, callee); !isChanged || call.Kind != snapshot.CallHard {
+// computeLimits returns the effect that a rollout's stages tolerate. Without a topology, they have no modelled effect and no callers.
+func computeLimits(rehearsal *Rehearsal, policy *spec.Policy) (*evidence.Limits, error) {
+	common := evidence.ServiceLimits{Limits: health.Limits{MaxErrorRate: min(spec.Ratio(rehearsal.Pusher.MaxErrorRate), policy.MaxErrorRate)}}
+	limits := &evidence.Limits{Services: map[string]evidence.ServiceLimits{}, AutoRollback: rehearsal.Pusher.AutoRollback}
+	for _, edits := range rehearsal.Edits {
+		own := common
+		if edits.Service == "" {
 			continue
 		}
-		limits := services[callee]
-		limits.Callers = append(limits.Callers, caller)
-		services[callee] = limits
-		if _, found := services[caller]; !found {
-			services[caller] = common
+		if rehearsal.Topology == nil {
+			own.Envelope.CPUCost = max(policy.Envelope.CPUCost, rehearsal.Change.Envelope.CPUCost)
+			own.Envelope.StartupTime = max(policy.Envelope.StartupTime, rehearsal.Change.Envelope.StartupTime)
+		} else if err := addRehearsedEffect(&own, edits.Service, rehearsal, policy); err != nil {
+			return nil, err
+		}
+		limits.Services[edits.Service] = own
+	}
+	addCallers(limits, rehearsal.Topology, common)
+	for _, name := range rehearsal.UnmonitoredServices {
+		if own, found := limits.Services[name]; found {
+			own.IsUnmonitored = true
+			limits.Services[name] = own
 		}
 	}
-	return &rollout.Limits{Services: services}, nil
+	return limits, nil
+}
+
+// addCallers adds the hard callers of the services in limits, which get common unless they are changed too. topology may be nil.
+func addCallers(limits *evidence.Limits, topology *snapshot.Snapshot, common evidence.ServiceLimits) {
+	if topology == nil {
+		return
+	}
+	callers := map[string]evidence.ServiceLimits{}
+	for _, call := range topology.Calls {
+		caller, callee := topology.Services[call.Caller].Name, topology.Services[call.Callee].Name
+		if own, isChanged := limits.Services[callee]; isChanged && call.Kind == snapshot.CallHard {
+			own.Callers = append(own.Callers, caller)
+			limits.Services[callee], callers[caller] = own, common
+		}
+	}
+	maps.Copy(callers, limits.Services)
+	limits.Services = callers
 }
 
 // addRehearsedEffect widens limits to the change's effect in every zone. An edit with an opaque key was
 // rehearsed with its envelope. Any other is held to its modelled effect times the policy's envelope.
-func addRehearsedEffect(limits *rollout.ServiceLimits, service string, change *spec.Change, topology *snapshot.Snapshot, policy *spec.Policy) error {
-	fleet, current := &topology.Config, slices.Clip(topology.ListCurrentEdits(service, nil))
+func addRehearsedEffect(limits *evidence.ServiceLimits, service string, rehearsal *Rehearsal, policy *spec.Policy) error {
+	change, fleet, current := rehearsal.Change, &rehearsal.Topology.Config, rehearsal.listCurrentEdits(service)
 	before, resolveError := fleet.Resolve(service, spec.Inferred{}, current...)
 	settings, err := fleet.ResolveValues(service, spec.Inferred{}, current...)
 	if err := cmp.Or(resolveError, err); err != nil {
@@ -132,7 +229,7 @@ func addRehearsedEffect(limits *rollout.ServiceLimits, service string, change *s
 		envelope.CPUCost = max(envelope.CPUCost, scaleFactor(tolerance.CPUCost, int64(after.CPUCost), int64(before.CPUCost)))
 		startupBefore, startupAfter := int64(before.StartupTime), int64(after.StartupTime)
 		// A decrease is measurable only from a stated time, and only down to the noise floor.
-		minStartup := min(startupBefore, rollout.MinStartupMillis)
+		minStartup := min(startupBefore, evidence.MinStartupMillis)
 		if limits.StartupTime == 0 {
 			minStartup = startupBefore
 		}

@@ -46,7 +46,9 @@ type Presence struct {
 	// connected and selected are nil if they must be rebuilt from agents.
 	connected *rollout.Membership
 	selected  *rollout.Agents
-	lastSeen  map[string]time.Time
+	// controllers holds the agents of controllers as of selected.
+	controllers *rollout.Membership
+	lastSeen    map[string]time.Time
 	// stopped becomes rollout.Agents.IsStopped. Its entries expire with those of lastSeen.
 	stopped map[string]bool
 	// confirmations maps a halt's ID to a set of hosts.
@@ -187,12 +189,14 @@ func (p *Presence) selectAgents() *rollout.Agents {
 		return p.selected
 	}
 	p.selected = rollout.NewAgents(len(p.agents))
-	p.selected.IsStopped = maps.Clone(p.stopped)
+	p.selected.IsStopped, p.controllers = maps.Clone(p.stopped), &rollout.Membership{}
 	for _, agents := range p.agents {
 		index := slices.IndexFunc(agents, func(agent *connectedAgent) bool {
 			return !agent.presence.GetDuplicate() && agent.presence.GetInstance() != ""
 		})
-		if presence := agents[max(0, index)].presence; !presence.GetController() {
+		if presence := agents[max(0, index)].presence; presence.GetController() {
+			p.controllers.AddMember(rollout.Member{Name: presence.GetHost(), Service: presence.GetService()})
+		} else {
 			p.selected.AddAgent(presence)
 		}
 	}
@@ -229,17 +233,12 @@ func (p *Presence) ListDuplicateHosts() (hosts []string) {
 	return hosts
 }
 
-// GetControllers returns the connected agents of controllers by service.
+// GetControllers returns the connected agents of controllers by service. The result is immutable.
 func (p *Presence) GetControllers() *rollout.Membership {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	controllers := &rollout.Membership{}
-	for host, agents := range p.agents {
-		if presence := agents[0].presence; presence.GetController() {
-			controllers.AddMember(rollout.Member{Name: host, Service: presence.GetService()})
-		}
-	}
-	return controllers
+	p.selectAgents()
+	return p.controllers
 }
 
 // ListRelays returns the connected relays, sorted by address.

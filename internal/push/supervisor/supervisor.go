@@ -2,174 +2,322 @@ package supervisor
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/controller"
-	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/base/wakeup"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/push/evidence"
+	"github.com/kobaltline/twin/internal/push/gate"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
 const (
-	// planningInterval is the longest time between two observations.
+	// planningInterval is the longest time between two steps of the gate, and pollInterval the shortest between two observations.
 	planningInterval = 200 * time.Millisecond
-	// Pausing for observationPauseFactor times an observation's duration batches confirmations.
+	pollInterval     = 25 * time.Millisecond
+	// Pausing for observationPauseFactor times an observation's duration keeps it to a fifth of a core.
 	observationPauseFactor = 4
 	warningInterval        = 10 * time.Second
 )
 
-// StageGate rehearses forward stages.
-type StageGate interface {
-	// SubmitStage commits a proposal once the mix that it creates has passing verdicts. It does not block:
-	// until then it returns what the stage waits for, and the caller repeats it.
-	SubmitStage(ctx context.Context, r *rollout.Rollout, proposal rollout.Proposal) (waitingFor string, err error)
-	// NeedsCompletionVerdicts reports whether the completion of r must be rehearsed for a cause that the ledger cannot read.
-	NeedsCompletionVerdicts(ctx context.Context, r *rollout.Rollout) bool
-}
+var errPresencesUnknown = errors.New("this server has not read the hosts' presences yet")
 
-// Supervisor drives the open rollouts during one term of leadership. All that it needs after
-// a failover is in the ledger.
+// Supervisor runs the gate during one term of leadership. All that it needs after a failover is in the ledger.
 type Supervisor struct {
 	Hub        *Hub
-	Gate       StageGate
 	BuiltIn    ledger.BuiltInScenarios
 	ReadPolicy func(*ledger.View) (*spec.Policy, error)
-	// LoadRehearsal returns r's change, and the snapshot of its start without telemetry. If that is deleted, it returns
-	// the result of mix.DerivePrevious, or a nil snapshot if there is none.
-	LoadRehearsal func(ctx context.Context, r *rollout.Rollout) (*spec.Change, *snapshot.Snapshot, error)
-	// OpenPusher returns, without blocking, the pusher of r's rehearsal. It is used until ctx ends, and only
-	// to choose the hosts of forward stages. Its Decide may block for a few seconds, and may fail.
-	OpenPusher func(ctx context.Context, r *rollout.Rollout) controller.Pusher
+	// RehearseStep blocks until the rehearsal has a result, or ctx ends.
+	RehearseStep func(ctx context.Context, rehearsal gate.Rehearsal) gate.Result
+	// LoadRehearsal returns only the Topology for the empty rolloutID.
+	LoadRehearsal func(ctx context.Context, rolloutID string) (*Rehearsal, error)
+	// OpenPusher returns the pusher of a rollout's rehearsal, which is used until ctx ends. Neither it nor Decide may block:
+	// that returns gate.ErrPusherPending instead, and onAnswer is called once there is a decision.
+	OpenPusher func(ctx context.Context, rolloutID string, onAnswer func()) controller.Pusher
 
-	drivers    map[string]runningDriver
 	running    sync.WaitGroup
-	lifecycles lifecycleRecorder
-	// observationRequests holds a value while a driver has input that no observation has followed.
-	observationRequests chan struct{}
+	lifecycles *lifecycleRecorder
+	limits     *lru.Cache[limitsKey, *evidence.Limits]
+	writes     recentWrites
+	// stepRequests holds a value while the gate has an input that no step has seen.
+	stepRequests chan struct{}
+	// clockOrigin is the time at which plan.Progress.Clock was zero. It is nil until the gate leads.
+	clockOrigin atomic.Pointer[time.Time]
+
+	// resultMutex guards results, which holds the finished rehearsals that the gate has not seen.
+	resultMutex sync.Mutex
+	results     map[uint64]gate.Result
 }
 
-type runningDriver struct {
-	*driver
-	stop context.CancelFunc
-}
-
-// Run returns once ctx has ended and every driver has stopped.
+// Run returns once ctx has ended and all its work has stopped.
 func (s *Supervisor) Run(ctx context.Context) {
 	defer s.running.Wait()
-	changed, unsubscribe := s.Hub.ledger.Subscribe(ledger.TableRollouts, ledger.TableHalts)
-	defer unsubscribe()
-	s.drivers, s.observationRequests = map[string]runningDriver{}, make(chan struct{}, 1)
-	s.running.Go(func() { s.Hub.remindHosts(ctx) })
-	s.running.Go(func() { s.lifecycles.commitChanges(ctx, s.Hub) })
-	warnings := rate.Sometimes{Interval: warningInterval}
-	for ctx.Err() == nil {
-		start := time.Now()
-		if err := s.observeRollouts(ctx); err != nil && ctx.Err() == nil {
-			warnings.Do(func() { s.Hub.logger.Warn("cannot observe the rollouts", "error", err) })
+	s.limits, _ = lru.New[limitsKey, *evidence.Limits](cachedLimitsCount) // The only error is a size below one.
+	s.stepRequests, s.results = make(chan struct{}, 1), map[uint64]gate.Result{}
+	for s.Hub.store.ReadLocal(s.loadHistory) != nil {
+		if !sleepUnlessDone(ctx, pollInterval) {
+			return
 		}
-		time.Sleep(min(planningInterval, observationPauseFactor*time.Since(start)))
+	}
+	observeAgents := func(context.Context) time.Duration {
+		start := time.Now()
+		s.lifecycles.observeAgents(s.Hub.Presence.Agents(), s.Hub.GetRecording().ID)
+		return getObservationDelay(start)
+	}
+	observeAgents(ctx)
+	s.running.Go(func() { repeatUntilDone(ctx, nil, observeAgents) })
+	s.running.Go(func() { s.lifecycles.commitChanges(ctx, s.Hub) })
+	s.running.Go(func() { s.maintainHosts(ctx) })
+	// The delayed claim of an earlier leader deposes a gate.
+	for ctx.Err() == nil {
+		s.runGate(ctx)
+	}
+}
+
+func (s *Supervisor) loadHistory(view *ledger.View, mirror *records.Mirror) error {
+	if !s.Hub.hasPresences.Load() {
+		return errPresencesUnknown
+	}
+	if err := s.Hub.checkMayPlan(view, s.Hub.GetRecording()); err != nil {
+		return err
+	}
+	s.lifecycles = newLifecycleRecorder(view, mirror.State.ListStages())
+	return s.writes.loadStages(view, mirror.State)
+}
+
+// gateRun is the I/O of one gate. Only the goroutine of runGate uses it.
+type gateRun struct {
+	*Supervisor
+	gate      *gate.Gate
+	startedAt time.Time
+	// These hold the work that is under way: by rehearsal, by stage and by rollout.
+	rehearsals map[uint64]context.CancelFunc
+	judges     map[string]*stageJudge
+	pushers    map[string]openPusher
+	// ctx ends with the gate. The gate's callbacks take none.
+	ctx context.Context
+}
+
+type openPusher struct {
+	controller.Pusher
+	close context.CancelFunc
+}
+
+// runGate returns when ctx ends or the gate is deposed.
+func (s *Supervisor) runGate(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	r := &gateRun{Supervisor: s, ctx: ctx, startedAt: time.Now(), rehearsals: map[uint64]context.CancelFunc{}, judges: map[string]*stageJudge{}, pushers: map[string]openPusher{}}
+	r.gate = gate.New(gate.Config{ID: rand.Text(), Timeouts: gate.NewDefaultTimeouts(), JudgeStage: r.getHealth, CallPusher: r.callPusher})
+	s.takeResults()
+	changed, unsubscribe := s.Hub.ledger.Subscribe(ledger.TablePushRecords, ledger.TableHalts)
+	defer unsubscribe()
+	warnings := rate.Sometimes{Interval: warningInterval}
+	for ctx.Err() == nil && !r.gate.IsDeposed() {
+		if err := r.stepGate(&running); err != nil && !errors.Is(err, ledger.ErrConflict) && ctx.Err() == nil {
+			warnings.Do(func() { s.Hub.logger.Warn("cannot advance the rollouts", "error", err) })
+			sleepUnlessDone(ctx, planningInterval)
+		}
 		select {
 		case <-ctx.Done():
 		case <-changed:
-		case <-s.observationRequests:
+		case <-s.stepRequests:
 		case <-time.After(planningInterval):
 		}
 	}
 }
 
-// observeRollouts gives each open rollout's driver an observation from one view of the ledger.
-func (s *Supervisor) observeRollouts(ctx context.Context) error {
-	var observations []*rollout.Observation
-	err := s.Hub.ledger.ReadLocal(func(view *ledger.View) (err error) {
-		observations, err = s.readObservations(view)
+func (s *Supervisor) takeResults() map[uint64]gate.Result {
+	s.resultMutex.Lock()
+	defer s.resultMutex.Unlock()
+	results := s.results
+	s.results = map[uint64]gate.Result{}
+	return results
+}
+
+// stepGate performs the output of one step. It starts the rehearsals in running.
+func (r *gateRun) stepGate(running *sync.WaitGroup) error {
+	for id, result := range r.takeResults() {
+		r.gate.FinishRehearsal(id, result)
+		r.cancelRehearsal(id)
+	}
+	var output gate.Output
+	var command ledger.Decision
+	var stepDuration time.Duration
+	err := r.Hub.store.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) (err error) {
+		now := time.Now()
+		defer func() { stepDuration = time.Since(now) }()
+		output = r.gate.Step(mirror.State, now.Sub(r.startedAt), now)
+		if clock, isLeader := r.gate.GetClock(now.Sub(r.startedAt)); isLeader {
+			r.clockOrigin.Store(new(now.Add(-clock)))
+			r.updateWork(mirror.State)
+		}
+		if output.Decision == nil {
+			return nil
+		}
+		if charge := output.Decision.Charge; charge != nil {
+			charge.Stage.LifecycleClock = r.lifecycles.getView().lifecycles.Clock
+		}
+		command, err = mirror.EncodeDecision(output.Decision, r.BuiltIn)
 		return err
 	})
-	if err != nil {
-		return err
+	for _, id := range output.Canceled {
+		r.cancelRehearsal(id)
 	}
-	closed := maps.Clone(s.drivers)
-	for _, current := range observations {
-		id := current.Rollout.ID
-		delete(closed, id)
-		running, found := s.drivers[id]
-		// The revert of a rollout that is catching up finds its driver running.
-		if current.Rollout.IsReversing && (!found || !running.submitted.Load().Rollout.IsReversing) {
-			s.Hub.Presence.sendInvitation(&twinv1.Invitation{Hosts: s.Hub.Presence.GetControllers().ListTargets(current.Rollout)})
-		}
-		if found {
-			running.submitObservation(current)
-			continue
-		}
-		driverContext, stop := context.WithCancel(ctx)
-		started := newDriver(s, current)
-		s.drivers[id] = runningDriver{started, stop}
-		s.running.Go(func() { started.run(driverContext) })
+	for _, rehearsal := range output.Rehearsals {
+		r.startRehearsal(running, rehearsal)
 	}
-	for id, stopped := range closed {
-		delete(s.drivers, id)
-		stopped.stop()
-		// The hosts learn that the rollout has ended, and those that missed it catch up.
-		ended := stopped.submitted.Load().Rollout
-		hosts := append(s.Hub.Presence.Connected().ListTargets(ended), s.Hub.Presence.GetControllers().ListTargets(ended)...)
-		s.Hub.Presence.sendInvitation(&twinv1.Invitation{Hosts: hosts})
+	r.sendInvitations(output.Invitations)
+	if output.Decision != nil {
+		err = r.proposeDecision(output.Decision, command, err)
 	}
-	return nil
+	// Permits and commands get at least half of the store's time.
+	time.Sleep(min(planningInterval, stepDuration))
+	return err
 }
 
-func (s *Supervisor) readObservations(view *ledger.View) ([]*rollout.Observation, error) {
-	policy, err := s.ReadPolicy(view)
-	if err != nil || !view.HasCurrentConfig() {
-		return nil, err
+// proposeDecision commits command unless encodingError is set, and tells the gate the outcome.
+func (r *gateRun) proposeDecision(decision *plan.Decision, command ledger.Decision, encodingError error) (err error) {
+	if err = encodingError; err == nil {
+		err = r.Hub.ledger.CommitDecision(r.ctx, "", command)
 	}
-	open := view.ListOpenRollouts()
-	observations := make([]*rollout.Observation, len(open))
-	blocked, stranded := view.FindBlockedHosts(open)
-	agents := s.Hub.Presence.Agents()
-	lifecycles := s.lifecycles.observeAgents(view, agents, s.Hub.GetRecording().ID)
-	for index := range open {
-		r := &open[index]
-		current := &rollout.Observation{Rollout: r, Open: open, Policy: policy, IsHalted: len(view.ListStoppingHalts(r)) > 0}
-		if running, found := s.drivers[r.ID]; found && running.submitted.Load().Rollout.Revision == r.Revision {
-			current.Records = running.submitted.Load().Records
-		} else {
-			current.Records = view.ListRolloutHosts(r.ID)
-		}
-		for _, id := range r.MergedRollouts {
-			merged, _ := view.GetRollout(id)
-			current.MergedKeys = append(current.MergedKeys, merged.Keys...)
-		}
-		current.Recording, current.Agents, current.Lifecycles = s.Hub.GetRecording(), agents, lifecycles
-		current.IsExcluded = current.FindExcludedHosts(view)
-		current.IsOverwritten, current.UninvolvedRollouts = current.FindOverwrittenHosts(view), current.ListUninvolvedRollouts(view)
-		observations[index], current.IsBlocked, current.IsStranded = current, blocked[index], stranded[index]
+	switch {
+	case err == nil:
+		r.gate.FinishProposal(gate.OutcomeCommitted)
+		r.logDecision(decision)
+	case errors.Is(err, ledger.ErrNeedsVerdicts):
+		r.gate.FinishProposal(gate.OutcomeNeedsVerdicts)
+	default:
+		r.gate.FinishProposal(gate.OutcomeRefused)
 	}
-	return observations, nil
+	wakeup.Send(r.stepRequests)
+	return err
 }
 
-// ReadRecording returns the membership at the end of a recording, and its fleet.yaml.
-func ReadRecording(topology *snapshot.Snapshot) *rollout.Recording {
-	recording := &rollout.Recording{ID: topology.ID, End: topology.EndTime(), IsDown: map[string]bool{}, Zones: topology.Zones, Config: topology.Config}
-	for _, spare := range topology.Spares {
-		recording.Spares = append(recording.Spares, spare.Name)
-	}
-	lastSample := topology.SampleCount - 1
-	for _, service := range topology.Services {
-		for _, slot := range service.Slots {
-			if slot.IsMember(lastSample) {
-				recording.AddMember(rollout.Member{Name: slot.Name, Service: service.Name, Zone: topology.Zones[slot.Zone].Name})
-			}
+func (r *gateRun) logDecision(decision *plan.Decision) {
+	if charge := decision.Charge; charge != nil {
+		stage, rolloutID := charge.Stage, charge.Stage.Rollout
+		if rolloutID == "" {
+			rolloutID = stage.Writes[0].Sources[0].Rollout
 		}
-		for _, failure := range service.Failures {
-			if failure.LastSample == lastSample {
-				recording.IsDown[service.Slots[failure.Slot].Name] = true
+		r.Hub.logger.Info("stage started", "rollout", rolloutID, "stage", stage.Indexes[rolloutID], "new_hosts", len(stage.Writes),
+			"reversing", stage.IsReverse, "catch_up", stage.Rollout == "" && !stage.IsReverse)
+	}
+	for _, event := range decision.Events {
+		r.Hub.logger.Info("rollout advanced", "rollout", event.Rollout, "event", event.Kind, "reason", event.Detail)
+	}
+}
+
+func (r *gateRun) startRehearsal(running *sync.WaitGroup, rehearsal gate.Rehearsal) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	r.rehearsals[rehearsal.ID] = cancel
+	running.Go(func() {
+		result := r.RehearseStep(ctx, rehearsal)
+		r.resultMutex.Lock()
+		defer r.resultMutex.Unlock()
+		r.results[rehearsal.ID] = result
+		wakeup.Send(r.stepRequests)
+	})
+}
+
+func (r *gateRun) cancelRehearsal(id uint64) {
+	if cancel := r.rehearsals[id]; cancel != nil {
+		cancel()
+		delete(r.rehearsals, id)
+	}
+}
+
+func (r *gateRun) sendInvitations(invitations []plan.Invitation) {
+	for _, invitation := range invitations {
+		message := &twinv1.Invitation{Hosts: invitation.Hosts}
+		if stage := invitation.Stage; stage != nil {
+			if message.Rollout = stage.Rollout; stage.Rollout == "" {
+				message.Rollout = stage.Writes[0].Sources[0].Rollout
 			}
+			message.Stage = uint32(stage.Indexes[message.GetRollout()])
+		}
+		r.Hub.Presence.sendInvitation(message)
+	}
+}
+
+// updateWork notes the writes of new stages, and stops the judges and the pushers that state no longer needs.
+func (r *gateRun) updateWork(state *plan.State) {
+	r.writes.addStages(state.ListStages())
+	maps.DeleteFunc(r.judges, func(id string, judge *stageJudge) bool {
+		stage := state.GetStage(id)
+		if stage != nil && state.IsJudged(stage) {
+			return false
+		}
+		judge.stop()
+		return true
+	})
+	maps.DeleteFunc(r.pushers, func(id string, pusher openPusher) bool {
+		if rollout, _ := state.GetRollout(id); rollout != nil && rollout.Status == plan.StatusForward {
+			return false
+		}
+		pusher.close()
+		return true
+	})
+}
+
+// getHealth returns the last judgement of a stage in its current phase, and starts the stage's judge if it has none.
+func (r *gateRun) getHealth(stage *plan.Stage, _ time.Duration) plan.Health {
+	if r.judges[stage.ID] == nil {
+		ctx, stop := context.WithCancel(r.ctx)
+		judge := &stageJudge{Supervisor: r.Supervisor, stage: stage, stop: stop, requests: make(chan struct{}, 1)}
+		r.judges[stage.ID] = judge
+		r.running.Go(func() { judge.run(ctx) })
+	}
+	return r.judges[stage.ID].getHealth(stage)
+}
+
+func (r *gateRun) callPusher(rollout *plan.Rollout, input *controller.PusherInput) (*controller.Decision, error) {
+	if _, isOpen := r.pushers[rollout.ID]; !isOpen {
+		ctx, closePusher := context.WithCancel(r.ctx)
+		r.pushers[rollout.ID] = openPusher{r.OpenPusher(ctx, rollout.ID, func() { wakeup.Send(r.stepRequests) }), closePusher}
+	}
+	decision := &controller.Decision{}
+	input.Settings = records.DecodeDetails(rollout).Pusher
+	return decision, r.pushers[rollout.ID].Decide(input, decision)
+}
+
+// getObservationDelay returns the pause after an observation that began at start.
+func getObservationDelay(start time.Time) time.Duration {
+	return min(max(pollInterval, observationPauseFactor*time.Since(start)), time.Second)
+}
+
+// sleepUnlessDone reports whether ctx has outlasted duration.
+func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// repeatUntilDone calls action again after each delay that it returns, or earlier on a value from requests.
+func repeatUntilDone(ctx context.Context, requests <-chan struct{}, action func(context.Context) time.Duration) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-requests:
+		case <-time.After(action(ctx)):
 		}
 	}
-	return recording
 }
