@@ -28,8 +28,12 @@ type Rehearsal struct {
 type Result struct {
 	// Evidence has an entry for each mix if all have passed.
 	Evidence []plan.Rehearsed
+	// Start, if the step is a start, replaces what was queued.
+	Start *plan.Start
 	// Failure says why the step must not be taken.
 	Failure string
+	// IsFinal is true if no other recording can end the failure, as when the change no longer fits the fleet.
+	IsFinal bool
 	// Obstacle says why there is neither.
 	Obstacle string
 }
@@ -207,7 +211,7 @@ func (g *Gate) concludeRehearsal(e *entry) *plan.Decision {
 	isCurrent := done.recording == g.state.GetRecordingID() && done.interventionCount == g.state.GetProgress().InterventionCount
 	switch {
 	case result.Failure != "" && e.claim.Rollout != "":
-		decision.RejectStep(e.step, done.recording, result.Failure)
+		decision.RejectStep(e.step, done.recording, result.Failure, result.IsFinal)
 		return decision
 	case result.Failure != "":
 		g.isolateCatchUps(e)
@@ -218,7 +222,12 @@ func (g *Gate) concludeRehearsal(e *entry) *plan.Decision {
 		e.repeatCount++
 		e.rehearsal = nil
 	default:
-		err := decision.TakeStep(e.step, done.recording, result.Evidence)
+		var err error
+		if result.Start != nil {
+			err = decision.TakeStart(result.Start, result.Evidence)
+		} else {
+			err = decision.TakeStep(e.step, done.recording, result.Evidence)
+		}
 		if err == nil {
 			return decision
 		}
