@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/store/blobstore"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )

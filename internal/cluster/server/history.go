@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 

@@ -29,7 +29,6 @@ type leaderState struct {
 	background sync.WaitGroup
 	// stepRequests holds a value while the scheduler has inputs that no step has seen.
 	stepRequests    chan struct{}
-	stages          *stageGate
 	analysisResults *lru.Cache[analysisKey, json.RawMessage]
 	eventTotals     eventTotals
 	searches        searchExecutions
@@ -61,7 +60,6 @@ func newLeaderState(term context.Context, s *Server) *leaderState {
 		sessions:        map[scheduler.SessionID]*workerSession{},
 		unfinished:      map[string]*unfinishedRehearsal{},
 	}
-	l.stages = newStageGate(l)
 	return l
 }
 

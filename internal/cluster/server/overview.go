@@ -10,6 +10,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/document"
 	"github.com/kobaltline/twin/internal/rehearsal/report"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"

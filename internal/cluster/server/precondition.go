@@ -1,8 +1,6 @@
 package server
 
 import (
-	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"net/http"
@@ -10,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/push/document"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 

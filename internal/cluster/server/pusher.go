@@ -86,13 +86,12 @@ func formatPusherKey(input *controller.PusherInput) string {
 }
 
 func (p *livePusher) loadTarget(ctx context.Context) (*pusherTarget, error) {
-	rehearsal, err := p.leaderState.loadRolloutRehearsal(ctx, p.rolloutID)
+	change, topology, err := p.leaderState.loadRolloutRehearsal(ctx, p.rolloutID)
 	if err != nil {
 		return nil, err
 	}
-	change, topology := rehearsal.Change, rehearsal.Topology
 	if topology == nil {
-		return nil, fmt.Errorf("snapshot %s is deleted", rehearsal.Snapshot)
+		return nil, fmt.Errorf("the snapshot of rollout %s is deleted", p.rolloutID)
 	}
 	_, isPinned := topology.Config.UpgradeControllers(change).Controllers[spec.Pusher]
 	if isPinned && topology.Manifest.ModelVersion < snapshot.ModelVersion {

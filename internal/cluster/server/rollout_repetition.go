@@ -6,7 +6,9 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
+	"github.com/kobaltline/twin/internal/push/revision"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 

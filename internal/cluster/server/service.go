@@ -7,7 +7,6 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
 const maxServiceChangeCount = 100

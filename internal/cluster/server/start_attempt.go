@@ -175,9 +175,7 @@ func (a *startAttempt) defineDetails(topology *snapshot.Snapshot) error {
 			details.Controllers = append(details.Controllers, mix.ListReplacedExecutables(edits.Edits)...)
 		}
 	}
-	details.IsUnmodelled = len(a.change.Controllers) == 0 && !slices.ContainsFunc(a.change.ListKeys(), func(key string) bool {
-		return spec.IsControllerKey(key) || len(topology.Config.ListAffectedKeys(key)) > 0
-	})
+	details.IsUnmodelled = isUnmodelledChange(&topology.Config, a.change)
 	for _, service := range topology.Services {
 		if _, isTarget := slices.BinarySearch(services, service.Name); !isTarget {
 			continue
@@ -197,4 +195,11 @@ func (a *startAttempt) defineDetails(topology *snapshot.Snapshot) error {
 		}
 	}
 	return nil
+}
+
+// isUnmodelledChange reports whether change has only opaque and inert keys.
+func isUnmodelledChange(fleet *spec.FleetConfig, change *spec.Change) bool {
+	return len(change.Controllers) == 0 && !slices.ContainsFunc(change.ListKeys(), func(key string) bool {
+		return spec.IsControllerKey(key) || len(fleet.ListAffectedKeys(key)) > 0
+	})
 }

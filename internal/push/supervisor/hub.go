@@ -167,6 +167,9 @@ func (h *Hub) answerBatch(grants *batchGrants, view *ledger.View, mirror *record
 
 // checkMayPlan returns an error if this server would misjudge the hosts. That sends a relay to another server.
 func (h *Hub) checkMayPlan(view *ledger.View, recording *rollout.Recording) error {
+	if !view.HasPushRecords() {
+		return ledger.ErrUpgradePending
+	}
 	if recording.ID == "" && !h.IsRecordingLost.Load() { // Without fleet.yaml, no key would be secret and no host recorded.
 		if latest, found := view.GetLatestRecording(); found {
 			return fmt.Errorf("%w: this server has not loaded recording %.12s yet", ledger.ErrUnavailable, latest.ID)

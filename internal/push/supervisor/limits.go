@@ -24,27 +24,14 @@ type Rehearsal struct {
 	records.Details
 	// Change is nil for the values without a rollout.
 	Change *spec.Change
-	// Edits is sorted by service.
 	Edits []records.ServiceEdits
-	// Topology is the snapshot without its telemetry. If that is deleted, it is the newest recording and IsSubstituted is true, or nil.
-	Topology      *snapshot.Snapshot
-	IsSubstituted bool
+	// Topology is the snapshot without its telemetry, with the config before the change. It is nil if none is left.
+	Topology *snapshot.Snapshot
 }
 
 // listCurrentEdits returns the config of service before the change.
 func (r *Rehearsal) listCurrentEdits(service string) []spec.Edit {
-	edits := slices.Clip(r.Topology.ListCurrentEdits(service, nil))
-	index, found := slices.BinarySearchFunc(r.Edits, service, func(edits records.ServiceEdits, name string) int { return cmp.Compare(edits.Service, name) })
-	if !r.IsSubstituted || !found {
-		return edits
-	}
-	previous := spec.Edit{Set: spec.Settings{}}
-	for _, edit := range r.Edits[index].Edits {
-		if edit.Old != "" && !edit.IsSecret {
-			previous.Set[edit.Key] = edit.Old.Decode()
-		}
-	}
-	return slices.Clip(append(edits, previous))
+	return slices.Clip(r.Topology.ListCurrentEdits(service, nil))
 }
 
 // limitsKey holds all that the limits of a rollout depend on.
@@ -65,11 +52,6 @@ func (s *Supervisor) loadRolloutLimits(ctx context.Context, rolloutID string, po
 		return nil, fmt.Errorf("load the rehearsal of rollout %s: %w", rolloutID, err)
 	}
 	limits, err := computeLimits(rehearsal, policy)
-	if err != nil && rehearsal.IsSubstituted {
-		s.Hub.logger.Warn("a rollout has only the envelope as its limit, because its change does not fit the newest recording", "rollout", rolloutID, "error", err)
-		rehearsal.Topology = nil
-		limits, err = computeLimits(rehearsal, policy)
-	}
 	if err == nil {
 		s.limits.Add(key, limits)
 	}
