@@ -41,7 +41,7 @@ type Phase string
 // The phases besides the values of RolloutStatus.
 const (
 	// PhaseQueued has the status RolloutRunning, and PhaseRefused, which follows it if the gate refuses the start, RolloutAborted.
-	PhaseQueued Phase = "queued"
+	PhaseQueued  Phase = "queued"
 	PhaseRefused Phase = "refused"
 
 	PhaseWaiting         Phase = "waiting"

@@ -24,7 +24,7 @@ type Rehearsal struct {
 	records.Details
 	// Change is nil for the values without a rollout.
 	Change *spec.Change
-	Edits []records.ServiceEdits
+	Edits  []records.ServiceEdits
 	// Topology is the snapshot without its telemetry, with the config before the change. It is nil if none is left.
 	Topology *snapshot.Snapshot
 }
