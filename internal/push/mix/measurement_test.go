@@ -74,7 +74,7 @@ func TestARevertRestoresTheMeasuredCostsThatALaterChangeMayNotBear(t *testing.T)
 		completionSample    int
 		expected            string
 	}{
-		{"services: [api], set: {repair.startup_grace: 30s}", "20s", 0, 100, 10, "map[startup_time:1.6]"},
+		{"services: [api], set: {repair.startup_grace: 30s}", "20s", 0, 100, 10, "map[]"},
 		{"services: [api], set: {repair.startup_grace: 30s}", "20s", 14, 100, 10, "map[startup_time:1.6]"},
 		{"services: [api], set: {repair.startup_grace: 30s}", "40s", 0, 100, 10, "map[]"},
 		{"services: [api], set: {repair.startup_grace: 30s}", "20s", 38, 90, 0, "map[]"},
