@@ -58,6 +58,7 @@ func newBenchLoadCommand() *cobra.Command {
 	flags.Uint64Var(&options.Fleet.Seed, "fleet-seed", 1, "seed of the generated fleet")
 	flags.StringVar(&options.ControllersPath, "controllers", "", "fleet.yaml whose controllers the generated fleet uses (default: the stock ones)")
 	flags.StringVar(&options.SnapshotID, "snapshot", "", "use this stored snapshot (or latest) throughout, and generate none")
+	flags.Float64Var(&options.Mix.Opaque, "opaque-share", 0, "share of versions, flags and settings of one service; the other shares apply to the rest")
 	flags.Float64Var(&options.Mix.FleetWide, "fleet-wide-share", 0.1, "share of fleet-wide changes")
 	flags.Float64Var(&options.Mix.Hub, "hub-share", 0.15, "share of changes to the most called and the largest services")
 	flags.Float64Var(&options.Mix.Harmful, "harmful-share", 0.15, "share of changes that crash one service, and must fail")

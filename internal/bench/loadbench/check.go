@@ -2,6 +2,7 @@ package loadbench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -37,7 +38,7 @@ func findDefect(o outcome, expectedVerdicts []api.Verdict) string {
 	result := o.result
 	hasFailure := slices.ContainsFunc(result.Verdicts, func(v api.Verdict) bool { return string(v.Result) != string(api.StatusPass) })
 	switch {
-	case result.Change != o.change.Digest():
+	case !isAnswerToChange(o):
 		return "the answer is for another change"
 	case len(result.Verdicts) == 0 || len(result.Verdicts) != result.ScenarioCount || len(result.MissingRequired) > 0:
 		return fmt.Sprintf("the status is %s with %d of %d verdicts", result.Status, len(result.Verdicts), result.ScenarioCount)
@@ -51,6 +52,17 @@ func findDefect(o outcome, expectedVerdicts []api.Verdict) string {
 		return "the verdicts differ from those of an identical request"
 	}
 	return ""
+}
+
+// isAnswerToChange compares the edits of an opaque change, because the server adds an envelope to its digest.
+func isAnswerToChange(o outcome) bool {
+	if !slices.ContainsFunc(o.change.ListKeys(), func(key string) bool { return slices.Contains(opaqueKeys[:], key) }) {
+		return o.result.Change == o.change.Digest()
+	}
+	return !slices.ContainsFunc(o.result.Verdicts, func(v api.Verdict) bool {
+		edits := cmp.Or(v.Assessment, &verdict.AssessmentPart{}).Edits
+		return len(edits) != 1 || !o.change.TargetsService(edits[0].Service) || edits[0].New != o.change.Edits[0].Set[edits[0].Key]
+	})
 }
 
 func areVerdictsEqual(a, b verdict.Verdict) bool {

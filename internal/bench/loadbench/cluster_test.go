@@ -21,7 +21,7 @@ func TestEveryModeGetsRightAnswersFromRealProcesses(t *testing.T) {
 	for seed, mode := range []Mode{ModeSerial, ModeBurst, ModeOpenLoop} {
 		report, err := Run(t.Context(), cluster.Client, Options{
 			Mode: mode, Seed: uint64(seed), Fleet: generator.Options{HostCount: 60, ServiceCount: 10, CallCount: 20},
-			Mix: Mix{FleetWide: 0.2, Harmful: 0.2, Duplicate: 0.2}, SubmitterCount: 2,
+			Mix: Mix{Opaque: 0.4, FleetWide: 0.33, Harmful: 0.33, Duplicate: 0.33}, SubmitterCount: 2,
 			ChangeCount: 5, BurstCount: 1, Rate: 5, Duration: time.Second, SlideInterval: time.Second / 2,
 			Timeout: time.Minute, VerifyCount: 2, Logf: t.Logf,
 		})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
@@ -28,6 +29,33 @@ func TestBurstsHaveDistinctChangesInExactShares(t *testing.T) {
 	}
 	if len(digests) != 1000 {
 		t.Fatalf("%d distinct changes among 1000", len(digests))
+	}
+}
+
+func TestOpaqueShareScalesTheOtherKinds(t *testing.T) {
+	var outcomes []outcome
+	for _, next := range newWorkload(1, Mix{Opaque: 0.75, FleetWide: 0.1}, testFleet, 3).drawSubmissions(200) {
+		answered := newPassingOutcome()
+		answered.submission = next
+		outcomes = append(outcomes, answered)
+	}
+	report := Report{ElapsedSeconds: 1}
+	report.summarizeOutcomes(outcomes)
+	for kind, expected := range map[Kind]int{KindOpaque: 2, KindFurtherOpaque: 148, KindFleetWide: 5, KindSingleService: 45} {
+		if count := report.ByKind[kind].Count; count != expected {
+			t.Errorf("%d changes of kind %s; expected %d", count, kind, expected)
+		}
+	}
+}
+
+func TestVerdictOfAnotherVersionIsAWrongAnswer(t *testing.T) {
+	o := newPassingOutcome()
+	o.change = *spec.NewChange(spec.ServiceSet{Names: []string{"a"}}, spec.Edit{Set: spec.Settings{"image": "v2"}})
+	for value, expectedCount := range map[spec.Value]int{"v1": 1, "v2": 0} {
+		o.result.Verdicts[0].Assessment = &verdict.AssessmentPart{Edits: []verdict.KeyEdit{{Service: "a", Key: "image", New: value}}}
+		if found := checkOutcomes([]outcome{o}); len(found) != expectedCount {
+			t.Errorf("verdict for %s: found %q", value, found)
+		}
 	}
 }
 

@@ -108,8 +108,23 @@ func NewQuantiles(values []float64, totalCount int) Quantiles {
 	return Quantiles{P50: getQuantile(50), P90: getQuantile(90), P99: getQuantile(99), Max: getQuantile(100)}
 }
 
+// markFurtherOpaque assigns KindFurtherOpaque. outcomes is in order of submission.
+func markFurtherOpaque(outcomes []outcome) {
+	isChanged := map[[2]string]bool{}
+	for index := range outcomes {
+		if o := &outcomes[index]; o.kind == KindOpaque && o.isAnswered() {
+			key := [2]string{o.result.Snapshot, o.change.Services.Names[0]}
+			if isChanged[key] {
+				o.kind = KindFurtherOpaque
+			}
+			isChanged[key] = true
+		}
+	}
+}
+
 func (r *Report) summarizeOutcomes(outcomes []outcome) {
 	const secondsPerDay = 24 * 60 * 60
+	markFurtherOpaque(outcomes)
 	getWait := func(o outcome) float64 { return o.wait.Seconds() }
 	r.Submitted, r.WaitSeconds = len(outcomes), computeQuantiles(outcomes, getWait)
 	r.Misses, r.ByKind = map[api.ErrorCode]int{}, map[Kind]KindReport{}

@@ -38,12 +38,20 @@ const (
 	KindHarmful       Kind = "harmful"
 	KindWideHarmful   Kind = "wide_harmful"
 	KindDuplicate     Kind = "duplicate"
+	// KindOpaque is a service's first opaque change on a snapshot, and KindFurtherOpaque any later one.
+	KindOpaque        Kind = "opaque"
+	KindFurtherOpaque Kind = "further_opaque"
 )
+
+// opaqueKeys are drawn uniformly, so half of the opaque changes are versions.
+var opaqueKeys = [...]string{"image", "image", "feature_variant", "upstream_url"}
 
 func (k Kind) isHarmful() bool { return k == KindHarmful || k == KindWideHarmful }
 
 // Mix gives the share of each kind of submission. The rest are harmless single-service changes.
 type Mix struct {
+	// Opaque is a share of all submissions. The other fields are shares of the remaining ones.
+	Opaque      float64 `json:"opaque"`
 	FleetWide   float64 `json:"fleet_wide"`
 	Hub         float64 `json:"hub"`
 	Harmful     float64 `json:"harmful"`
@@ -52,7 +60,8 @@ type Mix struct {
 }
 
 func (m Mix) isValid() bool {
-	return min(m.FleetWide, m.Hub, m.Harmful, m.WideHarmful, m.Duplicate) >= 0 && m.FleetWide+m.Hub+m.Harmful+m.WideHarmful+m.Duplicate <= 1
+	return min(m.Opaque, m.FleetWide, m.Hub, m.Harmful, m.WideHarmful, m.Duplicate) >= 0 &&
+		max(m.Opaque, m.FleetWide+m.Hub+m.Harmful+m.WideHarmful+m.Duplicate) <= 1
 }
 
 type submission struct {
@@ -112,11 +121,13 @@ func (w *workload) drawKinds(count int) []Kind {
 			kinds = append(kinds, kind)
 		}
 	}
-	addKind(KindFleetWide, w.mix.FleetWide)
-	addKind(KindHub, w.mix.Hub)
-	addKind(KindHarmful, w.mix.Harmful)
-	addKind(KindWideHarmful, w.mix.WideHarmful)
-	addKind(KindDuplicate, w.mix.Duplicate)
+	modelledShare := 1 - w.mix.Opaque
+	addKind(KindOpaque, w.mix.Opaque)
+	addKind(KindFleetWide, modelledShare*w.mix.FleetWide)
+	addKind(KindHub, modelledShare*w.mix.Hub)
+	addKind(KindHarmful, modelledShare*w.mix.Harmful)
+	addKind(KindWideHarmful, modelledShare*w.mix.WideHarmful)
+	addKind(KindDuplicate, modelledShare*w.mix.Duplicate)
 	kinds = append(kinds, slices.Repeat([]Kind{KindSingleService}, count-len(kinds))...)
 	w.random.Shuffle(count, func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
 	return kinds
@@ -141,6 +152,9 @@ func (w *workload) drawChange(kind Kind) spec.Change {
 	targets := spec.ServiceSet{Names: []string{w.services[w.serviceRanks.Uint64()]}}
 	edit := spec.Edit{Multiply: map[string]spec.Ratio{"cpu_cost": spec.One + deviation}}
 	switch kind {
+	case KindOpaque:
+		key := opaqueKeys[w.random.IntN(len(opaqueKeys))]
+		edit = spec.Edit{Set: spec.Settings{key: spec.Value(fmt.Sprintf("build-%08x", w.random.Uint32()))}}
 	case KindFleetWide:
 		targets = spec.ServiceSet{Group: spec.GroupAll}
 	case KindHub:
