@@ -56,6 +56,19 @@ func TestEveryHostGetsTheOrderOfTheNewFile(t *testing.T) {
 	}
 }
 
+func TestNoHostKeepsTheOldPositionOfANameThatReturns(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	const first, second, third = "lint: 1\nthreads: 16\n", "threads: 16\n", "threads: 16\nlint: 1\n"
+	c.startAgentsWithFile("config.yaml", first, listHosts("api")...)
+	removal := c.completeDiff(first, second)
+	change := c.runCommand("change", "diff", c.writeFile("old.yaml", second), c.writeFile("new.yaml", third), "--service", "api")
+	id := clustertest.RunJSON[api.Rehearsal](c, c.Cluster, 0, "rehearse", c.writeFile("change.yaml", change+fastPlan)).ID
+	result := clustertest.RunCommand(t, c.Cluster, "rollout", "start", id)
+	if result.ExitCode != 1 || !strings.Contains(result.Stderr, "rollout "+removal+" removed key lint") {
+		t.Errorf("the start gives %+v; expected a refusal that names the removal", result)
+	}
+}
+
 func TestNewImageGetsTheRepairTimeoutOfAControllerNested(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
 	c.startAgentsWithFile("config.json", `{"repair": {"startup_timeout": "5m"}}`, listHosts("api")...)
