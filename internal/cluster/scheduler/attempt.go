@@ -149,7 +149,7 @@ func (s *Scheduler) sendAssignment(a *attempt) {
 	assignment := &twinv1.Assignment{
 		Task: t.identity, Run: t.run, Analysis: t.analysis, Priority: uint32(s.selectAssignedPriority(a)), Reuse: t.reuse,
 		Short: a.usage == shortUsage, SavesCpu: s.shouldSaveCPU(a), Starved: a.flow.kind == promotionJob,
-		Engine: options.Engine, Partitions: uint32(options.Partitions), NoReuse: options.NoReuse,
+		Engine: options.Engine, Partitions: uint32(options.Partitions), NoReuse: options.NoReuse, AlarmUnixNano: s.alarmUnixNano,
 		ChunkSources: s.getChunkSources(w, t.input.getRecordingID()), CheckpointHolders: t.checkpointHolders,
 	}
 	if t.run == nil {

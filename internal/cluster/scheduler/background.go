@@ -73,3 +73,8 @@ func (s *Scheduler) AddAudit(now time.Time, input Input, scenario Scenario) {
 		s.addPendingTasks(now, s.auditing, s.newTask(twinv1.TaskKind_TASK_KIND_AUDIT, &input, scenario, ""))
 	}
 }
+
+// RecordAlarm keeps later assignments from reusing any run that started before a determinism alarm.
+func (s *Scheduler) RecordAlarm(raisedAt time.Time) {
+	s.alarmUnixNano = max(s.alarmUnixNano, raisedAt.UnixNano())
+}

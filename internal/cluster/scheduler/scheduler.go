@@ -92,7 +92,9 @@ type Scheduler struct {
 	tasks                map[string]*task
 	costs                *simplelru.LRU[costKey, *runCosts]
 	pairResults          *resultCache
-	starvationTimers     [priorityCount]starvationTimer
+	// alarmUnixNano is the time of the latest determinism alarm.
+	alarmUnixNano    int64
+	starvationTimers [priorityCount]starvationTimer
 	// lastBusy is the last time at which a job or a task existed.
 	lastBusy time.Time
 

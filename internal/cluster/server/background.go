@@ -93,3 +93,13 @@ func (l *leaderState) startAudit(view *ledger.View) error {
 	l.updateScheduler(func(now time.Time) { l.scheduler.AddAudit(now, input, audited) })
 	return nil
 }
+
+// syncAlarms passes the ledger's determinism alarms to the scheduler.
+func (l *leaderState) syncAlarms() error {
+	return l.ledger.ReadLocal(func(view *ledger.View) error {
+		for _, alarm := range view.ListAlarms("") {
+			l.enqueueInput(func(time.Time) { l.scheduler.RecordAlarm(alarm.RaisedAt) })
+		}
+		return nil
+	})
+}

@@ -76,7 +76,7 @@ func (l *leaderState) run() {
 		if err := l.ledger.Read(ctx, func(*ledger.View) error { return nil }); err != nil {
 			return err
 		}
-		return l.syncRehearsals()
+		return errors.Join(l.syncAlarms(), l.syncRehearsals())
 	})
 	if err != nil {
 		return
@@ -88,6 +88,7 @@ func (l *leaderState) run() {
 	l.background.Go(l.followRehearsals)
 	l.background.Go(l.runPrewarmer)
 	l.background.Go(l.runAuditor)
+	l.background.Go(func() { l.watchTable(ledger.TableAlarms, l.syncAlarms) })
 	l.background.Go(l.superviseRollouts)
 	l.background.Go(l.runWebhook)
 	l.background.Go(l.followSearches)

@@ -140,6 +140,14 @@ func TestNoReuseComparesWithSavedVerdict(t *testing.T) {
 		t.Fatalf("alarms %+v; result %+v", alarms, result)
 	}
 	c.waitForStatus(c.submitRehearsal(newRequest(30)), api.StatusIncomplete)
+
+	worker.setEvaluate(func(assignment *twinv1.Assignment) *twinv1.TaskResult {
+		if assignment.GetAlarmUnixNano() == 0 {
+			t.Error("an assignment after the alarm allows the reuse of earlier runs")
+		}
+		return reportPass(assignment)
+	})
+	c.waitForStatus(c.submitRehearsal(newRequest(31)), api.StatusPass)
 }
 
 func TestAuditOnAnotherPartitioningRaisesAlarm(t *testing.T) {

@@ -51,9 +51,10 @@ func (t *task) computeControlKey(control model.RunSpec) uint64 {
 
 // listControlKeys returns the keys of the control logs that the worker holds.
 func (w *Worker) listControlKeys() []uint64 {
+	cache := w.runs.getCurrentCache()
 	return slices.DeleteFunc(w.controlIDs.Keys(), func(key uint64) bool {
 		id, _ := w.controlIDs.Peek(key)
-		return !w.controls.HasLog(id)
+		return !cache.HasLog(id)
 	})
 }
 
@@ -90,6 +91,8 @@ type controlRequest struct {
 	Control  engine.Request `json:"control"`
 	Priority int            `json:"priority"`
 	IsFull   bool           `json:"full,omitempty"`
+	// AlarmUnixNano is that of the caller's assignment.
+	AlarmUnixNano int64 `json:"alarm_unix_nano,omitempty"`
 	// TransitionsKey, if set, asks for a controller's transition table instead.
 	TransitionsKey string `json:"transitions_key,omitempty"`
 }
@@ -98,7 +101,7 @@ type controlRequest struct {
 func (t *task) fetchControl(ctx context.Context, control model.RunSpec) (_ *model.Result, isFull bool, _ error) {
 	request, err := json.Marshal(controlRequest{
 		Control:  engine.Request{SnapshotID: t.fleet.Snapshot.ID, RunSpec: control},
-		Priority: int(t.Assignment.GetPriority()), IsFull: t.executor.FullRuns.Control,
+		Priority: int(t.Assignment.GetPriority()), IsFull: t.executor.FullRuns.Control, AlarmUnixNano: t.Assignment.GetAlarmUnixNano(),
 	})
 	if err != nil {
 		return nil, false, err
@@ -143,7 +146,7 @@ func (w *Worker) serveControl(ctx context.Context, encoded []byte, account *cpum
 		return nil, err
 	}
 	executor := rehearsal.Executor{
-		Engine: w.engine, Cache: w.controls, Ticket: w.queue.NewTicket(request.Priority), Options: engine.Options{Account: account},
+		Engine: w.engine, Cache: w.runs.getCache(request.AlarmUnixNano), Ticket: w.queue.NewTicket(request.Priority), Options: engine.Options{Account: account},
 		FullRuns: rehearsal.FullRuns{Control: request.IsFull},
 	}
 	result, cost, err := executor.StoreControl(ctx, fleet, request.Control.RunSpec)

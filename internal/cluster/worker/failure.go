@@ -105,8 +105,9 @@ func (w *Worker) evictDamagedData() {
 		if count := spill.CountDamagedReads(); count != handledCount {
 			handledCount = count
 			w.fleets.evictDownTo(0, 0)
-			w.controls.Resize(0)
-			w.controls.Resize(w.config.ComputeMemoryShare(controlCachePercent))
+			cache := w.runs.getCurrentCache()
+			cache.Resize(0)
+			cache.Resize(w.runs.maxBytes)
 		}
 	}
 }

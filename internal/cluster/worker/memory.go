@@ -94,7 +94,8 @@ func (w *Worker) resizeCaches(headroomBytes int64) {
 	if headroomBytes < 0 {
 		w.fleets.evictDownTo(0, 1)
 	}
-	w.controls.Resize(max(0, min(w.controls.SizeBytes()+headroomBytes, w.config.ComputeMemoryShare(controlCachePercent))))
+	cache := w.runs.getCurrentCache()
+	cache.Resize(max(0, min(cache.SizeBytes()+headroomBytes, w.runs.maxBytes)))
 }
 
 // shedWork aborts the shards of other workers, whose runs resume elsewhere, or else the newest task of the lowest

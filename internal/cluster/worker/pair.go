@@ -64,7 +64,7 @@ func (t *task) newRunRequest(kind twinv1.TaskKind, run model.RunSpec, pair *rehe
 	if !t.executor.NoReuse && t.executor.Options.AllowsLogs() {
 		scope, request.Reuse = t.fleet.Snapshot.ID, t.describeReuse(run, pair.FullRuns)
 	}
-	digest := sha256.Sum256(append(fmt.Appendln(nil, kind, scope), encoded...))
+	digest := sha256.Sum256(append(fmt.Appendln(nil, kind, scope, t.Assignment.GetAlarmUnixNano()), encoded...))
 	request.Id = hex.EncodeToString(digest[:16])
 	return request
 }

@@ -57,7 +57,7 @@ func (w *Worker) StartTask(assigned *workerlink.Task) workerlink.Execution {
 	ctx, cancel := context.WithCancelCause(w.ctx)
 	t := &task{Task: assigned, worker: w, cancel: cancel, checkpointHolders: slices.Clone(assignment.GetCheckpointHolders())}
 	t.executor = rehearsal.Executor{
-		Engine: w.engine, Cache: w.controls, NoReuse: assignment.GetNoReuse(), OnRun: t.recordRun,
+		Engine: w.engine, Cache: w.runs.getCache(assignment.GetAlarmUnixNano()), NoReuse: assignment.GetNoReuse(), OnRun: t.recordRun,
 		Ticket:       w.queue.NewGroupTicket(int(assignment.GetPriority()), assignment.GetTask().GetChangeDigest()),
 		RequestPairs: t.requestPairs, MaxInlineCost: w.config.MaxInlineCost,
 		Options: engine.Options{

@@ -69,16 +69,16 @@ type Worker struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	node     *distributed.Node
-	meter    *cpumeter.Meter
-	client   *workerlink.Client
-	queue    *runqueue.Queue
-	engine   *engine.Engine
-	chunks   *chunkFetcher
-	fleets   *fleetCache
-	controls *rehearsal.ControlCache
-	metrics  *metrics
-	// controlIDs maps the leader's key of a control to its ID in controls.
+	node    *distributed.Node
+	meter   *cpumeter.Meter
+	client  *workerlink.Client
+	queue   *runqueue.Queue
+	engine  *engine.Engine
+	chunks  *chunkFetcher
+	fleets  *fleetCache
+	runs    runCaches
+	metrics *metrics
+	// controlIDs maps the leader's key of a control to its ID in runs.
 	controlIDs *lru.Cache[uint64, rehearsal.RunID]
 	preload    preloadState
 
@@ -112,9 +112,9 @@ func Start(config Config) (*Worker, error) {
 	}
 	w := &Worker{
 		config: config, bootID: rand.Uint64(),
-		meter:    cpumeter.New(cpumeter.ReadProcessTime),
-		queue:    runqueue.New(config.Cores),
-		controls: rehearsal.NewControlCache(config.ComputeMemoryShare(controlCachePercent)),
+		meter: cpumeter.New(cpumeter.ReadProcessTime),
+		queue: runqueue.New(config.Cores),
+		runs:  runCaches{maxBytes: config.ComputeMemoryShare(controlCachePercent)},
 	}
 	w.engine = &engine.Engine{
 		Controllers: &process.Host{Directory: controllerDirectory, FetchTransitions: w.fetchTransitions}, CheckpointInterval: config.CheckpointInterval, LoadFleet: w.loadPeerFleet,

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +14,7 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/cluster/distributed"
 	"github.com/kobaltline/twin/internal/model/controllers/process"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
@@ -32,6 +34,22 @@ func TestResultIsRepeatedUntilAcknowledged(t *testing.T) {
 		heartbeat := leader.heartbeat.Load()
 		return len(heartbeat.GetTasks()) == 0 && heartbeat.GetAssignmentsReceived() == 2
 	})
+}
+
+func TestAlarmEvictsStoredRuns(t *testing.T) {
+	t.Parallel()
+	leader := startLeader(t)
+	leader.startWorker()
+	countRuns := func(id string, alarmUnixNano int64) int {
+		leader.assignTask(id, &twinv1.Assignment{AlarmUnixNano: alarmUnixNano})
+		var stats verdict.Stats
+		testsupport.RequireNoError(t, json.Unmarshal(leader.waitForResult(id, noFailure).GetStatsJson(), &stats))
+		return stats.Runs
+	}
+	cold, warm, afterAlarm, warmAgain := countRuns("a", 0), countRuns("b", 0), countRuns("c", 1), countRuns("d", 1)
+	if warm >= cold || afterAlarm != cold || warmAgain != warm {
+		t.Errorf("runs before the alarm: %d, then %d; after it: %d, then %d", cold, warm, afterAlarm, warmAgain)
+	}
 }
 
 func TestNewLeaderAdoptsAndCancelsRunningTask(t *testing.T) {
@@ -122,7 +140,7 @@ func TestTaskOverTheMemoryLimitFailsAsRetryable(t *testing.T) {
 	worker := leader.startWorker(func(config *Config) { config.MemoryLimitBytes = 1 << 20 })
 	leader.assignTask("a", &twinv1.Assignment{Speed: 100})
 	failure := leader.waitForResult("a", twinv1.FailureKind_FAILURE_KIND_RETRYABLE).GetFailure()
-	if !strings.Contains(failure.GetMessage(), "memory limit of 1 MiB") || worker.controls.SizeBytes() != 0 {
-		t.Errorf("failure is %v, and the control cache holds %d bytes", failure, worker.controls.SizeBytes())
+	if !strings.Contains(failure.GetMessage(), "memory limit of 1 MiB") || worker.runs.getCurrentCache().SizeBytes() != 0 {
+		t.Errorf("failure is %v, and the control cache holds %d bytes", failure, worker.runs.getCurrentCache().SizeBytes())
 	}
 }
