@@ -143,9 +143,9 @@ var versionDirectivePattern = regexp.MustCompile(`\A((?:\s*#.*\n)*\s*)%YAML +1\.
 // parseTrees reads JSON with a JSON parser. It is not an exact subset of YAML: it also allows
 // surrogate pairs and indentation with tabs, and may have comments.
 func parseTrees(file string, data []byte) (roots []*yaml.Node, err error) {
+	data = bytes.ReplaceAll(data, []byte("\n\ufeff"), []byte("\n")) // The parser would keep the mark of a concatenated file in its first name.
 	if standard, isJSON := standardizeJSON(data); isJSON {
-		root, err := parseJSONTree(file, standard)
-		return []*yaml.Node{root}, err
+		return parseJSONTrees(file, standard)
 	}
 	stream := yaml.NewDecoder(bytes.NewReader(versionDirectivePattern.ReplaceAll(data, []byte("$1"))))
 	for {
@@ -163,7 +163,7 @@ func parseTrees(file string, data []byte) (roots []*yaml.Node, err error) {
 // standardizeJSON replaces the comments and trailing commas of JSON with spaces. isJSON is false for any other text.
 func standardizeJSON(data []byte) (standard []byte, isJSON bool) {
 	const maxContainerCount = 100_000 // The parser is recursive, and has no limit of its own on the depth.
-	if json.Valid(data) {
+	if json.Valid(data) || isJSONObjectStream(data) {
 		return data, true
 	} else if bytes.Count(data, []byte("["))+bytes.Count(data, []byte("{")) > maxContainerCount {
 		return nil, false
@@ -172,15 +172,26 @@ func standardizeJSON(data []byte) (standard []byte, isJSON bool) {
 	return standard, err == nil && json.Valid(standard)
 }
 
-// parseJSONTree converts valid JSON. It keeps the lines, the order and the duplicates of members.
-func parseJSONTree(file string, data []byte) (*yaml.Node, error) {
+// isJSONObjectStream reports whether data consists of JSON objects that follow each other.
+func isJSONObjectStream(data []byte) bool {
+	stream := json.NewDecoder(bytes.NewReader(data))
+	for isFirst := true; ; isFirst = false {
+		var value json.RawMessage
+		if err := stream.Decode(&value); err != nil || value[0] != '{' {
+			return errors.Is(err, io.EOF) && !isFirst
+		}
+	}
+}
+
+// parseJSONTrees converts a sequence of valid JSON values. It keeps the lines, the order and the duplicates of members.
+func parseJSONTrees(file string, data []byte) ([]*yaml.Node, error) {
 	if !utf8.Valid(data) {
 		return nil, Errorf(file, 0, "the document is not valid UTF-8")
 	}
 	stream := json.NewDecoder(bytes.NewReader(data))
 	stream.UseNumber()
 	parents, line := []*yaml.Node{{}}, 1
-	for len(parents) > 1 || len(parents[0].Content) == 0 {
+	for len(parents) > 1 || stream.More() {
 		start := stream.InputOffset()
 		token, err := stream.Token()
 		if err != nil {
@@ -197,7 +208,7 @@ func parseJSONTree(file string, data []byte) (*yaml.Node, error) {
 			parents = append(parents, node)
 		}
 	}
-	return parents[0].Content[0], nil
+	return parents[0].Content, nil
 }
 
 func convertJSONToken(token json.Token) *yaml.Node {

@@ -15,14 +15,14 @@ func WriteYAML(output io.Writer, document any) error {
 	if err != nil {
 		return err
 	}
-	root, err := parseJSONTree("", encoded)
+	roots, err := parseJSONTrees("", encoded)
 	if err != nil {
 		return err
 	}
-	setStyles(root)
+	setStyles(roots[0])
 	encoder := yaml.NewEncoder(output)
 	encoder.SetIndent(2)
-	return errors.Join(encoder.Encode(root), encoder.Close())
+	return errors.Join(encoder.Encode(roots[0]), encoder.Close())
 }
 
 // setStyles puts each list of scalars on one line, and quotes the strings that the encoder would leave ambiguous.
