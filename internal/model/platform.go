@@ -13,6 +13,7 @@ type platformParameters struct {
 	// config resolves the platform.* keys.
 	config      *parameters
 	zones       []preparedZone
+	spareSizes  []int32
 	spareLosses []spareLoss
 	slowdowns   []provisioningSlowdown
 	rollouts    []*rolloutPlan
@@ -48,7 +49,7 @@ type delivery struct {
 }
 
 func (p *plan) planPlatform(runSpec RunSpec, isStaged bool, faults []compiledFault) (err error) {
-	p.platform.zones = p.zones
+	p.platform.zones, p.platform.spareSizes = p.zones, p.spareSizes
 	p.platform.config, err = newPlatformParameters(p.fleet, runSpec.Change, isStaged, faults)
 	if err != nil {
 		return err

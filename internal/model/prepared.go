@@ -28,12 +28,14 @@ type Prepared struct {
 	sampleOfTick  []int32
 	recordingSeed uint64
 	recordings    []recording
-	zones         []preparedZone
 	storage       Storage
 
 	// These also depend on the config. baseParameters describes each service in a run without changes or faults.
 	baseParameters []*parameters
 	blocks         []*blockLayout
+	zones          []preparedZone
+	// spareSizes holds the count of spares that a host of each service occupies.
+	spareSizes []int32
 	// positions holds 16 times the index of each service's block, plus its lane.
 	positions []int32
 	changes   *changeCache
@@ -63,7 +65,6 @@ func PrepareInParallel(source *snapshot.Snapshot, runTasks TaskRunner, storage S
 		tickCount:     ceilTicks(source.Duration()),
 		recordingSeed: binary.LittleEndian.Uint64(digest[:]),
 		recordings:    make([]recording, len(source.Services)),
-		zones:         make([]preparedZone, len(source.Zones)),
 		storage:       storage,
 	}
 	for now := range p.tickCount {
@@ -78,17 +79,6 @@ func PrepareInParallel(source *snapshot.Snapshot, runTasks TaskRunner, storage S
 	})
 	if err != nil {
 		return nil, err
-	}
-	for index := range p.recordings {
-		for _, slot := range p.recordings[index].slots {
-			p.zones[slot.zone].hostCount++
-			p.zones[slot.zone].spareCount += encodeBool(!slot.isInitial)
-		}
-	}
-	for index := range source.Spares {
-		zone := &p.zones[source.Spares[index].Zone]
-		zone.hostCount++
-		zone.spareCount++
 	}
 	p.linkServices()
 	return p.Derive(source)
@@ -110,6 +100,7 @@ func (p *Prepared) Derive(source *snapshot.Snapshot) (derived *Prepared, err err
 	if err != nil {
 		return nil, err
 	}
+	derived.countMachines()
 	derived.blocks = derived.layOutBlocks(p.blocks)
 	derived.positions = make([]int32, len(p.recordings))
 	for index, layout := range derived.blocks {
@@ -120,6 +111,24 @@ func (p *Prepared) Derive(source *snapshot.Snapshot) (derived *Prepared, err err
 	derived.changes = newChangeCache()
 	derived.wirings, err = lru.New[shardID, *wiring](wiringCacheSize)
 	return derived, err
+}
+
+// countMachines sets zones and spareSizes.
+func (p *Prepared) countMachines() {
+	fleet := &p.Snapshot.Fleet
+	p.zones, p.spareSizes = make([]preparedZone, len(fleet.Zones)), make([]int32, len(p.recordings))
+	for service := range p.recordings {
+		p.spareSizes[service] = int32(fleet.Config.GetSparesPerHost(fleet.Services[service].Name))
+		for _, slot := range p.recordings[service].slots {
+			p.zones[slot.zone].hostCount++
+			p.zones[slot.zone].spareCount += p.spareSizes[service] * encodeBool(!slot.isInitial)
+		}
+	}
+	for index := range fleet.Spares {
+		zone := &p.zones[fleet.Spares[index].Zone]
+		zone.hostCount++
+		zone.spareCount++
+	}
 }
 
 // deriveParameters returns the receiver's own base parameters of a service if fleet gives it equal ones. They then take

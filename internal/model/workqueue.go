@@ -39,12 +39,12 @@ type scheduleEntry struct {
 	count int32
 }
 
-func (s *schedule) addItem(at tick) {
+func (s *schedule) addItems(at tick, count int32) {
 	index, isFound := slices.BinarySearchFunc(*s, at, func(entry scheduleEntry, at tick) int { return cmp.Compare(entry.at, at) })
 	if !isFound {
 		*s = slices.Insert(*s, index, scheduleEntry{at: at})
 	}
-	(*s)[index].count++
+	(*s)[index].count += count
 }
 
 // takeDue removes the items that are due at or before now, and returns their count.

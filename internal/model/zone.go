@@ -60,15 +60,16 @@ func (p *plan) addProvisioningSlowdown(fault *compiledFault) {
 	p.platform.slowdowns = append(p.platform.slowdowns, slowdown)
 }
 
-func (z *zone) lacksSpare(request *message) bool {
-	return requestKind(request.second) != requestReimage && int64(z.spareCount) <= z.lostCount
+func (p *platform) lacksSpare(request *message) bool {
+	z := &p.zoneStates[request.index]
+	return requestKind(request.second) != requestReimage && int64(z.spareCount-p.spareSizes[request.service]) < z.lostCount
 }
 
 // answerRequests serves a tick's requests in a random order, so that no service is always last when spares run out.
 func (p *platform) answerRequests() {
 	for _, m := range p.inbox {
 		if m.kind == messageRelease {
-			p.zoneStates[m.index].returns.addItem(tick(m.first))
+			p.zoneStates[m.index].returns.addItems(tick(m.first), p.spareSizes[m.service])
 		}
 	}
 	for index := range p.zoneStates {
@@ -85,7 +86,7 @@ func (p *platform) answerRequests() {
 	for index := range p.inbox {
 		switch m := &p.inbox[index]; {
 		case m.kind != messageRequest:
-		case p.zoneStates[m.index].lacksSpare(m):
+		case p.lacksSpare(m):
 			// Most requests in a shortage change no state, so they need no order, and only their own shard needs the denial.
 			if p.transcript != nil || p.shard.ownsService(m.service) {
 				p.answerRequest(m, configs[m.second/requestHasChange])
@@ -125,21 +126,21 @@ func (p *platform) answerRequest(request *message, config *spec.PlatformConfig) 
 	if needsSpare {
 		duration, delay = config.ProvisionTime, z.provisioner.getDelay(now)
 	}
-	if z.lacksSpare(request) || delay > timeout || isRepair && z.repairingCount >= p.getRepairLimit(request.index, config) {
-		index := request.index<<1 | uint16(encodeBool(z.lacksSpare(request)))
+	if p.lacksSpare(request) || delay > timeout || isRepair && z.repairingCount >= p.getRepairLimit(request.index, config) {
+		index := request.index<<1 | uint16(encodeBool(p.lacksSpare(request)))
 		p.replies = append(p.replies, message{request.service, messageDenial, index, request.first, int32(now + timeout)})
 		return
 	}
 	slowdown := p.getSlowdown(request)
 	if needsSpare {
-		z.spareCount--
+		z.spareCount -= p.spareSizes[request.service]
 		z.provisioner.addWork(now, slowdown.MulDiv(int64(spec.Minute)/int64(TickLength), int64(config.ProvisionRate)))
 	}
 	if isRepair {
 		// A repair is charged for the longest possible duration. The limit then holds exactly, and the time at which
 		// it admits the next repair does not depend on which host got this one.
 		z.repairingCount++
-		z.repairEnds.addItem(now + delay + scaleDuration(duration, slowdown.Mul(fixed.One+durationSpread)))
+		z.repairEnds.addItems(now+delay+scaleDuration(duration, slowdown.Mul(fixed.One+durationSpread)), 1)
 	}
 	duration = spec.Duration(slowdown.MulDiv(int64(duration), int64(fixed.One)))
 	random := p.shard.getRandomSource(request.service)

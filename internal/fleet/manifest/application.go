@@ -3,6 +3,7 @@ package manifest
 import (
 	"cmp"
 	"maps"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -23,7 +24,8 @@ func diffApplicationFiles(oldFile, newFile file, service string, checkEdit EditC
 		return nil, err
 	}
 	escapeOwnKeys(before.fields, after.fields)
-	if oldFile.isChartValues(before) || newFile.isChartValues(after) {
+	isChartValues := oldFile.isChartValues(before) || newFile.isChartValues(after)
+	if isChartValues {
 		for _, workload := range []*Workload{before, after} {
 			for name := range workload.fields {
 				workload.sources[name] = fieldSource{&object{isChartValues: true}, name}
@@ -46,6 +48,9 @@ func diffApplicationFiles(oldFile, newFile file, service string, checkEdit EditC
 	if err != nil {
 		return nil, newFile.wrapError(err)
 	}
+	if change != nil {
+		change.IsFromFile = !isChartValues
+	}
 	return change, nil
 }
 
@@ -59,14 +64,27 @@ var (
 		`serviceAccount\.create|persistence\.storageClass|terminationGracePeriodSeconds)(\.|$)`)
 )
 
-// isChartValues reports whether the file, whose fields are in content, is the input of a tool that renders objects. A pipeline's copy may have any name.
+// isChartValues reports whether the file, whose fields are in content, is known to be the input of a tool that renders objects. A pipeline's
+// copy may have any name. Any other file may be such an input too, which the verdict judges by spec.Change.IsFromFile.
 func (f file) isChartValues(content *Workload) bool {
-	return chartFilePattern.MatchString(filepath.Base(f.path)) || filepath.Base(filepath.Dir(f.path)) == "values" ||
+	return chartFilePattern.MatchString(filepath.Base(f.path)) || filepath.Base(filepath.Dir(f.path)) == "values" || isInChart(f.path) ||
 		strings.HasPrefix(getMember[string](f.getFirstTree(), "apiVersion"), "kustomize.config.k8s.io/") ||
 		slices.ContainsFunc(slices.Collect(maps.Keys(content.fields)), func(name string) bool {
 			section, isCount := strings.CutSuffix(name, ".replicas")
 			return chartMarkPattern.MatchString(name) || chartImagePattern.MatchString(name) || isCount && hasTree(content.fields, section+".image")
 		})
+}
+
+// isInChart reports whether a directory above path has a Chart.yaml.
+func isInChart(path string) bool {
+	directory, _ := filepath.Abs(path) // Without a working directory, the file could not have been read.
+	for directory != filepath.Dir(directory) {
+		directory = filepath.Dir(directory)
+		if _, err := os.Stat(filepath.Join(directory, "Chart.yaml")); err == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // escapeOwnKeys escapes the name of a built-in key if its old value is none of that key, and its new one is neither that nor a mapping.

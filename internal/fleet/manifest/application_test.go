@@ -1,8 +1,14 @@
 package manifest
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/configfile"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 type diffCase struct{ oldText, newText, expected string }
@@ -98,4 +104,20 @@ func TestApplicationKeyMayHaveTheNameOfABuiltInOne(t *testing.T) {
 		{"request_timeout: 30s", "request_timeout: 45", "not a valid change"},
 		{"health_check: {path: /a}", "health_check: /b", "not a valid change"},
 	})
+}
+
+func TestFileOfAChartIsNoApplicationFile(t *testing.T) {
+	for _, hasChart := range []bool{false, true} {
+		root := t.TempDir()
+		oldPath, newPath := filepath.Join(t.TempDir(), "old"), filepath.Join(root, "ci", "production.yaml")
+		testsupport.RequireNoError(t, os.Mkdir(filepath.Dir(newPath), 0o700))
+		testsupport.RequireNoError(t, os.WriteFile(oldPath, []byte("sizing: {pods: 6}"), 0o600))
+		testsupport.RequireNoError(t, os.WriteFile(newPath, []byte("sizing: {pods: 1}"), 0o600))
+		if hasChart {
+			testsupport.RequireNoError(t, os.WriteFile(filepath.Join(root, "Chart.yaml"), nil, 0o600))
+		}
+		change := testsupport.RequireValue(DiffFiles(oldPath, newPath, "cart", configfile.CheckEdit))
+		testsupport.AssertEqual(t, "IsFromFile", change.IsFromFile, !hasChart)
+		testsupport.AssertEqual(t, "needs an approval", change.GetEdit("cart", "").Set[spec.UnmodelledFieldsKey] != "", hasChart)
+	}
 }

@@ -121,7 +121,7 @@ func TestInverseDiffStatesTheResourcesThatItRestores(t *testing.T) {
 func TestDiffOfApplicationFilesKeepsValuesAsWritten(t *testing.T) {
 	actual := diffTexts(t, testApplication, "db: {pool: 10, ratio: 1.10, replica: {}}\norigins: [a, b]\nrequest_timeout: 1500ms", "cart")
 	testsupport.AssertEqual(t, "change", actual,
-		`{"set":{"db.ratio":1.10,"db.replica":{},"origins":["a","b"],"request_timeout":"1500ms"},"unset":["legacy"],`+
+		`{"set":{"db.ratio":1.10,"db.replica":{},"origins":["a","b"],"request_timeout":"1500ms"},"unset":["legacy"],"from_file":true,`+
 			`"previous":{"cart":{"db.ratio":1.0,"legacy":true,"origins":["a"],"request_timeout":"2s"}}}`)
 }
 

@@ -158,7 +158,7 @@ func TestDiffGivesEachEditItsServiceAndMeaning(t *testing.T) {
 		{testDeployment, "env: [", "env: [{name: FIRST, value: a}, ", `"set":{"env.FIRST":"a"}}`},
 		{strings.Replace(testDeployment, "- name: cart", "- name: app", 1), "Seconds: 30", "Seconds: 5", `"set":{"repair.startup_grace":"5s"}`},
 		{"concurrency: 200", "200", "10", `"previous":{"cart":{"concurrency":200}}`},
-		{"request_timeout: 30", "30", "30s", `"set":{"request_timeout":"30s"}}`},
+		{"request_timeout: 30", "30", "30s", `"set":{"request_timeout":"30s"},"from_file":true}`},
 		{"load_shedding: on", ": on", ": off", `"set":{"load_shedding":false}`},
 		{"maintenance: on", ": on", ": off", "YAML readers disagree"},
 		{"upstreams: {a.example: 1}", "1", "1, b.example: 2", `nested as ["upstreams" "b" "example"]`},

@@ -133,7 +133,7 @@ func TestLongerIntervalMayMissAShortLivedPod(t *testing.T) {
 	}
 }
 
-func TestTaintedNodeHasSparesOnlyIfAllWorkloadsTolerateIt(t *testing.T) {
+func TestTaintedNodeHasNoRoomForAWorkloadThatMayNotTolerateIt(t *testing.T) {
 	taints := map[string]string{
 		"tolerated": `key="pool",effect="NoSchedule"`, "preferred": `key="spot",effect="PreferNoSchedule"`,
 		"dedicated": `key="gpu",effect="NoSchedule"`, "unreachable": `key="node.kubernetes.io/unreachable",effect="NoExecute"`,
@@ -155,7 +155,7 @@ func TestTaintedNodeHasSparesOnlyIfAllWorkloadsTolerateIt(t *testing.T) {
 	})
 	for namespace, expected := range map[string]int{"tolerated": 2, "preferred": 3, "dedicated": 0, "unreachable": 0} {
 		imported := testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset, o.Selector = PresetKubernetes, `namespace="`+namespace+`"` }))
-		testsupport.AssertEqual(t, namespace, len(imported.Snapshot.Spares), expected)
+		testsupport.AssertEqual(t, namespace, len(imported.Snapshot.Spares)/imported.Snapshot.Config.GetSparesPerHost("db"), expected)
 	}
 }
 

@@ -27,21 +27,25 @@ func (r *recording) addClusterSettings(c *cluster) (err error) {
 		err = setMeasurement(r.defaults, "platform.provision_time", provisionSeconds)
 	}
 	scheduler := newScheduler(c, r.fleet)
-	scheduler.addSpares(r.fleet)
+	spares := scheduler.addSpares(r.fleet)
 	r.server.warnAboutNames("priority classes that --manifests lacks, whose pods count as priority 0 but are never preempted", c.unknownClasses)
 	for _, source := range c.listWorkloads() {
 		if _, isRecorded := r.fleet.FindService(source.service); !isRecorded {
 			continue
 		}
-		settings := spec.Settings{"restart_overlaps": spec.EncodeValue(source.hasReplicaSets)}
+		settings := spec.Settings{"restart_overlaps": spec.EncodeValue(source.hasReplicaSets), spec.WorkloadKindKey: spec.NewStringValue(string(source.id.kind))}
 		source.addManifestSettings(settings)
 		if settings["repair.enabled"] == "" {
 			r.addWarnedService("services whose probe settings are unknown (see --manifests)", source.service)
 		}
 		r.addPodSettings(c, source, settings)
-		scheduler.addPlacementSettings(source, settings, len(r.fleet.Spares))
-		if scheduler.lacksSpares(source, len(r.fleet.Spares)) {
-			r.addWarnedService("services that have more room on the nodes than the spares of the mean pod give them (see --spare-percent)", source.service)
+		podSize := spares.getPodSize(source)
+		if podSize > 1 {
+			settings[spec.SparesPerPodKey] = spec.EncodeValue(int64(podSize))
+		}
+		scheduler.addPlacementSettings(source, settings, spares.countPods(podSize))
+		if scheduler.lacksSpares(source, spares.countPods(podSize)) {
+			r.addWarnedService("services that have more room on the nodes than the spares give them (see --spare-percent)", source.service)
 		}
 		err = cmp.Or(err, r.addStartSettings(source, settings, provisionSeconds), r.addAutoscalerSettings(source, settings))
 		r.settings.addSettings(source.service, settings)

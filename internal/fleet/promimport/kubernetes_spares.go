@@ -187,9 +187,9 @@ func (s *scheduler) listToleratedTaints(w *workload) map[taint]bool {
 	return isTolerated
 }
 
-// addSpares adds a spare for each further pod of the mean request that the nodes could hold. Any service can take a
+// countMeanPods returns, by zone, how many further pods of the mean request the nodes could hold. Any service can take a
 // spare, so a node counts only if all tolerate its taints, except the cluster's own and those whose nodes are all gone.
-func (s *scheduler) addSpares(fleet *snapshot.Fleet) {
+func (s *scheduler) countMeanPods(zoneCount int) []int {
 	takers, total, podCount := s.listSpareTakers(), resources{}, int64(0)
 	var tolerations []map[taint]bool
 	for _, source := range takers {
@@ -203,14 +203,14 @@ func (s *scheduler) addSpares(fleet *snapshot.Fleet) {
 	maps.DeleteFunc(total, func(name model.LabelValue, _ int64) bool {
 		return !isBasicResource(name) && slices.ContainsFunc(takers, func(w *workload) bool { return s.demands[w].request[name] == 0 })
 	})
+	spareCounts := make([]int, zoneCount)
 	if total["cpu"] == 0 {
-		return
+		return spareCounts
 	}
 	var untoleratedKeys []string
 	isUntolerated := func(current taint) bool {
 		return len(tolerations) == 0 || slices.ContainsFunc(tolerations, func(isTolerated map[taint]bool) bool { return !isTolerated[current] })
 	}
-	spareCounts := make([]int, len(fleet.Zones))
 	for _, candidate := range s.usableNodes {
 		if index := slices.IndexFunc(candidate.taints, isUntolerated); index >= 0 {
 			untoleratedKeys = append(untoleratedKeys, string(candidate.taints[index].key))
@@ -224,9 +224,7 @@ func (s *scheduler) addSpares(fleet *snapshot.Fleet) {
 		}
 	}
 	s.server.warnAboutNames("taints whose nodes give no spares, because some workloads may not tolerate them (see --selector)", untoleratedKeys)
-	for zone, count := range spareCounts {
-		addZoneSpares(fleet, zone, min(count, len(s.pods)*maxSparePercent/100/len(spareCounts)), "free-capacity")
-	}
+	return spareCounts
 }
 
 // countExpectedGrowth returns how many more pods the workload may need: up to its autoscaler's maximum, or else as many as it has.
@@ -253,10 +251,4 @@ func (s *scheduler) addPreemptedRoom(w *workload, spareCounts []int) {
 	for zone, room := range rooms {
 		spareCounts[zone] = max(spareCounts[zone], min(room, share))
 	}
-}
-
-// lacksSpares reports whether spareCount limits the workload's expected growth sooner than the nodes do.
-func (s *scheduler) lacksSpares(w *workload, spareCount int) bool {
-	return s.server.options.SparePercent == 0 && w.id.kind != "DaemonSet" && w.id.Namespace != "kube-system" &&
-		spareCount < w.countExpectedGrowth() && int64(spareCount) < s.countFurtherPods(w, s.listEligibleNodes(w))
 }

@@ -3,13 +3,10 @@ package promimport
 import (
 	"cmp"
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func formatClass(name, fields string) string {
@@ -107,17 +104,32 @@ func TestLargestRequestLetsAllPodsFit(t *testing.T) {
 }
 
 func TestSmallWorkloadHasSparesBesideALargeOne(t *testing.T) {
-	url := startPrometheusWith(t, func(minute int) map[string]float64 {
-		s := clusterScrape{minute, "shop", map[string]float64{}}
-		s.addNode("n1", map[string]float64{"cpu": 16})
-		s.addPod(newSteadyPod("web-0", "StatefulSet/web", "n1", 1))
-		s.addPod(newSteadyPod("db-0", "StatefulSet/db", "n1", 1))
-		s.addSeries("kube_pod_overhead_cpu_cores,pod=db-0", 11)
-		return s.values
-	})
-	result := testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset = PresetKubernetes }))
-	if !strings.Contains(fmt.Sprint(result.Coverage.Warnings), "more room on the nodes") {
-		t.Fatalf("the warnings %q omit that web has more room than spares", result.Coverage.Warnings)
+	// web has four pods of one core, so it may need four more. The pod of db requests 24 cores.
+	withFreeCores := func(freeCores float64) func(clusterScrape) {
+		return func(s clusterScrape) {
+			s.addNode("n1", map[string]float64{"cpu": 28 + freeCores})
+			for index := range 4 {
+				s.addPod(newSteadyPod(fmt.Sprint("web-", index), "StatefulSet/web", "n1", 1))
+			}
+			s.addPod(newSteadyPod("db-0", "StatefulSet/db", "n1", 1))
+			s.addSeries("kube_pod_overhead_cpu_cores,pod=db-0", 23)
+		}
 	}
-	knownbug.Expect(t, "small-workload-lacks-spares", len(result.Snapshot.Spares) == 0, "three more pods of web fit, and the fleet has no spare")
+	withOwnPool := func(s clusterScrape) {
+		s.addNode("n1", map[string]float64{"cpu": 1})
+		s.addPod(newSteadyPod("db-0", "StatefulSet/db", "n1", 1))
+		s.addNode("n2", map[string]float64{"cpu": 8})
+		s.addSeries("kube_node_spec_taint,node=n2,key=pool,effect=NoSchedule", 1)
+		s.addPod(newSteadyPod("web-0", "StatefulSet/web", "n2", 1))
+	}
+	checkSituations(t, map[string]situation{
+		"full":         {withFreeCores(0), "", "web 0, db 0"},
+		"no-mean-pod":  {withFreeCores(3), "", "web 3, db 0"},
+		"one-mean-pod": {withFreeCores(6), "", "web 4, db 1"},
+		"undivided":    {withFreeCores(23), "", "web 4, db 4"},
+		"own-pool":     {withOwnPool, "", "web 1, db 0"},
+	}, func(fleet *snapshot.Snapshot) string {
+		countPods := func(service string) int { return len(fleet.Spares) / fleet.Config.GetSparesPerHost(service) }
+		return fmt.Sprintf("web %d, db %d", countPods("web"), countPods("db"))
+	})
 }

@@ -16,6 +16,8 @@ type Change struct {
 	Edits []ScopedEdit
 	// Order holds the names of mappings in the hosts' files, by JSON pointer. It decides the position of the names that a push adds.
 	Order map[string][]string
+	// IsFromFile is true if the keys are the fields of an application's file, which hosts are assumed to read as it is.
+	IsFromFile bool
 	// Controllers replaces controllers of the whole fleet.
 	Controllers map[ControllerName]ControllerProcess
 	// Envelope is the assumed effect of the change's opaque keys. FleetConfig.PinEnvelope completes it.
@@ -136,7 +138,7 @@ func (c *Change) computeContentDigest() string {
 		}
 	}
 	return computeDigest("twin change 1", Change{
-		Services: c.Services.normalize(), Edits: c.listCanonicalEdits(), Order: c.Order, Controllers: controllers,
+		Services: c.Services.normalize(), Edits: c.listCanonicalEdits(), Order: c.Order, IsFromFile: c.IsFromFile, Controllers: controllers,
 		Envelope: c.Envelope, Accept: normalizeAcceptances(c.Accept), Rollout: c.GetStages(),
 	})
 }
@@ -150,12 +152,13 @@ func (c Change) MarshalJSON() ([]byte, error) {
 		Edit
 		Edits       []ScopedEdit                         `json:"edits,omitempty"`
 		Order       map[string][]string                  `json:"order,omitempty"`
+		IsFromFile  bool                                 `json:"from_file,omitempty"`
 		Controllers map[ControllerName]ControllerProcess `json:"controllers,omitempty"`
 		Envelope    Envelope                             `json:"envelope,omitzero"`
 		Accept      []Acceptance                         `json:"accept,omitempty"`
 		Rollout     []Stage                              `json:"rollout,omitempty"`
 		Previous    map[string]Settings                  `json:"previous,omitempty"`
-	}{Name: c.Name, Order: c.Order, Controllers: c.Controllers, Envelope: c.Envelope, Accept: c.Accept, Rollout: c.Rollout, Previous: c.Previous}
+	}{Name: c.Name, Order: c.Order, IsFromFile: c.IsFromFile, Controllers: c.Controllers, Envelope: c.Envelope, Accept: c.Accept, Rollout: c.Rollout, Previous: c.Previous}
 	switch edits := c.listExplicitEdits(); {
 	case len(edits) == 0:
 		document.Services = &c.Services

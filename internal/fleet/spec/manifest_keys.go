@@ -1,5 +1,7 @@
 package spec
 
+import "strconv"
+
 // With these keys, a manifest's diff states what only the fleet can judge.
 const (
 	// CPURequestKey and MemoryRequestKey hold a pod's raised request, in cores and in bytes.
@@ -14,6 +16,10 @@ var ContextKeys = []string{CPURequestKey, MemoryRequestKey, AppliedReplicasKey}
 
 // With these opaque keys, an import states what a diff of one file cannot know about a service.
 const (
+	// WorkloadKindKey holds the kind of the Kubernetes workload, such as Deployment. No other service has it.
+	WorkloadKindKey = "pod.workload_kind"
+	// SparesPerPodKey holds the count of spares that one pod occupies, if that is above 1.
+	SparesPerPodKey = "pod.spares_per_pod"
 	// MaxCPURequestKey and MaxMemoryRequestKey hold the largest request of a pod at which all pods fit on their nodes, in cores and in bytes.
 	MaxCPURequestKey    = "pod.max_cpu_request"
 	MaxMemoryRequestKey = "pod.max_memory_request"
@@ -34,3 +40,16 @@ const (
 	// ManifestReplicasKey holds the count that the workload's manifest states.
 	ManifestReplicasKey = "pod.manifest_replicas"
 )
+
+// MaxSparesPerPod bounds the value of SparesPerPodKey.
+const MaxSparesPerPod = 1000
+
+// GetSparesPerHost returns the count of spares that one host of service occupies.
+func (f *FleetConfig) GetSparesPerHost(service string) int {
+	value := f.Imported[service][SparesPerPodKey]
+	if value == "" {
+		return 1
+	}
+	count, _ := strconv.Atoi(string(value))
+	return min(max(count, 1), MaxSparesPerPod)
+}

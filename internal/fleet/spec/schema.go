@@ -55,7 +55,7 @@ func newChangeSchema() Schema {
 		"set": settingsReference, "multiply": newMapSchema(ratioSchema), "unset": names,
 	}
 	properties := Schema{
-		"name": nameSchema, "edits": newListSchema(newObjectSchema(edit, "services")),
+		"name": nameSchema, "from_file": booleanSchema, "edits": newListSchema(newObjectSchema(edit, "services")),
 		"controllers": newControllersSchema(), "envelope": envelopeSchema, "previous": newMapSchema(settingsReference),
 		"accept": newListSchema(newObjectSchema(Schema{
 			"service": nameSchema, "check": newEnumSchema(acceptableChecks...), "up_to": ratioSchema, "scenarios": names,

@@ -42,17 +42,20 @@ func expandLoadRamp(prepared *model.Prepared, ramp model.Fault, effects *Effects
 // lose, so the worst gets the ramp that it would get alone. The others that can grow share the rest. effects may be nil.
 func allocateSpares(prepared *model.Prepared, selection []int, effects *Effects) map[int]int {
 	remaining, growingCount := len(prepared.Snapshot.Spares)/2, 0
+	getSize := func(service int) int {
+		return prepared.Snapshot.Config.GetSparesPerHost(prepared.Snapshot.Services[service].Name)
+	}
 	growths, lostShares := map[int]int{}, map[int]int64{}
 	for service := range prepared.Snapshot.Services {
 		if !isSelected(selection, service) {
 			continue
 		}
 		_, hostCount := measurePeak(prepared, service)
-		limit := findLargestSize(prepared, service, hostCount, remaining, false)
+		limit := findLargestSize(prepared, service, hostCount, remaining/getSize(service), false)
 		growths[service] = limit - findLargestSize(prepared, service, hostCount, 0, false)
 		lostCount := 0
 		if isSizeCut(effects, service) {
-			lostCount = limit - computeSizeLimit(effects.Find(service).After, hostCount, remaining)
+			lostCount = limit - computeSizeLimit(effects.Find(service).After, hostCount, remaining/getSize(service))
 		}
 		if growths[service] > 0 && lostCount > 0 {
 			lostShares[service] = int64(spec.One) * int64(lostCount) / int64(limit)
@@ -62,11 +65,11 @@ func allocateSpares(prepared *model.Prepared, selection []int, effects *Effects)
 	}
 	spareCounts := map[int]int{}
 	for _, service := range rankKeys(lostShares) {
-		spareCounts[service], remaining = remaining, max(remaining-growths[service], 0)
+		spareCounts[service], remaining = remaining/getSize(service), max(remaining-growths[service]*getSize(service), 0)
 		delete(growths, service)
 	}
 	for _, service := range slices.Sorted(maps.Keys(growths)) {
-		spareCounts[service] = remaining / max(growingCount, 1)
+		spareCounts[service] = remaining / max(growingCount, 1) / getSize(service)
 	}
 	return spareCounts
 }

@@ -47,6 +47,11 @@ func (e *Evaluation) addClusterContext(unverified *unverifiedList, group *scenar
 		}
 	}
 	keys := e.listEffectiveKeys(group)
+	if kind := getStated(spec.WorkloadKindKey); kind != "" && e.run.Change.IsFromFile {
+		undeclared := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { _, isDeclared := config.Keys[key]; return isDeclared || !config.IsOpaque(key) })
+		unverified.addKeys(name, undeclared, formatReason(fmt.Sprintf("a file reaches the pods of a %s only through a chart or a kustomization, which may derive any field from the key", kind),
+			riskUntested, "use `twin review`, which renders the objects, or declare the key under `keys` in fleet.yaml"))
+	}
 	if primary := getStated(spec.PrimaryServiceKey); primary != "" {
 		unverified.addKeys(name, keys, formatReason(fmt.Sprintf("a controller copies its pods to %s, which serves the load", primary), riskUntested,
 			fmt.Sprintf("pass --service %s, or the controller's object, to `twin change diff`", primary)))

@@ -44,3 +44,22 @@ func TestEditIsJudgedInTheContextOfItsCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestKeyOfAFileIsUnverifiedForAKubernetesWorkload(t *testing.T) {
+	const workload = "imported: {db: {autoscaler.enabled: false, pod.workload_kind: Deployment}}"
+	for _, test := range []struct {
+		config, change string
+		isUnverified   bool
+	}{
+		{workload, "from_file: true, set: {sizing.pods: 1}", true},
+		{workload, "set: {sizing.pods: 1}", false},
+		{workload + "\nkeys: {sizing.pods: {}}", "from_file: true, set: {sizing.pods: 1}", false},
+		{"imported: {db: {autoscaler.enabled: false}}", "from_file: true, set: {sizing.pods: 1}", false},
+	} {
+		fleet := newShop(t, 12, 0.2, test.config)
+		result := rehearseChange(t, fleet, parseChange(fleet, "services: [db], "+test.change), "no-fault")
+		if (len(result.Unverified) > 0) != test.isUnverified || strings.Contains(fmt.Sprint(result.Unverified), "twin review") != test.isUnverified {
+			t.Errorf("%+v: unverified is %+v", test, result.Unverified)
+		}
+	}
+}
