@@ -63,6 +63,12 @@ Three approvals of the first row were harm of 8 to 19 margins from added hosts, 
 | On seed 551207, the scores 0, 0.76, 0 and 0.84 cleared harm of 5.9 margins | Four pairs clear a subject only with m + 3s. That adds 2 pairs to a harmless change and 17 to a common-sense one, and alters no result from seed 520000. The burst, the reference size and the testbed were measured before it. |
 | A callee that collapses under restored traffic was worse in 25 of 32 pairs and far better in the others | Most pairs keep a subject open after 12, and three quarters fail it after 32. Added hosts excuse only brief errors. |
 
+Two later corrections:
+
+- Ending after two pairs without any difference passed the series 0, 0, 0, 20. Every pass now has four pairs.
+- Under a fault, a higher `autoscaler.max_hosts` requested any number of hosts, so a loop that a restart starts was a plain pass. It now requests what the recorded load times the faults' factors needs
+  (TestAHigherSizeLimitDoesNotRequestTheHostsOfALoopThatAFaultStarts).
+
 ## Why the prototype's burst cost a fifth more
 
 I executed the burst of seed 31 in one process, and summed the CPU time of the distinct runs by replicate.
@@ -97,7 +103,6 @@ But a service that a change takes to 95% utilization then no longer fails, which
 | Test | Now |
 |---|---|
 | The nine of `sequential_test.go` | The same series and noise on the new test. Those of the points and the logarithm are gone. The race for spares is symmetric for each service, because half of the old one's had a true mean of 1.5. Three accidents in 32 pairs pass even if one is the first pair. |
-| Its series 0, 0, 0, 20 | Weaker: it fails only under a fault that gets twelve pairs, or after some score beyond 0.1. Version 6 also took four pairs if a changed service was under stress. |
 | Its noise | Weaker: it never fails, but nearly always needs an approval (chance-requires-approval). |
 | Five that expected a failure or a plain pass for cost alone | They expect an approval that names `cost`. |
 | TestStartupTimesOfOpaqueKeysAddUp | Its control expects no plain pass, where a mean of 1.09 failed. |

@@ -130,20 +130,20 @@ func TestFidelityRevealsControllerSettingsThatWereNotRunning(t *testing.T) {
 
 func TestStoredControlsAreReusedUnlessNoReuseIsSet(t *testing.T) {
 	fleet, cache := newTestFleet(t, ""), NewControlCache(1<<30)
-	// The fault fails no request, so the verdict needs only the two screening pairs.
+	// The fault fails no request, so the verdict needs only the four screening pairs.
 	change, source := parseInput(t, harmlessChange, "faults: [{kind: traffic_surge, services: [api], factor: 1.01, at: 1h, duration: 30m}]")
-	for replicate := range 2 {
+	for replicate := range 4 {
 		control := scenario.DeriveReplicate(testsupport.RequireValue(fleet.PlanControl(change, source)), replicate, source.Vary, fleet.Snapshot.Duration())
 		_, _, err := Executor{Cache: cache}.StoreControl(t.Context(), fleet, control)
 		testsupport.RequireNoError(t, err)
 	}
 	_, stats, err := evaluateScenario(t.Context(), fleet, change, source, Executor{Cache: cache})
-	if err != nil || stats.Runs != 2 || stats.EventsReused == 0 {
-		t.Errorf("with stored controls: statistics %+v, error %v; expected two differential runs", stats, err)
+	if err != nil || stats.Runs != 4 || stats.EventsReused == 0 {
+		t.Errorf("with stored controls: statistics %+v, error %v; expected four differential runs", stats, err)
 	}
 	_, stats, err = evaluateScenario(t.Context(), fleet, change, source, Executor{Cache: cache, NoReuse: true})
-	if err != nil || stats.Runs != 4 || stats.EventsReused != 0 {
-		t.Errorf("with NoReuse: statistics %+v, error %v; expected four full runs", stats, err)
+	if err != nil || stats.Runs != 8 || stats.EventsReused != 0 {
+		t.Errorf("with NoReuse: statistics %+v, error %v; expected eight full runs", stats, err)
 	}
 }
 

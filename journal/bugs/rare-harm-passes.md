@@ -35,4 +35,5 @@
   The limit stays: harm in a fifth of the replicates, which does not depend on the load, is absent from two pairs with a chance of 64%.
 - A tester's seed 551200 (8 fleets) had one severe miss, which needed an approval only for other scenarios: 5.9 margins, whose first four scores were 0, 0.76, 0 and 0.84.
   Four pairs now clear a subject with three standard errors, not two (TestSevereHarmWithLowScoresInFourPairsIsBlocked). Sixteen common-sense changes of that fleet then took 328 pairs, not 322.5.
-- Two screening pairs lose an outage in every third or fourth replicate that begins after them, which the four of model version 6 found. TestHarmThatTheScreeningPairsLackIsBlocked has both.
+- Two screening pairs lost an outage in every third or fourth replicate that begins after them, which the four of model version 6 found. No scenario now passes before four pairs
+  (TestSequentialTestDecidesRepeatingScores). Version 6 took them only under stress; one count for all scenarios is one rule fewer.

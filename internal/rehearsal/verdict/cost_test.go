@@ -33,6 +33,18 @@ func TestAScalingSettingDoesNotRequestTheHostsOfALoop(t *testing.T) {
 	}
 }
 
+// The autoscaler is at rest until a restart makes hosts of db cold.
+func TestAHigherSizeLimitDoesNotRequestTheHostsOfALoopThatAFaultStarts(t *testing.T) {
+	for edit, autoscaler := range map[string]string{"autoscaler.max_hosts: 50": "max_hosts: 13", "autoscaler.enabled: true": "max_hosts: 50, enabled: false"} {
+		fleet := newShop(t, 12, 0.05, "services: {db: {warmup_cpu_cost: 14, warmup_time: 6h, membership_push: false, autoscaler: {target_cpu: 0.05, "+autoscaler+"}}}")
+		for scenarioName, isCharged := range map[string]bool{"steady-state": false, "restart-zone": true} {
+			result := rehearseChange(t, fleet, parseChange(fleet, "services: [db], set: {"+edit+"}"), scenarioName)
+			name := "{" + edit + "} in " + scenarioName
+			testsupport.AssertEqual(t, "approval for the cost of "+name, strings.Contains(fmt.Sprint(result.Unverified), "violates cost"), isCharged)
+		}
+	}
+}
+
 func TestAHigherMaxHostsRequestsTheHostsOfASurge(t *testing.T) {
 	fleet := newShop(t, 12, 0.3, "services: {db: {autoscaler: {target_cpu: 0.3, max_hosts: 12}}}")
 	result := rehearseChange(t, fleet, parseChange(fleet, "services: [db], set: {autoscaler.max_hosts: 50}"), "changed-surge", "changed-load-ramp", "surge-fleet")

@@ -65,7 +65,7 @@ func TestSequentialTestDecidesRepeatingScores(t *testing.T) {
 		minCount, replicateCount int
 		outcome                  string
 	}{
-		{"no effect", []float64{0}, 0, 2, plainPass},
+		{"no effect", []float64{0}, 0, 4, plainPass},
 		{"no effect of an intermittent fault", []float64{0}, 12, 12, plainPass},
 		{"half of the margin", []float64{0.5}, 0, 4, plainPass},
 		{"just under the margin", []float64{0.95}, 0, 12, plainPass},
@@ -80,7 +80,9 @@ func TestSequentialTestDecidesRepeatingScores(t *testing.T) {
 		{"harm in only the scenario as written", padScores(3, 0, -1), 0, 12, plainPass},
 		{"an outage in every third replicate", []float64{20, 0, 0}, 0, 32, failure},
 		{"an outage in every fourth replicate", []float64{20, 0, 0, 0}, 0, 32, failure},
-		{"the same, after a slight difference in the screening", []float64{0, 0.2, 0, 20}, 0, 32, failure},
+		{"the same, from the fourth pair on", []float64{0, 0, 0, 20}, 0, 32, failure},
+		{"an outage in every third replicate, from the third pair on", []float64{0, 0, 20}, 0, 32, failure},
+		{"an outage in every fourth replicate, after a slight difference", []float64{0, 0.2, 0, 20}, 0, 32, failure},
 		{"the same, under an intermittent fault", []float64{0, 0, 0, 20}, 12, 32, failure},
 		{"an outage in every tenth replicate of an intermittent fault", []float64{0, 0, 0, 0, 0, 0, 0, 0, 0, 50}, 12, 32, approval},
 		{"a clear excess beside improvements", []float64{-3, -2, 16, 9}, 0, 32, failure},
@@ -125,12 +127,8 @@ func TestAnEstimateAgreesWithFloatingPoint(t *testing.T) {
 }
 
 func TestHarmThatTheScreeningPairsLackIsBlocked(t *testing.T) {
-	for _, period := range []int{3, 4, 5} {
-		t.Run(fmt.Sprint("period ", period), func(t *testing.T) {
-			test := runSequentialTest(1, 0, repeatScores(append(make([]float64, period-1), 20)...))
-			knownbug.Expect(t, "rare-harm-passes", test.getOutcome() == plainPass, fmt.Sprintf("an outage in one of %d replicates passes", period))
-		})
-	}
+	test := runSequentialTest(1, 0, repeatScores(0, 0, 0, 0, 20))
+	knownbug.Expect(t, "rare-harm-passes", test.getOutcome() == plainPass, "an outage in every fifth replicate passes")
 }
 
 func TestImprovementsOfOtherServicesDoNotHideHarm(t *testing.T) {
