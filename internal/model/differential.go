@@ -3,6 +3,7 @@ package model
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 	"sync"
@@ -19,6 +20,8 @@ import (
 // ErrNeedsFullRun reports that a run differs too much from a log, or that a pass had a Failure or an error.
 var ErrNeedsFullRun = errors.New("the run cannot be executed as a difference from the log")
 
+var errOtherRecording = fmt.Errorf("%w: it has another recording", ErrNeedsFullRun)
+
 // loopChangeCount is the count of passes that must change a service's messages before every later pass executes it.
 // The services of a feedback loop then share a pass, instead of advancing by one round trip in each.
 const loopChangeCount = 2
@@ -31,9 +34,6 @@ type DifferentialOptions struct {
 	AllowsPass func(serviceCount int, previous DifferentialStats) bool
 	// BeforeSpan, unless it is nil, is called before each span of each pass. An error from it ends the run.
 	BeforeSpan func(step int) error
-	// Scope, unless it is nil, makes the result an approximation: one pass executes these services, and all others keep
-	// their logged messages and records.
-	Scope []int
 }
 
 // DifferentialStats describes the work of a differential run.
@@ -69,34 +69,36 @@ var passBufferPool = sync.Pool{New: func() any { return new(passBuffers) }}
 // those in base. The result equals that of a full run. The statistics are valid with an error too.
 func ExecuteDifferential(prepared *Prepared, runSpec RunSpec, base *Log, options DifferentialOptions) (*Log, DifferentialStats, error) {
 	if base.recordingDigest != prepared.Snapshot.RecordingDigest {
-		return nil, DifferentialStats{}, ErrNeedsFullRun
+		return nil, DifferentialStats{}, errOtherRecording
 	}
 	compiled, err := newPlan(prepared, runSpec, &base.runParameters)
 	if err != nil {
 		return nil, DifferentialStats{}, err
 	}
+	d := newDifferential(compiled, base, options)
+	defer passBufferPool.Put(d.buffers)
+	d.isPlatformStale = !compiled.hasEqualCommonParameters(&base.runParameters) || !reflect.DeepEqual(compiled.platform, base.platform)
+	for _, service := range compiled.listDifferingServices(&base.runParameters) {
+		d.progress[service].isStale = true
+	}
+	if err := d.executePasses(); err != nil {
+		return nil, d.stats, err
+	}
+	d.finishLog(nil)
+	return d.log, d.stats, options.verifyCalls()
+}
+
+// newDifferential takes buffers from passBufferPool, which the caller returns.
+func newDifferential(compiled *plan, base *Log, options DifferentialOptions) *differential {
 	options.Options = Options{Controllers: options.Controllers, Caller: options.Caller}.withDefaults()
-	d := differential{
+	return &differential{
 		plan: compiled, options: options, buffers: passBufferPool.Get().(*passBuffers),
 		progress: make([]serviceProgress, len(base.services)),
 		log: &Log{
 			runParameters: compiled.runParameters, services: slices.Clone(base.services),
 			rolloutRecords: base.rolloutRecords, eventCount: base.eventCount, base: base,
 		},
-		isPlatformStale: !compiled.hasEqualCommonParameters(&base.runParameters) || !reflect.DeepEqual(compiled.platform, base.platform),
 	}
-	defer passBufferPool.Put(d.buffers)
-	for _, service := range compiled.listDifferingServices(&base.runParameters) {
-		d.progress[service].isStale = options.Scope == nil
-	}
-	for _, service := range options.Scope {
-		d.progress[service].isStale = true
-	}
-	if err := d.executePasses(); err != nil {
-		return nil, d.stats, err
-	}
-	d.finishLog()
-	return d.log, d.stats, options.verifyCalls()
 }
 
 func (d *differential) executePasses() error {
@@ -121,26 +123,27 @@ func (d *differential) executePasses() error {
 		d.stats.PassCount++
 		d.stats.ServiceCount += len(services)
 		d.stats.ExecutedEventCount += current.output.EventCount
+		if _, isStepError := errors.AsType[*stepError](err); isStepError {
+			// The inputs of a pass are not final, so the run itself may not have this error.
+			return fmt.Errorf("%w: %w", ErrNeedsFullRun, err)
+		}
 		if err == nil {
 			err = d.applyPass(current)
 		}
-		if err != nil || d.options.Scope != nil {
+		if err != nil {
 			return err
 		}
 	}
 }
 
-// applyPass replaces the parts of the log that a pass has executed.
-func (d *differential) applyPass(finished *pass) error {
-	records := recordCollector{serviceCount: len(d.services), spanCount: d.countSpans()}
+// collectPass replaces the records of a pass's services, and the messages that they sent.
+func (d *differential) collectPass(finished *pass) (*recordCollector, error) {
+	records := &recordCollector{serviceCount: len(d.services), spanCount: d.countSpans()}
 	records.onService = func(service int32, records ServiceRecords, digest sim.Digest) {
 		d.progress[service].records, d.unshareService(service).digest = records, digest
 	}
 	if err := records.collectShard(finished.output.Records); err != nil {
-		return err
-	}
-	if records.failure != nil {
-		return ErrNeedsFullRun
+		return nil, err
 	}
 	d.buffers.streams.sortMessages([]transcript{d.buffers.sent, d.buffers.replies}, len(d.services))
 	for _, service := range finished.services {
@@ -151,6 +154,18 @@ func (d *differential) applyPass(finished *pass) error {
 			hasChanged = d.replaceStream(id) || hasChanged
 		}
 		d.progress[service].changeCount += encodeBool(hasChanged)
+	}
+	return records, nil
+}
+
+// applyPass replaces the parts of the log that a pass has executed.
+func (d *differential) applyPass(finished *pass) error {
+	records, err := d.collectPass(finished)
+	if err != nil {
+		return err
+	}
+	if records.failure != nil {
+		return ErrNeedsFullRun
 	}
 	if finished.hasPlatform {
 		for service := range int32(len(d.services)) {
@@ -226,8 +241,8 @@ var (
 
 const hostListTopics = 1<<topicBackendReset | 1<<topicMembership
 
-// finishLog sets the result and the size of the log.
-func (d *differential) finishLog() {
+// finishLog sets the result and the size of the log. failure may be nil.
+func (d *differential) finishLog(failure *sim.Failure) {
 	const pointerBytesPerService = 16
 	var services []int
 	var records []ServiceRecords
@@ -252,5 +267,6 @@ func (d *differential) finishLog() {
 		}
 	}
 	d.log.result = NewDifferentialResult(base.result, services, records)
+	d.log.result.Failure = failure
 	d.log.completeResult()
 }

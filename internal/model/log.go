@@ -2,6 +2,7 @@ package model
 
 import (
 	"slices"
+	"sync"
 	"unsafe"
 
 	"github.com/kobaltline/twin/internal/sim"
@@ -60,6 +61,9 @@ type Log struct {
 	// base is the log with which this one shares memory, or nil.
 	base         *Log
 	ownSizeBytes int64
+	// The first scoped run that needs requestIndex builds it.
+	requestIndex     *requestIndex
+	requestIndexOnce sync.Once
 }
 
 type serviceLog struct {

@@ -31,6 +31,8 @@ type Options struct {
 	OnMessage func(Message)
 	// Recorder, unless it is nil, collects the run's log.
 	Recorder *Recorder
+	// RecordsMessages replaces Recorder for any engine and placement. Only BuildLog can decode the outcome.
+	RecordsMessages bool
 }
 
 func (o Options) withDefaults() Options {
@@ -60,6 +62,9 @@ func NewSimulation(prepared *Prepared, runSpec RunSpec, options Options) (sim.Si
 		StepCount:  int(prepared.tickCount),
 		NewShard: func(index int) (sim.Shard, error) {
 			created := newShard(compiled, compiled.getWiring(shardID{index, options.ShardCount}), index == 0, options)
+			if options.RecordsMessages {
+				return newRecordingShard(created), nil
+			}
 			if options.Recorder != nil {
 				options.Recorder.attachShard(created, index)
 			}

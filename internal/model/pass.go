@@ -2,7 +2,6 @@ package model
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/sim"
@@ -53,7 +52,7 @@ func newPass(run *differential, services []int32) *pass {
 	p.shard.transcript, p.shard.platform.transcript = &p.sent, &p.replies
 	p.output = sim.Output{Batches: make([]sim.Batch, passShardCount), Records: p.output.Records[:0]}
 	p.mergeLoggedStreams()
-	if len(services) >= minMonitoredServiceCount && run.options.AllowsPass != nil && run.options.Scope == nil {
+	if len(services) >= minMonitoredServiceCount && run.options.AllowsPass != nil {
 		p.monitor = newSpreadMonitor(run)
 	}
 	return p
@@ -89,6 +88,11 @@ func (p *pass) mergeLoggedStreams() {
 	p.ownRequests.mergeStreams(p.run.log, requests)
 }
 
+// stepError is an error of a pass's shard.
+type stepError struct{ error }
+
+func (e *stepError) Unwrap() error { return e.error }
+
 func (p *pass) execute() error {
 	inputs := make([]sim.Batch, passShardCount)
 	for now := range p.run.tickCount {
@@ -98,8 +102,7 @@ func (p *pass) execute() error {
 			}
 		}
 		if err := sim.ExecuteStep(p.shard, int(now), inputs, &p.output); err != nil {
-			// The inputs of a pass are not final, so the run itself may not have this error.
-			return fmt.Errorf("%w: %w", ErrNeedsFullRun, err)
+			return &stepError{err}
 		}
 		if p.monitor != nil && !p.allowsNextPass(now) {
 			return ErrNeedsFullRun

@@ -47,6 +47,11 @@ type commonParameters struct {
 
 // newPlan compiles a run. It reuses what it can of similar, which may be nil.
 func newPlan(prepared *Prepared, runSpec RunSpec, similar *runParameters) (*plan, error) {
+	return newScopedPlan(prepared, runSpec, similar, nil)
+}
+
+// newScopedPlan is newPlan that takes the services outside isInScope from similar. A nil isInScope marks all.
+func newScopedPlan(prepared *Prepared, runSpec RunSpec, similar *runParameters, isInScope []bool) (*plan, error) {
 	if runSpec.IsChangeHeld && runSpec.Change != nil {
 		runSpec.Change = new(*runSpec.Change)
 		runSpec.Change.IsHeld = true
@@ -82,10 +87,7 @@ func newPlan(prepared *Prepared, runSpec RunSpec, similar *runParameters) (*plan
 	if err != nil {
 		return nil, err
 	}
-	if similar != nil && !similar.isControlOf(runSpec) {
-		similar = nil
-	}
-	if err := p.planServices(runSpec.Change, isStaged, faults, similar); err != nil {
+	if err := p.planServices(isStaged, faults, similar, isInScope); err != nil {
 		return nil, err
 	}
 	for index := 0; runSpec.MeasureTicks && index < len(p.services); index++ {
@@ -102,16 +104,21 @@ func (p *runParameters) isControlOf(runSpec RunSpec) bool {
 	return p.runSpec.Change == nil && !p.runSpec.MeasureTicks && reflect.DeepEqual(p.runSpec.Faults, runSpec.Faults)
 }
 
-// planServices takes the services that change does not target from control, unless that is nil.
-func (p *plan) planServices(change *spec.Change, isStaged bool, faults []compiledFault, control *runParameters) (err error) {
+// planServices has the parameters of newScopedPlan.
+func (p *plan) planServices(isStaged bool, faults []compiledFault, similar *runParameters, isInScope []bool) (err error) {
+	change, isControl := p.runSpec.Change, similar != nil && similar.isControlOf(p.runSpec)
 	if p.common.upgradeDigest != "" && len(change.ListKeys()) == 0 {
 		change = nil // An upgrade of controllers pushes nothing to hosts.
 	}
 	p.services = slices.Clone(p.baseParameters)
 	for index, base := range p.baseParameters {
+		if isInScope != nil && !isInScope[index] {
+			p.services[index] = similar.services[index]
+			continue
+		}
 		isChanged := change != nil && change.TargetsService(base.name) || p.common.upgradeDigest != ""
-		if !isChanged && control != nil && control.sources[index] == base {
-			p.services[index] = control.services[index]
+		if !isChanged && isControl && similar.sources[index] == base {
+			p.services[index] = similar.services[index]
 			continue
 		}
 		var selected []*serviceFault

@@ -29,6 +29,8 @@ type platform struct {
 	isReporting bool
 	// transcript, unless it is nil, receives the replies.
 	transcript *transcript
+	// boundary is nil except in a scoped run.
+	boundary *boundaryRequests
 
 	zoneStates    []zone
 	pushQueue     workQueue

@@ -43,7 +43,7 @@ func (r *Recorder) attachShard(s *shard, index int) {
 // BuildResult is the package's BuildResult, and also returns the run's log. That is nil if the run has a Failure, or
 // if this process did not execute all steps of all shards.
 func (r *Recorder) BuildResult(outcome sim.Outcome) (*Result, *Log, error) {
-	serviceCount, tickCount := len(r.plan.services), int(r.plan.tickCount)
+	tickCount := int(r.plan.tickCount)
 	log, err := buildLogWithoutStreams(r.plan.Prepared, outcome)
 	if err != nil {
 		return nil, nil, err
@@ -51,15 +51,24 @@ func (r *Recorder) BuildResult(outcome sim.Outcome) (*Result, *Log, error) {
 	if log.result.Failure != nil || slices.ContainsFunc(r.shards, func(t transcript) bool { return len(t) < tickCount }) {
 		return log.result, nil, nil
 	}
-	var streams streamTable
-	streams.sortMessages(append(r.shards, r.replies), serviceCount)
-	for id := range getStreamID(int32(serviceCount), 0) {
-		service, source := id.split()
-		log.services[service].streams[source] = streams.getStream(id)
-	}
-	log.runParameters, log.eventCount = r.plan.runParameters, outcome.EventCount
-	log.ownSizeBytes = int64(cap(streams.events))*eventSizeBytes + int64(serviceCount)*serviceLogSizeBytes
+	log.addStreams(r.plan, append(r.shards, r.replies), outcome.EventCount)
 	return log.result, log, nil
+}
+
+// addStreams completes the log of a full run.
+func (l *Log) addStreams(compiled *plan, transcripts []transcript, eventCount int64) {
+	var streams streamTable
+	streams.sortMessages(transcripts, len(l.services))
+	requestCount := 0
+	for id := range getStreamID(int32(len(l.services)), 0) {
+		service, source := id.split()
+		l.services[service].streams[source] = streams.getStream(id)
+		if source == topicRequests {
+			requestCount += len(streams.getStream(id)) // requestIndex repeats them.
+		}
+	}
+	l.runParameters, l.eventCount = compiled.runParameters, eventCount
+	l.ownSizeBytes = int64(cap(streams.events)+requestCount)*eventSizeBytes + int64(len(l.services))*serviceLogSizeBytes
 }
 
 // streamTable holds messages by stream.

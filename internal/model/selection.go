@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -133,7 +134,8 @@ func (p *Prepared) selectHosts(fault *compiledFault, service int) *serviceFault 
 // Counts are rounded at random, so that the fraction also holds over many small services.
 func (p *Prepared) sampleSlots(fault *compiledFault, service int, candidates []int) []int {
 	random := randomSource(sim.Seed(p.recordingSeed).Derive(uint64(service)))
-	fraction, rounding := fixed.FromMillionths(fault.Fraction), random.drawFraction(-1, purposeFaultFraction, fault.start)
+	selectedAt := ceilTicks(cmp.Or(fault.SelectedAt, fault.At))
+	fraction, rounding := fixed.FromMillionths(fault.Fraction), random.drawFraction(-1, purposeFaultFraction, selectedAt)
 	var sampled []int
 	for _, isInitial := range [...]bool{true, false} {
 		stratum := slices.DeleteFunc(slices.Clone(candidates), func(slot int) bool {
@@ -144,7 +146,7 @@ func (p *Prepared) sampleSlots(fault *compiledFault, service int, candidates []i
 			remaining = int((fault.Fraction*spec.Ratio(len(stratum)) + spec.One - 1) / spec.One)
 		}
 		for index, slot := range stratum {
-			if random.drawFraction(slot, purposeFaultFraction, fault.start) < fixed.FromFraction(remaining, len(stratum)-index) {
+			if random.drawFraction(slot, purposeFaultFraction, selectedAt) < fixed.FromFraction(remaining, len(stratum)-index) {
 				sampled = append(sampled, slot)
 				remaining--
 			}

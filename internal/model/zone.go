@@ -81,6 +81,9 @@ func (p *platform) answerRequests() {
 			z.lostCount += loss.countByZone[index] * int64(encodeBool(loss.isActive(p.now)))
 		}
 	}
+	if p.boundary != nil {
+		p.addBoundaryRequests()
+	}
 	configs := [...]*spec.PlatformConfig{p.getConfig(false), p.getConfig(true)}
 	p.requests = p.requests[:0]
 	for index := range p.inbox {
@@ -92,7 +95,7 @@ func (p *platform) answerRequests() {
 				p.answerRequest(m, configs[m.second/requestHasChange])
 			}
 		default:
-			priority := p.shard.getRandomSource(m.service).drawFraction(int(m.first), purposeQueueOrder, p.now)
+			priority := p.getRandomSource(m.service).drawFraction(int(m.first), purposeQueueOrder, p.now)
 			p.requests = append(p.requests, uint64(priority)<<32|uint64(index))
 		}
 	}
@@ -143,7 +146,7 @@ func (p *platform) answerRequest(request *message, config *spec.PlatformConfig) 
 		z.repairEnds.addItems(now+delay+scaleDuration(duration, slowdown.Mul(fixed.One+durationSpread)), 1)
 	}
 	duration = spec.Duration(slowdown.MulDiv(int64(duration), int64(fixed.One)))
-	random := p.shard.getRandomSource(request.service)
+	random := p.getRandomSource(request.service)
 	completion := now + delay + random.drawDuration(int(request.first), purposePlatformTime, now, duration, durationSpread)
 	p.replies = append(p.replies, message{request.service, messageGrant, request.index, request.first, int32(min(completion, neverTick))})
 }

@@ -21,17 +21,23 @@ var ErrSpread = errors.New("the differential run has spread")
 // executeDifferentially returns model.ErrNeedsFullRun or ErrSpread once a full run is likely to end sooner.
 func (r *run) executeDifferentially() (outcome Outcome, err error) {
 	limit := computeNarrowLimit(len(r.fleet.Snapshot.Services))
-	log, stats, err := model.ExecuteDifferential(r.fleet, r.spec, r.options.Base, model.DifferentialOptions{
-		Options: newModelOptions(r.session, 1), Scope: r.options.Scope,
+	options := model.DifferentialOptions{
+		Options: newModelOptions(r.session, 1),
 		AllowsPass: func(serviceCount int, previous model.DifferentialStats) bool {
-			return r.options.Scope != nil ||
-				serviceCount <= limit && serviceCount+previous.ServiceCount+previous.PassCount*passOverhead <= maxPassFactor*limit
+			return serviceCount <= limit && serviceCount+previous.ServiceCount+previous.PassCount*passOverhead <= maxPassFactor*limit
 		},
 		BeforeSpan: func(step int) error {
 			_, err := r.pause(step, nil)
 			return err
 		},
-	})
+	}
+	var log *Log
+	var stats model.DifferentialStats
+	if r.options.Scope != nil {
+		log, stats, err = model.ExecuteScoped(r.fleet, r.spec, r.options.Base, r.options.Scope, options)
+	} else {
+		log, stats, err = model.ExecuteDifferential(r.fleet, r.spec, r.options.Base, options)
+	}
 	outcome.Stats = verdict.Stats{Engine: Differential, Partitions: 1, Workers: 1, Attempts: 1, Runs: 1, EventsExecuted: stats.ExecutedEventCount}
 	if r.options.RequireDifferential && errors.Is(err, model.ErrNeedsFullRun) {
 		return outcome, ErrSpread
@@ -40,7 +46,7 @@ func (r *run) executeDifferentially() (outcome Outcome, err error) {
 		return outcome, err
 	}
 	outcome.Result, outcome.Stats.EventsCommitted, outcome.Stats.EventsReused = log.GetResult(), log.CountEvents(), stats.ReusedEventCount
-	if r.options.KeepLog {
+	if r.options.KeepLog || r.options.RequireLog {
 		outcome.Log = log
 	}
 	return outcome, nil

@@ -40,7 +40,8 @@ type Log = model.Log
 // Outcome is the product of one run.
 type Outcome struct {
 	Result *model.Result
-	// Log is nil without Options.KeepLog, and for a run that has a Failure or resumed from a checkpoint.
+	// Log is nil for a run that has a Failure. Without Options.RequireLog, it is also nil without Options.KeepLog, and for a run
+	// that resumed from a checkpoint or used peers.
 	Log *Log
 	// Stats describes the work done, also when there is an error.
 	Stats verdict.Stats

@@ -52,14 +52,16 @@ type Options struct {
 	Base *Log
 	// KeepLog requests Outcome.Log. Base and KeepLog are ignored unless Settings.AllowsLogs.
 	KeepLog bool
+	// RequireLog gives every run without a Failure an Outcome.Log, whatever its settings and placement. It costs more than KeepLog.
+	RequireLog bool
 	// NoReuse keeps the run from using the decisions that controller processes made for other runs.
 	NoReuse bool
 	// HangScope is the argument of process.WithHangScope.
 	HangScope string
 	// RequireDifferential ends a run with ErrSpread if Base does not save a full run.
 	RequireDifferential bool
-	// Scope, with Base, executes only these services. Unlike every other option it changes the result, to an
-	// approximation that no verdict may use.
+	// Scope, with Base, executes only these sorted services, whatever the Settings. Unlike every other option it changes the
+	// result, to the approximation of model.ExecuteScoped.
 	Scope []int
 
 	// ClaimCores sets the count of local cores that the run holds, and returns it: at least 1 and at most

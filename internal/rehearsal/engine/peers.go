@@ -24,6 +24,7 @@ type modelDescription struct {
 	Coordinator string `json:"coordinator"`
 	NoReuse     bool   `json:"no_reuse,omitempty"`
 	HangScope   string `json:"hang_scope,omitempty"`
+	RequireLog  bool   `json:"require_log,omitempty"`
 }
 
 // LoadPeerModel is the distributed.ModelLoader that builds the simulation of another worker's run.
@@ -43,7 +44,9 @@ func (e *Engine) LoadPeerModel(ctx context.Context, encoded []byte, account *cpu
 	if description.NoReuse {
 		session.DisableReuse()
 	}
-	simulation, err := model.NewSimulation(fleet, description.Request.RunSpec, newModelOptions(session, description.ShardCount))
+	options := newModelOptions(session, description.ShardCount)
+	options.RecordsMessages = description.RequireLog
+	simulation, err := model.NewSimulation(fleet, description.Request.RunSpec, options)
 	if err != nil {
 		closeSession()
 		return sim.Simulation{}, nil, err
@@ -54,6 +57,9 @@ func (e *Engine) LoadPeerModel(ctx context.Context, encoded []byte, account *cpu
 // computeKey identifies a run on all workers.
 func (r *run) computeKey(runSpec model.RunSpec) (string, error) {
 	encoded, err := json.Marshal(Request{SnapshotID: r.fleet.Snapshot.ID, RunSpec: runSpec})
+	if r.options.RequireLog { // Its checkpoints have other records.
+		encoded = append(encoded, "log"...)
+	}
 	return snapshot.ComputeDigest(encoded), err
 }
 
@@ -91,7 +97,7 @@ func (r *run) executeOnNode(config distributed.RunConfig) (_ distributed.Outcome
 		return node.Run(r.ctx, config)
 	}
 	config.ModelDescription, err = json.Marshal(modelDescription{
-		Request{r.fleet.Snapshot.ID, r.spec}, shardCount, node.Address(), r.options.NoReuse, r.options.HangScope,
+		Request{r.fleet.Snapshot.ID, r.spec}, shardCount, node.Address(), r.options.NoReuse, r.options.HangScope, r.options.RequireLog,
 	})
 	if err != nil {
 		return distributed.Outcome{}, err

@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/kobaltline/twin/internal/base/spill"
 	"github.com/kobaltline/twin/internal/cluster/distributed"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
@@ -54,7 +55,7 @@ func newModelOptions(session *process.Session, shardCount int) model.Options {
 }
 
 func (r *run) execute() (Outcome, error) {
-	if r.options.Base == nil || !r.options.AllowsLogs() {
+	if r.options.Base == nil || !r.options.AllowsLogs() && r.options.Scope == nil {
 		return r.executeFully()
 	}
 	attempt, err := r.executeDifferentially()
@@ -67,7 +68,7 @@ func (r *run) execute() (Outcome, error) {
 }
 
 func (r *run) executeFully() (outcome Outcome, err error) {
-	if r.options.KeepLog && r.options.AllowsLogs() {
+	if r.options.KeepLog && r.options.AllowsLogs() && !r.options.RequireLog {
 		r.recorder = new(model.Recorder)
 	}
 	r.cores = coreClaim{claim: r.options.ClaimCores, account: r.options.Account}
@@ -86,11 +87,17 @@ func (r *run) executeFully() (outcome Outcome, err error) {
 	if err != nil {
 		return outcome, err
 	}
+	var file *spill.File
+	if r.fleet.IsDivided() && r.engine.Node != nil {
+		file = r.engine.Node.NewSpillFile()
+	}
 	switch {
+	case r.options.RequireLog:
+		outcome.Result, outcome.Log, err = model.BuildLog(r.fleet, r.spec, executed.EventCount, shardCount, executed.LoadRecords, file)
 	case r.recorder != nil:
 		outcome.Result, outcome.Log, err = r.recorder.BuildResult(executed.Outcome)
-	case r.fleet.IsDivided() && r.engine.Node != nil:
-		outcome.Result, err = model.BuildStoredResult(r.fleet, shardCount, executed.LoadRecords, r.engine.Node.NewSpillFile())
+	case file != nil:
+		outcome.Result, err = model.BuildStoredResult(r.fleet, shardCount, executed.LoadRecords, file)
 	default:
 		outcome.Result, err = model.BuildResult(r.fleet, executed.Outcome)
 	}
@@ -99,7 +106,7 @@ func (r *run) executeFully() (outcome Outcome, err error) {
 
 func (r *run) executeSequentially() (distributed.Outcome, error) {
 	options := newModelOptions(r.session, 1)
-	options.OnMessage = r.options.OnMessage
+	options.OnMessage, options.RecordsMessages = r.options.OnMessage, r.options.RequireLog
 	simulation, err := model.NewSimulation(r.fleet, r.spec, options)
 	if err != nil {
 		return distributed.Outcome{}, err
@@ -155,7 +162,7 @@ func limitShardCount(requested, workerCount int) int {
 
 func (r *run) executeShards(config distributed.RunConfig, shardCount int) (_ distributed.Outcome, err error) {
 	options := newModelOptions(r.session, shardCount)
-	options.Recorder = r.recorder
+	options.Recorder, options.RecordsMessages = r.recorder, r.options.RequireLog
 	config.Simulation, err = model.NewSimulation(r.fleet, r.spec, options)
 	if err != nil {
 		return distributed.Outcome{}, err

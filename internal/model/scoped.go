@@ -1,0 +1,188 @@
+package model
+
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/sim"
+)
+
+// A scoped run executes some services, its scope, in one pass. All others send the messages of a boundary log, and do not
+// react. The scope may have other random numbers, faults and settings than the boundary. The platform executes on the
+// scope's requests and the logged ones, so the scope competes for spares and for the push queue as in a full run.
+
+// ExecuteScoped returns an approximate log of a run, in which only the sorted services of scope differ from boundary.
+// It ignores options.AllowsPass. The statistics are valid with an error too.
+func ExecuteScoped(prepared *Prepared, runSpec RunSpec, boundary *Log, scope []int, options DifferentialOptions) (*Log, DifferentialStats, error) {
+	if boundary.recordingDigest != prepared.Snapshot.RecordingDigest {
+		return nil, DifferentialStats{}, errOtherRecording
+	}
+	isInScope, services := make([]bool, len(boundary.services)), make([]int32, len(scope))
+	for index, service := range scope {
+		isInScope[service], services[index] = true, int32(service)
+	}
+	compiled, err := newScopedPlan(prepared, runSpec, &boundary.runParameters, isInScope)
+	if err != nil {
+		return nil, DifferentialStats{}, err
+	}
+	options.AllowsPass = nil
+	d := newDifferential(compiled, boundary, options)
+	defer passBufferPool.Put(d.buffers)
+	current := newScopedPass(newPass(d, services), isInScope)
+	err = current.execute()
+	d.stats = DifferentialStats{PassCount: 1, ServiceCount: len(scope), ExecutedEventCount: current.output.EventCount}
+	if err != nil {
+		return nil, d.stats, err
+	}
+	records, err := d.collectPass(current.pass)
+	if err != nil {
+		return nil, d.stats, err
+	}
+	for _, service := range services {
+		d.replaceStream(getStreamID(service, topicReplies))
+		d.replaceStream(getStreamID(service, topicMembership))
+	}
+	if !current.isReplayed[changeLayer] {
+		d.log.rolloutRecords = records.rolloutRecords
+	}
+	d.finishLog(records.failure)
+	return d.log, d.stats, d.options.verifyCalls()
+}
+
+// scopedPass answers the requests of a scope.
+type scopedPass struct {
+	*pass
+	isInScope []bool
+	// isReplayed is true for a rollout that has targets outside the scope. Those cannot follow other stages than the logged ones,
+	// so the scope gets those too.
+	isReplayed [maxLayerCount]bool
+	answers    []message
+}
+
+func newScopedPass(base *pass, isInScope []bool) *scopedPass {
+	p := &scopedPass{pass: base, isInScope: isInScope}
+	for _, plan := range p.run.platform.rollouts {
+		p.isReplayed[plan.layer] = slices.ContainsFunc(plan.targets, func(target int32) bool { return !isInScope[target] })
+	}
+	p.shard.answerRequests, p.shard.platform.transcript = p.answerRequests, nil
+	return p
+}
+
+func (p *scopedPass) isReplayedStage(m *message) bool {
+	return m.kind >= messageStageStart && p.isReplayed[m.second]
+}
+
+// answerRequests is the shard's answerRequests. The platform starts at the scope's first request, unless it has a rollout.
+func (p *scopedPass) answerRequests(now tick, requests []message) ([]message, error) {
+	if !p.hasPlatform && len(requests)+len(p.run.platform.rollouts) > 0 {
+		boundary := p.run.log.base
+		p.hasPlatform, p.shard.platform.boundary = true, &boundaryRequests{boundary.getRequestIndex(), boundary.common.seed, p.isInScope}
+		for earlier := range now {
+			if _, err := p.stepPlatform(earlier, nil); err != nil {
+				return nil, err
+			}
+		}
+	}
+	p.answers = p.answers[:0]
+	if p.hasPlatform {
+		replies, err := p.stepPlatform(now, requests)
+		if err != nil {
+			return nil, err
+		}
+		for index := range replies {
+			if m := &replies[index]; p.isInScope[m.service] && !p.isReplayedStage(m) {
+				p.answers = append(p.answers, *m)
+			}
+		}
+	}
+	logged := p.loggedReplies.getMessages(now)
+	for index := range logged {
+		if m := &logged[index]; p.isInScope[m.service] && p.isReplayedStage(m) {
+			p.answers = append(p.answers, *m)
+		}
+	}
+	p.replies.storeTick(now, p.answers)
+	for _, m := range logged {
+		if !p.isInScope[m.service] {
+			p.answers = append(p.answers, m)
+		}
+	}
+	return p.answers, nil
+}
+
+func (p *scopedPass) stepPlatform(now tick, ownRequests []message) ([]message, error) {
+	platform := p.shard.platform
+	p.requests = platform.boundary.appendOutside(append(p.requests[:0], ownRequests...), platform.boundary.others.getMessages(now))
+	replies, err := platform.step(now, p.requests)
+	p.requests = platform.inbox // Its memory may have grown.
+	return replies, err
+}
+
+// boundaryRequests is what the platform of a scoped run reads of the services outside the scope.
+type boundaryRequests struct {
+	*requestIndex
+	seed      sim.Seed
+	isInScope []bool
+}
+
+func (b *boundaryRequests) appendOutside(buffer, messages []message) []message {
+	for _, m := range messages {
+		if !b.isInScope[m.service] {
+			buffer = append(buffer, m)
+		}
+	}
+	return buffer
+}
+
+// addBoundaryRequests adds the logged requests for the zones that have a spare. The others would change no state.
+func (p *platform) addBoundaryRequests() {
+	for index := range p.zoneStates {
+		if z := &p.zoneStates[index]; int64(z.spareCount) > z.lostCount {
+			p.inbox = p.boundary.appendOutside(p.inbox, p.boundary.spares.getMessages(p.now*tick(len(p.zoneStates))+tick(index)))
+		}
+	}
+}
+
+// getRandomSource returns the random numbers with which a service has sent its requests.
+func (p *platform) getRandomSource(service int32) randomSource {
+	if p.boundary != nil && !p.boundary.isInScope[service] {
+		return randomSource(p.boundary.seed.Derive(uint64(service)))
+	}
+	return p.shard.getRandomSource(service)
+}
+
+// requestIndex holds all requests of a log. It is immutable.
+type requestIndex struct {
+	// spares holds those that need a spare, by tick and then by zone, and others the rest by tick.
+	spares, others timeline
+}
+
+func (l *Log) getRequestIndex() *requestIndex {
+	l.requestIndexOnce.Do(func() { l.requestIndex = l.buildRequestIndex() })
+	return l.requestIndex
+}
+
+func (l *Log) buildRequestIndex() *requestIndex {
+	var all timeline
+	streams := make([]streamID, len(l.services))
+	for service := range streams {
+		streams[service] = getStreamID(int32(service), topicRequests)
+	}
+	all.mergeStreams(l, streams)
+	index := &requestIndex{spares: timeline{starts: []int32{0}}, others: timeline{starts: []int32{0}}}
+	byZone := make([][]message, l.common.zoneCount)
+	for now := range l.common.tickCount {
+		for _, m := range all.getMessages(now) {
+			if m.kind == messageRequest && requestKind(m.second) != requestReimage {
+				byZone[m.index] = append(byZone[m.index], m)
+			} else {
+				index.others.messages = append(index.others.messages, m)
+			}
+		}
+		index.others.starts = append(index.others.starts, int32(len(index.others.messages)))
+		for zone, messages := range byZone {
+			index.spares.messages, byZone[zone] = append(index.spares.messages, messages...), messages[:0]
+			index.spares.starts = append(index.spares.starts, int32(len(index.spares.messages)))
+		}
+	}
+	return index
+}

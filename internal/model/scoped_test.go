@@ -1,0 +1,69 @@
+package model_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/sim/sequential"
+)
+
+func (f testFleet) executeScoped(runSpec model.RunSpec, boundary *model.Log, scope []int) *model.Log {
+	f.t.Helper()
+	log, _, err := model.ExecuteScoped(f.Prepared, runSpec, boundary, scope, model.DifferentialOptions{})
+	checkError(f.t, err)
+	return log
+}
+
+// buildLog returns the log of a full run whose messages are in its records.
+func (f testFleet) buildLog(runSpec model.RunSpec, shardCount int) *model.Log {
+	f.t.Helper()
+	outcome, err := sequential.Execute(f.newSimulation(runSpec, model.Options{ShardCount: shardCount, RecordsMessages: true}), nil)
+	checkError(f.t, err)
+	_, log, err := model.BuildLog(f.Prepared, runSpec, outcome.EventCount, shardCount, func(shard int) ([]byte, error) { return outcome.Records[shard], nil }, nil)
+	checkError(f.t, err)
+	return log
+}
+
+func TestAScopedRunOnItsOwnLogEqualsTheFullRun(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		fleet := newTestFleet(t, drawFleet(random, 24, pickOne(random, 2, 8, 20)))
+		runSpec, serviceCount := drawRunSpec(t, random, fleet), len(fleet.Snapshot.Services)
+		expected := fleet.executeSimulation(fleet.newSimulation(runSpec, model.Options{}))
+		scope := model.MergeServices(random.Perm(serviceCount)[:1+random.IntN(serviceCount)])
+		for _, boundary := range []*model.Log{fleet.recordRun(runSpec, model.Options{}, nil), fleet.buildLog(runSpec, 1+random.IntN(3))} {
+			log := fleet.executeScoped(runSpec, boundary, scope)
+			expectEqualRuns(t, expected, testRun{testFleet: fleet, Result: log.GetResult(), eventCount: log.CountEvents()})
+			if comparison := fleet.CompareLogs(log, boundary); comparison.AffectsPlatform(scope) || !slices.Equal(comparison.ListCauses(scope), scope) {
+				t.Error("equal runs differ materially")
+			}
+		}
+	})
+}
+
+func TestAScopeOfAllServicesReadsNothingOfItsBoundary(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		fleet := newTestFleet(t, drawFleet(random, 24, pickOne(random, 2, 8, 20)))
+		boundary, runSpec := fleet.recordRun(drawRunSpec(t, random, fleet), model.Options{}, nil), drawRunSpec(t, random, fleet)
+		log := fleet.executeScoped(runSpec, boundary, model.MergeServices(random.Perm(len(fleet.Snapshot.Services))))
+		expectEqualRuns(t, fleet.executeSimulation(fleet.newSimulation(runSpec, model.Options{})), testRun{testFleet: fleet, Result: log.GetResult(), eventCount: log.CountEvents()})
+	})
+}
+
+func TestOnlyAMaterialDifferenceAffectsANeighbor(t *testing.T) {
+	fleet := newChainFleet(t, "")
+	api, boundary := fleet.findServices("api"), fleet.recordRun(model.RunSpec{}, model.Options{}, nil)
+	for edit, expected := range map[string][]string{
+		"cpu_cost: 1.02": nil, "repair.max_backoff: 1h": nil, "call_factor: 2": {"db"}, "max_retries: 7": {"db"}, "crash: always": {"db", "registry", "web"},
+	} {
+		candidate := fleet.executeScoped(model.RunSpec{Change: parseChange(t, "services: [api]\nset: {"+edit+"}"), Mode: spec.ModeDeployed}, boundary, api)
+		actual := model.MergeServices(fleet.CompareLogs(candidate, boundary).ListAffected(api[0]))
+		if !slices.Equal(actual, model.MergeServices(fleet.findServices(expected...))) {
+			t.Errorf("{%s} affects the services %v: expected %v", edit, actual, expected)
+		}
+	}
+}
