@@ -13,6 +13,7 @@ type platformParameters struct {
 	// config resolves the platform.* keys.
 	config      *parameters
 	zones       []preparedZone
+	spareSizes  []int32
 	spareLosses []spareLoss
 	slowdowns   []provisioningSlowdown
 	rollouts    []*rolloutPlan
@@ -28,6 +29,8 @@ type platform struct {
 	isReporting bool
 	// transcript, unless it is nil, receives the replies.
 	transcript *transcript
+	// boundary is nil except in a scoped run.
+	boundary *boundaryRequests
 
 	zoneStates    []zone
 	pushQueue     workQueue
@@ -48,7 +51,7 @@ type delivery struct {
 }
 
 func (p *plan) planPlatform(runSpec RunSpec, isStaged bool, faults []compiledFault) (err error) {
-	p.platform.zones = p.zones
+	p.platform.zones, p.platform.spareSizes = p.zones, p.spareSizes
 	p.platform.config, err = newPlatformParameters(p.fleet, runSpec.Change, isStaged, faults)
 	if err != nil {
 		return err
