@@ -52,20 +52,6 @@ func (b *Baseline) IsRestoredBy(setting *Setting, given Value) bool {
 	return slices.ContainsFunc([]Value{b.Original, given}, func(value Value) bool { return value != "" && EqualValues(setting.Key, setting.Value, value) })
 }
 
-// ExplainsValue reports whether the pushes of key have gone at least half of the way to value, in some zone.
-// An import is a measurement, and seldom equals a pushed value.
-func (c *ServiceConfig) ExplainsValue(key string, value Value) bool {
-	magnitude, isNumeric := parseMagnitude(value)
-	return slices.ContainsFunc(c.Committed, func(setting Setting) bool {
-		if setting.Key != key {
-			return false
-		}
-		first, hasFirst := parseMagnitude(c.GetBaseline(setting).Original)
-		last, hasLast := parseMagnitude(setting.Value)
-		return EqualValues(key, setting.Value, value) || isNumeric && hasFirst && hasLast && max(magnitude-last, last-magnitude) <= max(first-last, last-first)
-	})
-}
-
 // EncodeStatedValues takes the values that fleet.yaml gives to a service's pushed keys.
 func EncodeStatedValues(values map[string]Value) Value {
 	if len(values) == 0 {

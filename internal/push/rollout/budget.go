@@ -116,11 +116,6 @@ func (b *Budget) countChargedHosts(service string) int {
 	return b.serviceCounts[service] - b.otherZoneCounts[service]
 }
 
-// countRemainingHosts returns how many more hosts the stage may list, whatever their services.
-func (b *Budget) countRemainingHosts() int {
-	return min(b.StageHosts-b.stageCount, b.policy.MaxActiveHosts-b.activeCount)
-}
-
 // ChargeHost adds one host of service to the stage, or names the limit that this would exceed.
 func (b *Budget) ChargeHost(service string) error {
 	switch serviceBudget := b.policy.CountServiceBudget(b.serviceSizes[service]); {

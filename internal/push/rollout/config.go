@@ -36,17 +36,6 @@ type Setting struct {
 	Baseline Baseline `json:"baseline,omitzero"`
 }
 
-// GetAppliedAt returns the time from which hosts have held a committed setting. It is zero for a correction that held all along.
-func (s *Setting) GetAppliedAt() time.Time {
-	switch {
-	case s.EditedUnixMilli != 0:
-		return time.UnixMilli(s.EditedUnixMilli)
-	case s.Corrects == nil:
-		return s.CommittedAt
-	}
-	return time.Time{}
-}
-
 // Layer holds settings that only some hosts have: those of an unfinished or aborted rollout, or adopted ones.
 type Layer struct {
 	// Rollout is empty for adopted values.

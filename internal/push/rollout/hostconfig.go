@@ -196,9 +196,6 @@ func isSecretSetting(fleet *spec.FleetConfig, setting Setting) bool {
 	return setting.IsSecret || setting.Value != "" && fleet.IsSecretValue(setting.Key, setting.Value.Decode())
 }
 
-// ListSettings returns the pushed settings, in any order.
-func (d *DesiredConfig) ListSettings() []Setting { return slices.Collect(maps.Values(d.pushed)) }
-
 // findSetting returns the pushed setting of key. It may follow from that of a mapping of which key is a member.
 func (d *DesiredConfig) findSetting(key string) (setting Setting, isPushed bool) {
 	if setting, isPushed = d.pushed[key]; !isPushed {
@@ -250,14 +247,6 @@ func (d *DesiredConfig) hasDrifted(host *HostConfig, key string) bool {
 	return state.HasDrifted
 }
 
-// isOwnValueStated reports whether host has its own value of key and never had a permit for another, and fleet.yaml states that value.
-func (d *DesiredConfig) isOwnValueStated(host *HostConfig, key string) bool {
-	state := host.Keys[key]
-	expected, isCompared := d.expected[key]
-	return isCompared && state.Rollout == "" && state.Permitted == "" && !state.IsWriteLost &&
-		state.Held == expected.computeFingerprint() && state.Held == host.selectPart(key, state.Original).computeFingerprint()
-}
-
 // GetDriftValue returns the value of a key that CompareHost lists as drifted.
 func (h *HostConfig) GetDriftValue(key string) Value {
 	if state := h.Keys[key]; state.HasDrifted {
@@ -283,17 +272,4 @@ func (d *DesiredConfig) CompareHost(host *HostConfig) (drifted, behind []string)
 		}
 	}
 	return drifted, behind
-}
-
-// MayLackValues reports whether host is behind in one of keys or their members, or had a permit for another
-// value than the desired one and has not reported since.
-func (d *DesiredConfig) MayLackValues(host *HostConfig, keys []string) bool {
-	return slices.ContainsFunc(d.listKeys(host), func(key string) bool {
-		state := host.Keys[key]
-		if state.HasDrifted && !host.IsController || !slices.ContainsFunc(keys, func(parent string) bool { return ContainsKey(parent, key) }) {
-			return false
-		}
-		hasPermit := host.HasOpenPermit && state.Rollout != "" && state.Permitted != ""
-		return !d.isHeld(host, key) || hasPermit && state.Permitted != host.selectPart(key, d.getValue(host, key)).computeFingerprint()
-	})
 }

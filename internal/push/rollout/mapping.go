@@ -102,13 +102,3 @@ func (h *HostConfig) hasMember(key string) bool {
 	}
 	return false
 }
-
-// findParentKey returns the innermost key with a state of which key is a member.
-func (h *HostConfig) findParentKey(key string) (parent string, found bool) {
-	for end := strings.LastIndexByte(key, '.'); end > 0; end = strings.LastIndexByte(key[:end], '.') {
-		if _, found := h.Keys[key[:end]]; found {
-			return key[:end], true
-		}
-	}
-	return "", false
-}

@@ -66,15 +66,6 @@ func (m *Membership) HasMember(name string) bool {
 // CountMembers returns the number of hosts.
 func (m *Membership) CountMembers() int { return len(m.byName) }
 
-// CountTargets returns the size of each service that r targets.
-func (m *Membership) CountTargets(r *Rollout) map[string]int {
-	sizes := map[string]int{}
-	for _, service := range r.Services {
-		sizes[service] = len(m.byService[service])
-	}
-	return sizes
-}
-
 // ListMembers returns the hosts of service. Callers must not modify the slice.
 func (m *Membership) ListMembers(service string) []Member { return m.byService[service] }
 
@@ -88,16 +79,6 @@ func ValidateMember(member Member) error {
 		return fmt.Errorf("host %.80q and service %.80q must have 1 to %d bytes and no control character", member.Name, member.Service, maxNameBytes)
 	}
 	return nil
-}
-
-// ListTargets returns the names of the hosts of r's services, in any order.
-func (m *Membership) ListTargets(r *Rollout) (names []string) {
-	for _, service := range r.Services {
-		for _, member := range m.byService[service] {
-			names = append(names, member.Name)
-		}
-	}
-	return names
 }
 
 // FindMember returns the member with the given name.

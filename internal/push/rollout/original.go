@@ -12,19 +12,3 @@ func (h *HostConfig) MarkUnknownOriginals(removals []Setting) (isChanged bool) {
 	}
 	return isChanged
 }
-
-// verifyOriginal keeps an unknown Original only if the agent has overwritten a value of key.
-func (h *reconciler) verifyOriginal(key string, state KeyState) KeyState {
-	if !state.IsOriginalUnknown {
-		return state
-	}
-	for parent, report := range h.request.GetHeld() {
-		original := Value(report.GetOriginal())
-		if parent == key && original != "" || parent != key && ContainsKey(parent, key) && original.getMember(parent, key) != "" {
-			state.IsOriginalUnknown = false
-			return state
-		}
-	}
-	state.Original = ""
-	return state
-}

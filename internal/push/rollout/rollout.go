@@ -136,11 +136,6 @@ type VerdictSource struct {
 	Snapshot string `json:"snapshot"`
 }
 
-// ListMeasuredRollouts returns the sorted IDs of the other rollouts whose effects the current catch-up may measure.
-func (r *Rollout) ListMeasuredRollouts() []string {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.MergedRollouts, r.OverlappingRollouts))))
-}
-
 // Approval is an operator's consent to one change from given old values.
 type Approval struct {
 	Rehearsal  string    `json:"rehearsal"`
@@ -172,13 +167,6 @@ func (r *Rollout) CountStages() int { return r.ForwardStageCount + r.ReverseStag
 
 // HasEnded reports whether the rollout is complete, reverted or aborted.
 func (r *Rollout) HasEnded() bool { return r.Outcome != "" }
-
-// IsPermitted reports whether the current stage, unless it is halted, lets a host apply. The
-// stage of an aborted rollout that was released permits nothing, also after a revert.
-func (r *Rollout) IsPermitted(record *HostRecord) bool {
-	isActive := !r.HasEnded() || r.IsCatchingUp
-	return isActive && record.Status == HostListed && record.IsReverse == r.IsReversing && len(r.Charged) > 0
-}
 
 // CanCatchUp reports whether hosts that missed the rollout's end get its final values.
 func (r *Rollout) CanCatchUp() bool { return r.HasEnded() && r.Outcome != OutcomeAborted }

@@ -1,21 +1,9 @@
 package rollout
 
 import (
-	"slices"
-
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
-
-// selectSecretKeys returns those of keys that are secret by their pushed setting or by fleet.yaml.
-func (h *reconciler) selectSecretKeys(keys []string) (secretKeys []string) {
-	for _, key := range keys {
-		if setting, _ := h.desired.findSetting(key); isSecretSetting(&h.recording.Config, setting) || h.recording.Config.IsSecret(key) {
-			secretKeys = append(secretKeys, key)
-		}
-	}
-	return secretKeys
-}
 
 var redactedValue = NewValue(spec.RedactedValue)
 
@@ -36,20 +24,6 @@ func (s *Setting) Declassify(fleet *spec.FleetConfig) Setting {
 // LacksPublicValue reports whether s is the correction that the revert of a secret left without a value, of a key that is now declared public.
 func (s *Setting) LacksPublicValue(fleet *spec.FleetConfig) bool {
 	return s.Corrects != nil && s.Sequence == 0 && s.IsSecret && s.Value == "" && fleet.IsDeclaredPublic(s.Key)
-}
-
-// markSecretStates sets KeyState.IsSecret for the keys that the agent reports as secret, and for their members.
-func (h *reconciler) markSecretStates() {
-	var secretKeys []string
-	for key, held := range h.request.GetHeld() {
-		if held.GetSecret() && h.view.HasVersion3() {
-			secretKeys = append(secretKeys, key)
-		}
-	}
-	for key, state := range h.host.Keys {
-		state.IsSecret = slices.ContainsFunc(secretKeys, func(parent string) bool { return ContainsKey(parent, key) })
-		h.host.Keys[key] = state
-	}
 }
 
 // markSecretValues stores which keys reply names as secret. A key loses that mark only with a permit for another value.

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -64,15 +63,6 @@ func GetGivenValue(fleet *spec.FleetConfig, service, key string) Value {
 	return ""
 }
 
-// ListGivenKeys returns the sorted keys that fleet.yaml states for a service.
-func ListGivenKeys(fleet *spec.FleetConfig, service string) (keys []string) {
-	for _, settings := range listGivenSettings(fleet, service) {
-		keys = slices.AppendSeq(keys, maps.Keys(settings))
-	}
-	slices.Sort(keys)
-	return slices.Compact(keys)
-}
-
 // listGivenSettings returns the sections of fleet.yaml that apply to a service, in descending precedence.
 func listGivenSettings(fleet *spec.FleetConfig, service string) []spec.Settings {
 	return []spec.Settings{fleet.Services[service], fleet.Imported[service], fleet.Defaults, fleet.ImportedDefaults}
@@ -99,25 +89,6 @@ func (s *Setting) IsOutdatedCorrection(fleet *spec.FleetConfig, service string) 
 		return json.Unmarshal([]byte(*s.Corrects), &reverted) != nil || !fleet.HasController(spec.ControllerName(name), reverted)
 	}
 	return s.Corrects != nil && !EqualValues(s.Key, *s.Corrects, GetGivenValue(fleet, service, s.Key))
-}
-
-// HasGivenDifference reports whether two versions of fleet.yaml differ for service in a key that no committed setting overrides,
-// or in the effects of a key that it has.
-func (c *ServiceConfig) HasGivenDifference(before, after *spec.FleetConfig, service string) bool {
-	desired := (&HostResolver{config: *c}).ResolveHost(Member{})
-	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(before.Keys)), maps.Keys(after.Keys)) {
-		if maps.Equal(before.Keys[key].Effects, after.Keys[key].Effects) {
-			continue
-		}
-		if _, isPushed := desired.findSetting(key); isPushed || GetGivenValue(after, service, key) != "" {
-			return true
-		}
-	}
-	return slices.ContainsFunc(append(ListGivenKeys(before, service), ListGivenKeys(after, service)...), func(key string) bool {
-		_, isPushed := desired.findSetting(key)
-		isRelevant := !isPushed && (service != "" || spec.IsPlatformKey(key))
-		return isRelevant && !EqualValues(key, GetGivenValue(before, service, key), GetGivenValue(after, service, key))
-	})
 }
 
 // SelectEffective returns the config as it applies to a recording: with the recording's names of zones and its secret keys, and without

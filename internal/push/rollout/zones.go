@@ -25,14 +25,6 @@ func listCurrentZones(setting Setting, zones []snapshot.Zone) (names []string) {
 	return names
 }
 
-// ReachesHost reports whether the rollout's values apply to member once it completes. Unlike TargetsHost, it follows a
-// zone that a recording with zones has renamed.
-func (d *Definition) ReachesHost(member Member, zones []snapshot.Zone) bool {
-	return d.TargetsHost(member) || slices.ContainsFunc(d.Zones[member.Service], func(zone string) bool {
-		return slices.Contains(listCurrentZones(Setting{Zone: zone}, zones), member.Zone)
-	})
-}
-
 // AddZoneAliases returns settings, and a copy of each for every other name under which c stores its zone: with or
 // without a region. A name without a region applies to all regions that have such a zone.
 func (c *ServiceConfig) AddZoneAliases(settings []Setting) []Setting {

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"context"
 	"iter"
 	"maps"
 	"slices"
@@ -227,21 +226,6 @@ func (v *View) restoreReplacedLayers(config *rollout.ServiceConfig, edit Rollout
 	}
 }
 
-// GetRestoredConfigs returns, by service, the values that the revert of a completed rollout gives back to single hosts,
-// and the committed values of single zones that may take precedence over them.
-func (v *View) GetRestoredConfigs(rolloutID string) map[string]rollout.ServiceConfig {
-	restored := map[string]rollout.ServiceConfig{}
-	for _, edit := range v.ListRolloutEdits(rolloutID) {
-		config := v.GetServiceConfig(edit.Service)
-		v.restoreReplacedLayers(&config, edit)
-		if layers := config.ListCoveredLayers(edit.Settings); len(layers) > 0 {
-			zoneSettings := slices.DeleteFunc(edit.Replaced, func(setting rollout.Setting) bool { return setting.Zone == "" })
-			restored[edit.Service] = rollout.ServiceConfig{Committed: zoneSettings, Layers: layers}
-		}
-	}
-	return restored
-}
-
 // recordHolders returns the hosts that may hold the values of a complete rollout, and gives a record to
 // those that got them outside its stages.
 func (tx *transaction) recordHolders(r *rollout.Rollout) (holders []rollout.HostRecord) {
@@ -290,13 +274,6 @@ var adoptCommand = defineCommand("adopt_config", version2, applyAdopt)
 // adoptOutput has no keys before version3.
 type adoptOutput struct {
 	Keys []string `json:"keys,omitempty"`
-}
-
-// AdoptConfig applies an adoption, which may be empty. It refuses with ErrConflict if the mix no longer has
-// mixRevision, and with ErrGateRefused if an unfinished rollout locks one of the keys.
-func (l *Ledger) AdoptConfig(ctx context.Context, requestID string, adoption rollout.Adoption, mixRevision uint64, operator string) error {
-	_, err := adoptCommand.execute(ctx, l, requestID, adoptInput{adoption, operator, mixRevision})
-	return err
 }
 
 // FindAdoption returns the outcome of AdoptConfig for requestID.

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"context"
 	"maps"
 	"slices"
 
@@ -11,9 +10,6 @@ import (
 // tableExpiredCorrections holds, by recording and service, the corrections that the recording's deletion restores.
 const tableExpiredCorrections Table = 'k'
 
-// maxExpiredServiceCount bounds the size of one expire_corrections entry.
-const maxExpiredServiceCount = 200
-
 // CorrectionExpiry holds, by service, the committed corrections of values that the fleet.yaml of Recording does not state.
 type CorrectionExpiry struct {
 	Recording   string                       `json:"recording"`
@@ -21,21 +17,6 @@ type CorrectionExpiry struct {
 }
 
 var expireCorrectionsCommand = defineCommand("expire_corrections", version3, applyExpireCorrections)
-
-// ExpireCorrections removes corrections, so that a later fleet.yaml may state the corrected value again.
-// It does nothing unless expiry.Recording is the newest.
-func (l *Ledger) ExpireCorrections(ctx context.Context, expiry CorrectionExpiry) error {
-	for services := range slices.Chunk(slices.Sorted(maps.Keys(expiry.Corrections)), maxExpiredServiceCount) {
-		part := CorrectionExpiry{Recording: expiry.Recording, Corrections: map[string][]rollout.Setting{}}
-		for _, service := range services {
-			part.Corrections[service] = expiry.Corrections[service]
-		}
-		if _, err := expireCorrectionsCommand.execute(ctx, l, "", part); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 func applyExpireCorrections(tx *transaction, expiry CorrectionExpiry) (none struct{}, err error) {
 	if latest, _ := tx.GetLatestRecording(); latest.ID != expiry.Recording {

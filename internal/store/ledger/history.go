@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/kobaltline/twin/internal/push/rollout"
@@ -108,37 +107,4 @@ func (v *View) ScanHistory(rolloutID string) iter.Seq[Event] {
 		return scanRecords[Event](v, TableHistory, "")
 	}
 	return scanRecords[Event](v, tableHistoryIndex, rolloutID+keySeparator)
-}
-
-// ListRevertedRollouts returns the rollouts that are reverting, and those whose revert ended after since.
-func (v *View) ListRevertedRollouts(since time.Time) []rollout.Rollout {
-	rollouts := slices.DeleteFunc(v.ListOpenRollouts(), func(r rollout.Rollout) bool { return !r.IsReversing || r.HasEnded() })
-	aborted := slices.DeleteFunc(v.listRolloutsWithEvent(EventAborted, since), func(r rollout.Rollout) bool {
-		return !r.IsReversing || r.Outcome != rollout.OutcomeAborted
-	})
-	return slices.Concat(rollouts, v.listRolloutsWithEvent(EventRevertFinished, since), aborted)
-}
-
-// ListCompletedRollouts returns the rollouts that completed at or after since, unless their revert has begun.
-func (v *View) ListCompletedRollouts(since time.Time) []rollout.Rollout {
-	return slices.DeleteFunc(v.listRolloutsWithEvent(EventCompleted, since), func(r rollout.Rollout) bool { return r.IsReversing })
-}
-
-// ListAbortedRollouts is ListCompletedRollouts for those that were aborted or superseded.
-func (v *View) ListAbortedRollouts(since time.Time) []rollout.Rollout {
-	return slices.DeleteFunc(v.listRolloutsWithEvent(EventAborted, since), func(r rollout.Rollout) bool { return r.IsReversing })
-}
-
-func (v *View) listRolloutsWithEvent(kind EventKind, since time.Time) (rollouts []rollout.Rollout) {
-	for event := range v.ScanHistory("") {
-		if event.Kind != kind {
-			continue
-		}
-		if event.Time.Before(since) {
-			break
-		}
-		r, _ := v.GetRollout(event.Rollout)
-		rollouts = append(rollouts, r)
-	}
-	return rollouts
 }

@@ -2,15 +2,12 @@ package ledger
 
 import (
 	"cmp"
-	"context"
-	"encoding/json"
 	"iter"
 	"maps"
 	"reflect"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/push/rollout"
-	"github.com/kobaltline/twin/internal/store/ledger/replication"
 )
 
 // Tables of what the hosts hold.
@@ -37,46 +34,6 @@ func (v *View) scanServiceHosts(service string) iter.Seq[rollout.HostConfig] {
 			}
 		}
 	}
-}
-
-// HasControllerAgent reports whether an agent with --controller has ever reported for service.
-func (v *View) HasControllerAgent(service string) bool {
-	for host := range v.scanServiceHosts(service) {
-		if host.IsController {
-			return true
-		}
-	}
-	return false
-}
-
-// ScanDriftedHosts yields the names of the hosts that had drift in their last report.
-func (v *View) ScanDriftedHosts() iter.Seq[string] {
-	return scanRecords[string](v, tableDriftIndex, "")
-}
-
-// FindBlockedHosts returns rollout.Observation.IsBlocked and IsStranded for each of open.
-func (v *View) FindBlockedHosts(open []rollout.Rollout) (blocked, stranded []map[string]bool) {
-	return rollout.FindBlockedHosts(v, scanRecords[rollout.BehindHost](v, tableBehindIndex, ""), open)
-}
-
-// UpdateHosts records what hosts hold, with their confirmations and health. It returns the hosts whose
-// records have changed since their updates were computed. A repeated update changes nothing.
-func (l *Ledger) UpdateHosts(ctx context.Context, updates []rollout.HostUpdate) (refusedHosts []string, err error) {
-	encoded, err := json.Marshal(updates)
-	if err != nil {
-		return nil, err
-	}
-	if len(encoded) < replication.MaxCommandBytes/2 || len(updates) == 1 {
-		return updateHostsCommand.executeIdempotent(ctx, l, updates)
-	}
-	for half := range slices.Chunk(updates, (len(updates)+1)/2) {
-		refused, err := l.UpdateHosts(ctx, half)
-		if err != nil {
-			return nil, err
-		}
-		refusedHosts = append(refusedHosts, refused...)
-	}
-	return refusedHosts, nil
 }
 
 // hostReport is a report with its sender.

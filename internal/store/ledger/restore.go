@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -94,9 +93,6 @@ func (v *View) FollowsRestore(event Event) bool {
 	return false
 }
 
-// IsRestored implements rollout.View.
-func (v *View) IsRestored() bool { return len(v.listBackupTimes()) > 0 }
-
 // CountRestoreHalts implements rollout.View.
 func (v *View) CountRestoreHalts() int { return len(v.listBackupTimes()) }
 
@@ -108,22 +104,6 @@ func (v *View) listBackupTimes() (backupTimes []time.Time) {
 		}
 	}
 	return backupTimes
-}
-
-// ListRevertsAfterRestore implements rollout.View.
-func (v *View) ListRevertsAfterRestore() (ids []string) {
-	const maxRolloutCount = 1000
-	backupTimes := v.listBackupTimes()
-	if len(backupTimes) == 0 {
-		return nil
-	}
-	for _, r := range v.ListRollouts(maxRolloutCount) {
-		spansBackup := func(backupTime time.Time) bool { return !r.StartedAt.After(backupTime) && r.EndedAt.After(backupTime) }
-		if r.Outcome == rollout.OutcomeReverted && slices.ContainsFunc(backupTimes, spansBackup) {
-			ids = append(ids, r.ID)
-		}
-	}
-	return ids
 }
 
 // ListRolloutSettings implements rollout.View.

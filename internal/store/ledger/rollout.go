@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"context"
 	"slices"
 	"strings"
 	"time"
@@ -70,19 +69,6 @@ var (
 	revertRolloutCommand = defineCommand("revert_rollout", version2, applyRevertRollout)
 )
 
-// StartRollout records a rollout if View.CheckStart admits it. It is idempotent by the
-// rollout's ID. ErrConflict means that the recording or the committed config has changed.
-func (l *Ledger) StartRollout(ctx context.Context, start RolloutStart) error {
-	err := l.ReadLocal(func(view *View) error {
-		start.IsProposer = start.IsProposer && view.HasVersion3()
-		return nil
-	})
-	if err == nil {
-		_, err = startRolloutCommand.execute(ctx, l, "", start)
-	}
-	return err
-}
-
 func applyStartRollout(tx *transaction, start RolloutStart) (none struct{}, err error) {
 	definition := start.Definition
 	if err := checkIdentifiers("rollout ID", definition.ID); err != nil {
@@ -119,13 +105,6 @@ func applyStartRollout(tx *transaction, start RolloutStart) (none struct{}, err 
 	tx.putRollout(r)
 	tx.recordEvent(Event{Kind: EventStarted, Actor: r.StartedBy, Rollout: r.ID, Rehearsal: r.Rehearsal, Detail: r.ChangeName})
 	return none, nil
-}
-
-// AbortRollout ends a rollout and leaves its hosts as they are. If hosts may still hold
-// permits, its stage stays charged until a rollout.ActionFinish proposal releases it.
-func (l *Ledger) AbortRollout(ctx context.Context, requestID string, intervention Intervention) error {
-	_, err := abortRolloutCommand.execute(ctx, l, requestID, intervention)
-	return err
 }
 
 func applyAbortRollout(tx *transaction, intervention Intervention) (none struct{}, err error) {
@@ -183,13 +162,6 @@ func (tx *transaction) endRollout(r *rollout.Rollout, outcome rollout.Outcome, a
 		tx.requestRechecks(r.ID)
 	}
 	tx.recordEvent(Event{Kind: endEventKinds[outcome], Actor: actor, Rollout: r.ID, Detail: r.Reason})
-}
-
-// RevertRollout reverses a rollout, also a complete or an aborted one, and exempts its
-// reverse direction from the named halts.
-func (l *Ledger) RevertRollout(ctx context.Context, requestID string, intervention Intervention) error {
-	_, err := revertRolloutCommand.execute(ctx, l, requestID, intervention)
-	return err
 }
 
 func applyRevertRollout(tx *transaction, intervention Intervention) (none struct{}, err error) {

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"context"
-
 	"github.com/kobaltline/twin/internal/push/rollout"
 )
 
@@ -14,12 +12,6 @@ type CatchUpVerdicts struct {
 }
 
 var recordCatchUpVerdictsCommand = defineCommand("record_catch_up_verdicts", version3, applyRecordCatchUpVerdicts)
-
-// RecordCatchUpVerdicts admits the catch-up stages of verdicts.Rollouts, if all required verdicts pass.
-func (l *Ledger) RecordCatchUpVerdicts(ctx context.Context, verdicts CatchUpVerdicts) error {
-	_, err := recordCatchUpVerdictsCommand.executeIdempotent(ctx, l, verdicts)
-	return err
-}
 
 func applyRecordCatchUpVerdicts(tx *transaction, verdicts CatchUpVerdicts) (none struct{}, err error) {
 	if err := tx.CheckRequiredVerdicts(verdicts.Change, verdicts.Snapshot, verdicts.BuiltIn); err != nil {

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"context"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -17,35 +16,6 @@ type advanceRolloutInput struct {
 }
 
 var advanceRolloutCommand = defineCommand("advance_rollout", version2, applyAdvanceRollout)
-
-// AdvanceRollout decides on a proposal in one entry. It refuses with ErrConflict if the
-// proposal is out of date, and with ErrGateRefused if a verdict, a budget or a halt forbids it.
-// Only a proposal for which Rollout.NeedsVerdicts is true needs mix.
-func (l *Ledger) AdvanceRollout(ctx context.Context, proposal rollout.Proposal, mix RehearsedMix, builtIn BuiltInScenarios) error {
-	input := advanceRolloutInput{Proposal: proposal, Mix: mix}
-	if proposal.Action == rollout.ActionFinish {
-		// The entry need only show that hosts have to catch up, and they may be a whole fleet.
-		input.Proposal.Hosts = proposal.Hosts[:min(1, len(proposal.Hosts))]
-	}
-	if proposal.Action == rollout.ActionStage || mix.Snapshot != "" {
-		input.BuiltIn = builtIn
-	}
-	err := l.ReadLocal(func(view *View) error {
-		if !view.HasVersion4() {
-			input.Proposal.Checkpoint.LifecycleClock = 0
-		}
-		if !view.HasVersion3() {
-			input.Proposal.OtherZoneSizes = nil
-			input.Proposal.Checkpoint.Absences, input.Proposal.Checkpoint.Failure = nil, rollout.CatchUpFailure{}
-			input.Proposal.Checkpoint.CPUCosts, input.Proposal.Checkpoint.StartupTimes = nil, nil
-		}
-		return nil
-	})
-	if err == nil {
-		_, err = advanceRolloutCommand.execute(ctx, l, "", input)
-	}
-	return err
-}
 
 func applyAdvanceRollout(tx *transaction, input advanceRolloutInput) (none struct{}, err error) {
 	proposal := &input.Proposal

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 
@@ -31,13 +30,6 @@ type MixVerdict struct {
 }
 
 var recordMixVerdictCommand = defineCommand("record_mix_verdict", version2, applyRecordMixVerdict)
-
-// RecordMixVerdict acts on the saved verdicts that verdict names. A first failure of a stage makes the
-// rollout wait for two more recordings. A second one, or a failed recheck, halts it.
-func (l *Ledger) RecordMixVerdict(ctx context.Context, verdict MixVerdict) error {
-	_, err := recordMixVerdictCommand.execute(ctx, l, "", verdict)
-	return err
-}
 
 func applyRecordMixVerdict(tx *transaction, verdict MixVerdict) (none struct{}, err error) {
 	r, err := tx.FindRollout(verdict.Rollout)

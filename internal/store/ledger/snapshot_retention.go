@@ -55,17 +55,6 @@ func decodeControllerDigest(value rollout.Value) string {
 	return process.Digest
 }
 
-// ListRestoredControllers returns the digests of the executables that the revert of a rollout puts in force.
-func (v *View) ListRestoredControllers(rolloutID string) (digests []string) {
-	edit, _ := getRecord[RolloutEdit](v, tableRolloutEdits, rolloutID+keySeparator)
-	for _, setting := range edit.Replaced {
-		if digest := decodeControllerDigest(setting.Value); digest != "" && strings.HasPrefix(setting.Key, spec.ControllerKeyPrefix) {
-			digests = append(digests, digest)
-		}
-	}
-	return digests
-}
-
 // ListRolloutSnapshots returns the IDs of the snapshots on which a rollout and its stages passed.
 func (v *View) ListRolloutSnapshots(r *rollout.Rollout) []string {
 	ids := []string{r.Snapshot}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -53,12 +52,6 @@ type recoverLayersInput struct {
 }
 
 var recoverLayersCommand = defineCommand("recover_adopted_layers", version3, applyRecoverLayers)
-
-// RecoverAdoptedLayers adds what a completed rollout replaced of layers to its RolloutEdit.ReplacedLayers, unless those have adopted ones.
-func (l *Ledger) RecoverAdoptedLayers(ctx context.Context, rolloutID string, layers map[string][]rollout.Layer) error {
-	_, err := recoverLayersCommand.executeIdempotent(ctx, l, recoverLayersInput{rolloutID, layers})
-	return err
-}
 
 func applyRecoverLayers(tx *transaction, input recoverLayersInput) (none struct{}, err error) {
 	if r, _ := tx.GetRollout(input.Rollout); r.Outcome != rollout.OutcomeComplete {

@@ -20,11 +20,3 @@ func (tx *transaction) removeControllerCorrections() {
 func isControllerCorrection(setting rollout.Setting) bool {
 	return setting.Corrects != nil && strings.HasPrefix(setting.Key, spec.ControllerKeyPrefix)
 }
-
-// SelectSettingsInForce returns committed without the settings that removeControllerCorrections has yet to remove.
-func (v *View) SelectSettingsInForce(committed []rollout.Setting) []rollout.Setting {
-	if v.HasVersion3() {
-		return committed
-	}
-	return slices.DeleteFunc(slices.Clone(committed), isControllerCorrection)
-}
