@@ -175,6 +175,11 @@ func (s *server) judgeStage(stage *plan.Stage, _ time.Duration) plan.Health {
 		health.Judgement, health.Reason = plan.JudgementFailed, "failed hosts"
 	} else if 2*healthyCount >= len(stage.Writes) {
 		health.Judgement = plan.JudgementPassed
+	} else if read, _ := s.mirror.State.ReadStageState(stage.ID, nil); stage.Rollout != "" && !read.HasRequiredHost && len(read.OptionalHosts) == 0 {
+		// No host is left for a repeated stage.
+		if rollout, _ := s.mirror.State.GetRollout(stage.Rollout); rollout.PassedStageCount > 0 || healthyCount > 0 {
+			health.Judgement = plan.JudgementPassed
+		}
 	}
 	return health
 }

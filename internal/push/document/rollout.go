@@ -81,7 +81,7 @@ func (r *Reader) summarizeRollout(record *plan.Rollout, stages []records.StageSu
 		ID: record.ID, Status: convertStatus(record.Status), Direction: api.GetDirection(record.IsReversed || record.Status == plan.StatusRevertQueued),
 		Reason: record.Reason, WaitingFor: r.describeWait(record), Rehearsal: details.Rehearsal, Change: details.ChangeDigest, ChangeName: details.ChangeName,
 		Snapshot: cmp.Or(record.Snapshot, details.Snapshot), StartedBy: record.Actor, StartedAt: record.StartedAt, StageCount: len(stages),
-		TargetHostCount: max(details.TargetHostCount, counts.Updated), UpdatedHostCount: counts.Updated, UnhealthyHostCount: counts.Unhealthy,
+		TargetHostCount: max(cmp.Or(record.TargetHostCount, details.TargetHostCount), counts.Updated), UpdatedHostCount: counts.Updated, UnhealthyHostCount: counts.Unhealthy,
 		Halts: []api.Halt{},
 	}
 	var haltIDs []string

@@ -135,5 +135,6 @@ func (d *Decision) startStage(builder *stageBuilder) {
 	stage.Rollout = builder.rollout.ID
 	rollout := d.editRollout(stage.Rollout)
 	rollout.Limits, rollout.MaxBudget, rollout.Failure = builder.limits, max(rollout.MaxBudget, builder.limits.Budget), nil
+	rollout.TargetHostCount = d.state.countTargetHosts(builder.rollout)
 	rollout.StagedAt, rollout.FirstStagePosition = d.WallTime, cmp.Or(rollout.FirstStagePosition, d.state.position)
 }

@@ -63,6 +63,9 @@ func (s *State) GetHealth(rolloutID string) (health Health, isOpen bool) {
 // DescribeObstacle returns why PlanStep has no step for the claim of a forward rollout.
 func (s *State) DescribeObstacle(rolloutID string, usage *Usage) string {
 	rollout := s.rollouts[rolloutID]
+	if !s.hasConnectedHost() {
+		return WaitingForAgents
+	}
 	if s.hasCandidate(rollout) {
 		for host := range s.scanCandidates(rollout) {
 			if !usage.isTaken[host.Name] || len(usage.isTaken) >= s.policy.MaxActiveHosts {
@@ -106,6 +109,15 @@ func (s *State) DescribeObstacle(rolloutID string, usage *Usage) string {
 		return fmt.Sprintf("the agent on %v", missing)
 	}
 	return "a target host: the latest recording has none, and none is connected"
+}
+
+func (s *State) hasConnectedHost() bool {
+	for _, named := range s.presences {
+		if named.presence.isConnected() {
+			return true
+		}
+	}
+	return false
 }
 
 // describeLimit returns the limit that keeps a further healthy host of service out of the stage.
