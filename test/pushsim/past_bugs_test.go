@@ -2,6 +2,7 @@ package pushsim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/push/plan"
@@ -421,10 +422,15 @@ var driftBugs = map[string]func(*testing.T){
 		f.waitForHolders("size=32", 4)
 		f.advanceTime(1)
 		testsupport.RequireNoError(t, f.abortRollout("A"))
-		f.editHosts("size", "1", "h0", "h1", "h2", "h3")
+		namesBySize := map[string][]string{}
+		for _, a := range f.agents {
+			namesBySize[a.file["size"]] = append(namesBySize[a.file["size"]], a.Name)
+		}
+		testsupport.AssertEqual(t, "hosts with the old value", len(namesBySize["16"]), 2)
+		f.editHosts("size", "1", namesBySize["32"]...)
 		testsupport.RequireNoError(t, f.adoptDrift("web"))
 		f.storeRecording(map[string]plan.RecordedService{"web": {Given: newValues("size=1")}})
-		f.requireFiles("size=1", "h4 h5", "size=16")
+		f.requireFiles("size=1", strings.Join(namesBySize["16"], " "), "size=16")
 	},
 	"agent-restores-corrected-drift": func(t *testing.T) {
 		f := newFleet(t, "mode=old", 6)
