@@ -66,14 +66,14 @@ func prepareLocalRehearsal(ctx context.Context, fleetDirectory string, request a
 	if local.fleet, err = rehearsal.NewFleet(built); err != nil {
 		return nil, err
 	}
-	local.request.Change = built.Config.PinEnvelope(request.Change, spec.NewDefaultPolicy().Envelope)
+	local.request.Change = built.Config.StartFit(request.Change, spec.NewDefaultPolicy().Envelope)
 	if err := local.fleet.ValidateInput(local.request.Change, local.scenarios); err != nil {
 		return nil, err
 	}
 	return local, built.NewChangeValidator().CheckPrevious(request.Change)
 }
 
-// run returns the document that a cluster would, with unsaved verdicts.
+// run returns the document that a cluster would, with unsaved verdicts. It replaces the request's change with the fitted one.
 func (l *localRehearsal) run(command *cobra.Command) api.Rehearsal {
 	ctx, request := command.Context(), l.request
 	var verdictsByDigest sync.Map
@@ -81,12 +81,24 @@ func (l *localRehearsal) run(command *cobra.Command) api.Rehearsal {
 	defer progress.close()
 	executor := rehearsal.Executor{NoReuse: request.NoReuse, Cache: l.cache}
 	executor.Options.Settings = engine.Settings{Engine: request.Engine, Partitions: request.Partitions, Speed: request.Speed}
-	_, err := executor.Rehearse(ctx, l.fleet, request.Change, l.scenarios, func(outcome rehearsal.Outcome) {
+	addOutcome := func(outcome rehearsal.Outcome) {
 		judged := api.Verdict{Verdict: outcome.Verdict, Stats: outcome.Stats}
 		verdictsByDigest.Store(judged.ScenarioDigest, judged)
 		progress.addVerdicts(len(l.scenarios), judged)
-	})
+	}
+	fitted, outcomes, err := executor.FitAndRehearse(ctx, l.fleet, request.Change, l.scenarios, addOutcome)
+	if err == nil {
+		request.Change, l.request.Change = fitted, fitted
+	}
+	for _, outcome := range outcomes {
+		addOutcome(outcome)
+	}
 	result := collectLocalVerdicts(l.scenarios, &verdictsByDigest)
+	if err == nil {
+		result.AddFit(fitted)
+	} else {
+		result.Assessment = verdict.Assessment{}
+	}
 	result.AddPreviousValues(l.fleet.Snapshot.Config.RemovePreviousSecrets(request.Change))
 	result.Edits = report.SortEdits(&l.fleet.Snapshot.Config, result.Edits)
 	result.Change, result.ChangeName, result.Snapshot = request.Change.Digest(), request.Change.Name, l.fleet.Snapshot.ID

@@ -15,6 +15,18 @@ import (
 // localCacheBytes limits the control runs that the scenarios of one local rehearsal share.
 const localCacheBytes = 512 << 20
 
+// addResources returns an executor that has an engine and a cache.
+func (e Executor) addResources() (_ Executor, closeResources func()) {
+	if e.Cache == nil {
+		e.Cache = NewControlCache(localCacheBytes)
+	}
+	if e.Engine != nil {
+		return e, func() {}
+	}
+	e.Engine = &engine.Engine{Controllers: &process.Host{}}
+	return e, func() { _ = e.Engine.Controllers.Close() }
+}
+
 // Rehearse evaluates the scenarios on all cores of this process, and returns their outcomes in order. It calls
 // onOutcome, unless that is nil, for one outcome at a time as they finish.
 func (e Executor) Rehearse(ctx context.Context, fleet *Fleet, change *spec.Change, scenarios []spec.Scenario, onOutcome func(Outcome)) ([]Outcome, error) {
@@ -24,13 +36,8 @@ func (e Executor) Rehearse(ctx context.Context, fleet *Fleet, change *spec.Chang
 	if err := fleet.Preload(runtime.GOMAXPROCS(0)); err != nil {
 		return nil, err
 	}
-	if e.Engine == nil {
-		e.Engine = &engine.Engine{Controllers: &process.Host{}}
-		defer e.Engine.Controllers.Close()
-	}
-	if e.Cache == nil {
-		e.Cache = NewControlCache(localCacheBytes)
-	}
+	e, closeResources := e.addResources()
+	defer closeResources()
 	group, ctx := errgroup.WithContext(ctx)
 	if e.Options.Speed == 0 { // Paced runs are mostly idle, so they all start at once.
 		group.SetLimit(max(1, runtime.GOMAXPROCS(0)/max(1, e.Options.Partitions)))

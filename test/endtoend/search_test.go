@@ -64,7 +64,8 @@ func TestSearchesOnAClusterEqualLocalOnes(t *testing.T) {
 	})
 
 	t.Run("secret", func(t *testing.T) {
-		change := "{services: [memcached], set: {consul_version: 2, db_password: example-value}, envelope: {cpu_cost: 1, startup_time: 1}}"
+		change := "{services: [memcached], set: {consul_version: 2, db_password: example-value}, envelope: {cpu_cost: 1, startup_time: 1}, " +
+			"rollout: [{budget: 1}, {budget: 1%}, {budget: 10%}, {budget: 25%}]}"
 		changePath := writeTemporaryFile(t, []byte(change))
 		failed := clustertest.RunJSON[api.Rehearsal](t, cluster, 1, "rehearse", changePath)
 		for _, arguments := range [][]string{{"suggest", failed.ID}, {"suggest", changePath, "--local", directory}} {

@@ -2,6 +2,7 @@ package accuracy
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/fitting"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
@@ -145,26 +147,42 @@ func (b *benchmark) judgeCase(ctx context.Context, outcome *Outcome) error {
 	return err
 }
 
-// rehearseCase evaluates scenarios until one fails, and returns that verdict or nil.
+// errFinalFailure ends a fit at a failure that no envelope or stages can alter.
+var errFinalFailure = errors.New("the change has failed")
+
+// rehearseCase replaces the outcome's change with the fitted one, and returns its first failing verdict, or nil.
 func (b *benchmark) rehearseCase(ctx context.Context, recorded *rehearsal.Fleet, outcome *Outcome) (*rehearsal.Fleet, *verdict.Verdict, error) {
 	fleet, err := outcome.deriveFleet(recorded)
 	if err != nil {
 		return nil, nil, err
 	}
-	count, executor := len(b.scenarios), b.executor
+	scenarios, executor := b.scenarios, b.executor
 	if outcome.Template == versionTemplate {
-		count, executor = count-randomScenarioCount, rehearsal.Executor{Cache: executor.Cache}
+		scenarios, executor = scenarios[:len(scenarios)-randomScenarioCount], rehearsal.Executor{Cache: executor.Cache}
 	}
-	var verdicts []verdict.Verdict
-	for index := range count {
-		evaluated, err := executor.Evaluate(ctx, fleet, &outcome.Change, &b.scenarios[index])
-		if err != nil {
-			return nil, nil, err
+	submitted := fleet.Snapshot.Config.StartFit(&outcome.Change, spec.NewDefaultPolicy().Envelope)
+	fitted, outcomes, err := rehearsal.Fit(fleet, submitted, scenarios, func(change *spec.Change, missing []spec.Scenario) (outcomes []rehearsal.Outcome, _ error) {
+		for index := range missing {
+			evaluated, err := executor.Evaluate(ctx, fleet, change, &missing[index])
+			if err != nil {
+				return nil, err
+			}
+			if outcomes = append(outcomes, evaluated); evaluated.Verdict.Result == verdict.Fail && !fitting.CanAlterVerdict(submitted, missing[index].Mode) {
+				return outcomes, errFinalFailure
+			}
 		}
-		result := &evaluated.Verdict
+		return outcomes, nil
+	})
+	if err != nil && !errors.Is(err, errFinalFailure) {
+		return nil, nil, err
+	}
+	outcome.Change = *fitted
+	var verdicts []verdict.Verdict
+	for index := range outcomes {
+		result := &outcomes[index].Verdict
 		outcome.ScenarioCount++
 		outcome.PairCount += result.Replicates
-		if result.Result == verdict.Fail {
+		if result.Result == verdict.Fail && (err == nil || !fitting.CanAlterVerdict(submitted, scenarios[index].Mode)) {
 			outcome.BlockedBy, outcome.Violation = result.Scenario, &result.Violations[0]
 			return fleet, result, nil
 		}

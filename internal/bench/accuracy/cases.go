@@ -102,12 +102,11 @@ func canResolve(fleet *rehearsal.Fleet, services spec.ServiceSet, edit spec.Edit
 // versionTemplate is the Case.Template of a change of an opaque key.
 const versionTemplate = "version"
 
-// generateVersionCases changes an opaque key of up to count random services, with the default envelope.
+// generateVersionCases changes an opaque key of up to count random services.
 func generateVersionCases(fleet *rehearsal.Fleet, random *rand.Rand, count int) (cases []Case) {
 	services := fleet.Snapshot.Services
 	for _, service := range random.Perm(len(services))[:min(max(count, 0), len(services))] {
 		change := spec.NewChange(spec.ServiceSet{Names: []string{services[service].Name}}, setKeys("version", 2))
-		change.Envelope = spec.NewDefaultPolicy().Envelope
 		cases = append(cases, Case{Change: *change, Template: versionTemplate, Class: "any"})
 	}
 	return cases

@@ -25,8 +25,11 @@ func newBenchmark(t *testing.T, seed uint64, scenarioNames ...string) *benchmark
 	}
 }
 
+// newOutcome states the default stages, so that no fit replaces them.
 func newOutcome(fields string) *Outcome {
-	return &Outcome{Case: Case{Change: testsupport.RequireValue(spec.ParseChange("change", []byte("{"+fields+"}")))}}
+	change := testsupport.RequireValue(spec.ParseChange("change", []byte("{"+fields+"}")))
+	change.Rollout = change.GetStages()
+	return &Outcome{Case: Case{Change: change}}
 }
 
 func TestHarmThatTheFirstPairLacksIsBlocked(t *testing.T) {

@@ -133,23 +133,27 @@ func planRehearsal(view *ledger.View, id string) (plan plannedRehearsal) {
 	if record, plan.err = decodeRehearsal(stored); plan.err != nil {
 		return plan
 	}
-	plan.Input, plan.Submitter, plan.Priority, plan.AcceptedAt = record.getSchedulerInput(), record.Submitter, record.request.Priority, record.AcceptedAt
-	plan.scenarioCount = len(record.Scenarios)
-	plan.timeout = time.Duration(record.request.TimeoutSeconds * float64(time.Second))
 	if reason := view.FindNondeterminism(&record.Rehearsal); reason != "" {
 		plan.err = api.Errorf(api.CodeIncomplete, "%s", reason)
 		return plan
 	}
-	verdicts := record.readVerdicts(view)
-	for _, reference := range record.Scenarios {
+	return record.planMissingVerdicts(record.readVerdicts(view))
+}
+
+// planMissingVerdicts takes the saved verdicts by scenario digest.
+func (r *rehearsalRecord) planMissingVerdicts(verdicts map[string]ledger.Verdict) (plan plannedRehearsal) {
+	plan.ID, plan.sequence, plan.scenarioCount = r.ID, r.Sequence, len(r.Scenarios)
+	plan.Input, plan.Submitter, plan.Priority, plan.AcceptedAt = r.getSchedulerInput(), r.Submitter, r.request.Priority, r.AcceptedAt
+	plan.timeout = time.Duration(r.request.TimeoutSeconds * float64(time.Second))
+	for _, reference := range r.Scenarios {
 		if saved, found := verdicts[reference.Digest]; found {
-			if record.request.Options.NoReuse || saved.SavedAt.After(record.AcceptedAt) {
+			if r.request.Options.NoReuse || saved.SavedAt.After(r.AcceptedAt) {
 				plan.CPUSeconds += decodeStats(saved.Stats).CPUSeconds
 			}
 			continue
 		}
 		var remaining scheduler.Scenario
-		if remaining, plan.err = record.getScenario(reference); plan.err != nil {
+		if remaining, plan.err = r.getScenario(reference); plan.err != nil {
 			return plan
 		}
 		plan.Scenarios = append(plan.Scenarios, remaining)
@@ -182,8 +186,17 @@ func (l *leaderState) startRehearsal(plan plannedRehearsal) {
 	})
 }
 
-// completeRehearsal records the end of a rehearsal that the scheduler has no more work for.
+// completeRehearsal records the end of a rehearsal that the scheduler has no more work for, unless its fit needs more.
 func (l *leaderState) completeRehearsal(completion scheduler.Completion) {
+	if completion.IncompleteReason == "" {
+		isFinished, err := l.continueFit(l.term, completion)
+		if l.term.Err() != nil || err == nil && !isFinished {
+			return
+		}
+		if err != nil {
+			completion.IncompleteReason = "fit the envelope and the stages: " + err.Error()
+		}
+	}
 	finish := func(ctx context.Context) error {
 		return l.finishRehearsal(ctx, completion.RehearsalID, completion.IncompleteReason, storedSummary{CPUSeconds: completion.CPUSeconds})
 	}

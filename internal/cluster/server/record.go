@@ -23,8 +23,10 @@ type storedRequest struct {
 	Change     json.RawMessage `json:"change"`
 	ChangeName string          `json:"change_name,omitempty"`
 	IsWide     bool            `json:"fleet_wide,omitempty"`
-	HostCount  int             `json:"host_count"`
-	BaseID     string          `json:"base_id,omitempty"`
+	// IsFitting is true until a fitted change replaces Change, which it does only if they differ.
+	IsFitting bool   `json:"fitting,omitempty"`
+	HostCount int    `json:"host_count"`
+	BaseID    string `json:"base_id,omitempty"`
 	// CustomScenarios holds, by digest, the requested scenarios that are not built in.
 	CustomScenarios map[string]storedScenario `json:"custom_scenarios,omitempty"`
 	Priority        api.Priority              `json:"priority"`

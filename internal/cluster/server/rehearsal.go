@@ -131,6 +131,9 @@ func (r *rehearsalRecord) buildDocument(
 	var encodedVerdicts [][]byte
 	document = rehearsalDocument{RehearsalSummary: r.buildSummary(view, progress, required), MissingRequired: []string{}, Verdicts: []json.RawMessage{}}
 	verdicts, hasVerdict := r.readVerdicts(view), map[string]bool{}
+	if err := r.removeProvisionalFailures(verdicts); err != nil {
+		return document, err
+	}
 	for index, reference := range r.Scenarios {
 		saved, found := verdicts[reference.Digest]
 		if !found || slices.Contains(r.UnansweredIndexes, index) {
@@ -160,7 +163,7 @@ func (r *rehearsalRecord) buildDocument(
 			document.Verdicts[index], err = verdict.RedactEncoded(fleet, document.Verdicts[index])
 		}
 	}
-	if len(document.Pending) == 0 {
+	if len(document.Pending) == 0 && !r.isProvisional() {
 		document.Assessment = assessment
 		document.Edits = report.SortEdits(fleet, assessment.Edits)
 	}
@@ -192,12 +195,13 @@ func (r *rehearsalRecord) listOtherFailures(view *ledger.View, required scenario
 
 func (r *rehearsalRecord) assessVerdicts(encodedVerdicts [][]byte) (verdict.Assessment, error) {
 	assessment, err := verdict.AssessEncoded(encodedVerdicts)
-	if err != nil || !assessment.LacksOldValue() {
+	if err != nil || len(encodedVerdicts) < len(r.Scenarios) {
 		return assessment, err
 	}
 	// A change that this release cannot decode is from an older one, and has no previous values.
 	if change, err := r.decodeChange(); err == nil {
 		assessment.AddPreviousValues(change)
+		assessment.AddFit(change)
 	}
 	return assessment, nil
 }

@@ -140,6 +140,9 @@ func (a *startAttempt) checkIntendedChange(ctx context.Context, view *ledger.Vie
 	if file.Order, err = unsealOrder(view, file.Order); err != nil {
 		return err
 	}
+	if file.RemoveFit().Digest() == a.request.Change {
+		return nil
+	}
 	pinned := a.change.Envelope
 	for _, stated := range []spec.Envelope{pinned, {CPUCost: pinned.CPUCost}, {StartupTime: pinned.StartupTime}, {}} {
 		file.Envelope = stated

@@ -16,6 +16,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
+	"github.com/kobaltline/twin/internal/rehearsal/fitting"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -39,6 +40,8 @@ type submission struct {
 	// isSealed is true for a change of the gate. If a key became secret after the change was stored, sealing
 	// it again would give it a digest other than the one whose verdicts its rollout needs.
 	isSealed bool
+	// canFit is true for a user's change, once every server can apply a fit.
+	canFit bool
 }
 
 func (l *leaderState) submitRehearsal(r *http.Request) (rehearsalDocument, error) {
@@ -81,6 +84,7 @@ func (l *leaderState) acceptNormalizedRehearsal(ctx context.Context, id, submitt
 		if target, err = findSnapshot(view, request.Snapshot); err != nil {
 			return err
 		}
+		request.canFit = !request.isSealed && view.HasVersion4()
 		policy, err = l.readPolicy(view)
 		return err
 	})
@@ -179,7 +183,11 @@ func (s *Server) buildRehearsal(ctx context.Context, request submission, target 
 		return record, err
 	}
 	requestDigest := computeRequestDigest(request.RehearsalRequest)
-	request.Change = cached.topology.Config.PinEnvelope(request.Change, policy.Envelope)
+	if request.canFit {
+		request.Change = cached.topology.Config.StartFit(request.Change, policy.Envelope)
+	} else {
+		request.Change = cached.topology.Config.PinEnvelope(request.Change, policy.Envelope)
+	}
 	if !request.isSealed {
 		if err := cmp.Or(cached.topology.Config.CheckNewChange(request.Change), cached.validator.CheckPrevious(request.Change),
 			cached.validator.CheckEscapedKeys(request.Change)); err != nil {
@@ -191,7 +199,7 @@ func (s *Server) buildRehearsal(ctx context.Context, request submission, target 
 		}
 	}
 	stored := storedRequest{
-		Version: storedRequestVersion, Digest: requestDigest,
+		Version: storedRequestVersion, Digest: requestDigest, IsFitting: request.canFit && fitting.CanAlterVerdict(request.Change, spec.ModeStaged),
 		ChangeName: request.Change.Name, IsWide: !rehearsal.IsNarrow(&cached.topology.Fleet, request.Change),
 		HostCount: target.HostCount, BaseID: target.BaseID, CustomScenarios: map[string]storedScenario{},
 		Priority: request.Priority, TimeoutSeconds: request.TimeoutSeconds, Options: request.RunOptions,

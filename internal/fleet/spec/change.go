@@ -22,8 +22,12 @@ type Change struct {
 	Controllers map[ControllerName]ControllerProcess
 	// Envelope is the assumed effect of the change's opaque keys. FleetConfig.PinEnvelope completes it.
 	Envelope Envelope
-	Accept   []Acceptance
-	Rollout  []Stage // empty means the default; read it with GetStages
+	// ServiceEnvelopes narrows Envelope for some services. Read both with GetEnvelope.
+	ServiceEnvelopes map[string]Envelope
+	// Fitted holds the sorted names of the values that twin chose, because the author states none.
+	Fitted  []string
+	Accept  []Acceptance
+	Rollout []Stage // empty means the default; read it with GetStages
 	// Previous holds, by service, the old values that the author states. Reports show them for the keys that
 	// have no value in the current config. They affect neither a verdict nor a push.
 	Previous map[string]Settings
@@ -90,7 +94,7 @@ func (c *Change) GetEdit(service, zone string) Edit {
 	for _, narrower := range matches[1:] {
 		edit = edit.Override(narrower.Edit)
 	}
-	edit.Envelope, edit.IsHeld = c.Envelope, edit.IsHeld || c.IsHeld
+	edit.Envelope, edit.IsHeld = c.GetEnvelope(service), edit.IsHeld || c.IsHeld
 	return edit
 }
 
@@ -139,7 +143,7 @@ func (c *Change) computeContentDigest() string {
 	}
 	return computeDigest("twin change 1", Change{
 		Services: c.Services.normalize(), Edits: c.listCanonicalEdits(), Order: c.Order, IsFromFile: c.IsFromFile, Controllers: controllers,
-		Envelope: c.Envelope, Accept: normalizeAcceptances(c.Accept), Rollout: c.GetStages(),
+		Envelope: c.Envelope, ServiceEnvelopes: c.ServiceEnvelopes, Fitted: c.Fitted, Accept: normalizeAcceptances(c.Accept), Rollout: c.GetStages(),
 	})
 }
 
@@ -150,15 +154,20 @@ func (c Change) MarshalJSON() ([]byte, error) {
 		Name     string      `json:"name,omitempty"`
 		Services *ServiceSet `json:"services,omitempty"`
 		Edit
-		Edits       []ScopedEdit                         `json:"edits,omitempty"`
-		Order       map[string][]string                  `json:"order,omitempty"`
-		IsFromFile  bool                                 `json:"from_file,omitempty"`
-		Controllers map[ControllerName]ControllerProcess `json:"controllers,omitempty"`
-		Envelope    Envelope                             `json:"envelope,omitzero"`
-		Accept      []Acceptance                         `json:"accept,omitempty"`
-		Rollout     []Stage                              `json:"rollout,omitempty"`
-		Previous    map[string]Settings                  `json:"previous,omitempty"`
-	}{Name: c.Name, Order: c.Order, IsFromFile: c.IsFromFile, Controllers: c.Controllers, Envelope: c.Envelope, Accept: c.Accept, Rollout: c.Rollout, Previous: c.Previous}
+		Edits            []ScopedEdit                         `json:"edits,omitempty"`
+		Order            map[string][]string                  `json:"order,omitempty"`
+		IsFromFile       bool                                 `json:"from_file,omitempty"`
+		Controllers      map[ControllerName]ControllerProcess `json:"controllers,omitempty"`
+		Envelope         Envelope                             `json:"envelope,omitzero"`
+		ServiceEnvelopes map[string]Envelope                  `json:"service_envelopes,omitempty"`
+		Fitted           []string                             `json:"fitted,omitempty"`
+		Accept           []Acceptance                         `json:"accept,omitempty"`
+		Rollout          []Stage                              `json:"rollout,omitempty"`
+		Previous         map[string]Settings                  `json:"previous,omitempty"`
+	}{
+		Name: c.Name, Order: c.Order, IsFromFile: c.IsFromFile, Controllers: c.Controllers,
+		Envelope: c.Envelope, ServiceEnvelopes: c.ServiceEnvelopes, Fitted: c.Fitted, Accept: c.Accept, Rollout: c.Rollout, Previous: c.Previous,
+	}
 	switch edits := c.listExplicitEdits(); {
 	case len(edits) == 0:
 		document.Services = &c.Services

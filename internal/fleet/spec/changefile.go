@@ -90,6 +90,10 @@ func (d *decoder) readChangeFields(node *yaml.Node) Change {
 		},
 		"controllers": func(name string, node *yaml.Node) { change.Controllers = d.readControllerMapping(name, node, true) },
 		"envelope":    d.bindEnvelope(&change.Envelope),
+		"service_envelopes": func(name string, node *yaml.Node) {
+			change.ServiceEnvelopes = d.readServiceEnvelopes(name, node, source)
+		},
+		"fitted": bindList(d, &change.Fitted, newChoiceParser(fittedNames...)),
 		"accept": func(name string, node *yaml.Node) {
 			change.Accept = readList(d, name, node, maxAcceptanceCount, d.readAcceptance)
 		},
@@ -102,6 +106,8 @@ func (d *decoder) readChangeFields(node *yaml.Node) Change {
 	}
 	maps.Copy(readers, editFields)
 	present := d.readFields("the change", node, readers)
+	change.Fitted = sortUnique(change.Fitted)
+	d.checkServiceEnvelopes(&change, node)
 	if len(change.Edits) == 0 {
 		if !present["services"] {
 			d.failf(node, "the change needs the field \"services\" or \"edits\"")

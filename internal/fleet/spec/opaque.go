@@ -58,6 +58,13 @@ func (f *FleetConfig) ListOpaqueKeys(change *Change) []string {
 	return slices.DeleteFunc(change.ListKeys(), func(key string) bool { return !f.IsOpaque(key) })
 }
 
+// GivesOpaqueKey reports whether change gives a service an opaque key in some zone.
+func (f *FleetConfig) GivesOpaqueKey(change *Change, service string) bool {
+	return slices.ContainsFunc(append(change.ListZones(service), ""), func(zone string) bool {
+		return slices.ContainsFunc(change.GetEdit(service, zone).ListKeys(), f.IsOpaque)
+	})
+}
+
 // PinEnvelope returns the change to rehearse. If it has an opaque key, the factors that its envelope does not
 // state are those of policyEnvelope. They are then part of its digest, so a verdict does not depend on the policy.
 func (f *FleetConfig) PinEnvelope(change *Change, policyEnvelope Envelope) *Change {

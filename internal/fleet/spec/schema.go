@@ -57,6 +57,7 @@ func newChangeSchema() Schema {
 	properties := Schema{
 		"name": nameSchema, "from_file": booleanSchema, "edits": newListSchema(newObjectSchema(edit, "services")),
 		"controllers": newControllersSchema(), "envelope": envelopeSchema, "previous": newMapSchema(settingsReference),
+		"service_envelopes": newMapSchema(envelopeSchema), "fitted": newListSchema(newEnumSchema(fittedNames...)),
 		"accept": newListSchema(newObjectSchema(Schema{
 			"service": nameSchema, "check": newEnumSchema(acceptableChecks...), "up_to": ratioSchema, "scenarios": names,
 		}, "check", "up_to")),

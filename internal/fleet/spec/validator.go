@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -121,6 +122,7 @@ func (c *Change) listNamedServices() []string {
 	for _, edit := range c.Edits {
 		names = append(names, edit.Services.Names...)
 	}
+	names = append(names, slices.Sorted(maps.Keys(c.ServiceEnvelopes))...)
 	for _, acceptance := range c.Accept {
 		if acceptance.Service != "" {
 			names = append(names, acceptance.Service)

@@ -2,6 +2,8 @@ package report
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/kobaltline/twin/api"
@@ -43,10 +45,38 @@ func DescribeEvidence(assessment verdict.Assessment) (lines []string) {
 		lines = append(lines,
 			fmt.Sprintf("The effect of some keys is unknown. A pass assumes at most %s times the CPU per request and %s times the startup time.",
 				envelope.CPUCost, envelope.StartupTime),
+		)
+		lines = append(append(lines, listServiceEnvelopes(assessment.ServiceEnvelopes)...),
 			"The live stages reverse the rollout if they measure more, or if hosts fail. They cannot see wrong output.")
 	}
 	if unverified := ListUnverified(assessment.Unverified); len(unverified) > 0 {
 		lines = append(append(lines, unverified...), approvalNotice)
+	}
+	return lines
+}
+
+func listServiceEnvelopes(envelopes map[string]spec.Envelope) []string {
+	return groupByService(slices.Sorted(maps.Keys(envelopes)), formatNames, func(service string) (_, text string) {
+		return service, "narrower, " + formatEnvelope(new(envelopes[service]))
+	})
+}
+
+// describeFit says which values twin chose, and what a failure with those means.
+func describeFit(rehearsal api.Rehearsal) (lines []string) {
+	fitsCPU, fitsStartup := slices.Contains(rehearsal.Fitted, spec.FittedCPUCost), slices.Contains(rehearsal.Fitted, spec.FittedStartupTime)
+	switch {
+	case !fitsCPU && !fitsStartup:
+	case rehearsal.Status == api.StatusFail && fitsCPU && fitsStartup:
+		lines = append(lines, "The change fails even if its unknown keys have no effect.")
+	case rehearsal.Status == api.StatusPass && rehearsal.Envelope != nil:
+		lines = append(lines, "envelope: "+formatEnvelope(rehearsal.Envelope)+", the widest within the policy's that passes")
+	}
+	if slices.Contains(rehearsal.Fitted, spec.FittedRollout) {
+		var budgets []string
+		for _, stage := range rehearsal.Rollout {
+			budgets = append(budgets, stage.Budget.String())
+		}
+		lines = append(lines, "stages of "+joinNames(budgets)+" of the hosts, because larger ones cause harm")
 	}
 	return lines
 }

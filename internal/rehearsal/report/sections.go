@@ -55,6 +55,7 @@ func listSections(rehearsal api.Rehearsal, failures []api.Verdict) []api.Summary
 		evidence = slices.DeleteFunc(evidence, func(line string) bool { return line == approvalNotice })
 	}
 	addSection(api.SectionEvidence, "Evidence: "+string(rehearsal.Evidence), evidence...)
+	addSection(api.SectionEvidence, "Fitted by twin", describeFit(rehearsal)...)
 	addSection(api.SectionEvidence, "The passed scenarios that are closest to a margin", listClosestPasses(rehearsal)...)
 	for _, judged := range rehearsal.Verdicts {
 		if len(fidelity) > 0 {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
@@ -45,11 +46,21 @@ type Assessment struct {
 	// Evidence is empty without a verdict of model version 5 or later.
 	Evidence   Evidence        `json:"evidence,omitempty"`
 	Unverified []UnverifiedKey `json:"unverified"`
-	// Envelope is the effect with which opaque keys were rehearsed.
-	Envelope *spec.Envelope `json:"envelope,omitempty"`
+	// Envelope is the effect with which opaque keys were rehearsed, except in the services of ServiceEnvelopes.
+	Envelope         *spec.Envelope           `json:"envelope,omitempty"`
+	ServiceEnvelopes map[string]spec.Envelope `json:"service_envelopes,omitempty"`
+	// Rollout holds the stages that were rehearsed.
+	Rollout []spec.Stage `json:"rollout,omitempty"`
+	// Fitted names the values that twin chose, as spec.Change.Fitted does.
+	Fitted []string `json:"fitted,omitempty"`
 	// SuggestedAccept and SuggestedEnvelope are set if they make every failed scenario pass.
 	SuggestedAccept   []spec.Acceptance `json:"suggested_accept,omitempty"`
 	SuggestedEnvelope *spec.Envelope    `json:"suggested_envelope,omitempty"`
+}
+
+// AddFit adds the stages and the envelopes of the change that the verdicts are for.
+func (a *Assessment) AddFit(change *spec.Change) {
+	a.ServiceEnvelopes, a.Rollout, a.Fitted = change.ServiceEnvelopes, change.GetStages(), change.Fitted
 }
 
 // AssessmentPart is what one verdict contributes to the Assessment.
@@ -107,6 +118,10 @@ func combineParts(parts []*AssessmentPart) Assessment {
 		return Assessment{}
 	}
 	assessment := Assessment{EditCount: parts[0].EditCount, Envelope: parts[0].Envelope, Unverified: mergeUnverified(parts)}
+	if slices.ContainsFunc(parts, func(part *AssessmentPart) bool { return part.Remedy != nil }) {
+		// A failed change has the narrowest envelope, whatever the headroom.
+		assessment.Unverified = slices.DeleteFunc(assessment.Unverified, func(key UnverifiedKey) bool { return strings.HasPrefix(key.Reason, lackOfHeadroom) })
+	}
 	switch {
 	case len(assessment.Unverified) > 0:
 		assessment.Evidence = EvidenceUnverified

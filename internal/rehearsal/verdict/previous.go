@@ -7,11 +7,6 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
-// LacksOldValue reports whether AddPreviousValues could complete an edit.
-func (a *Assessment) LacksOldValue() bool {
-	return slices.ContainsFunc(a.Edits, func(edit KeyEdit) bool { return edit.Old == "" })
-}
-
 // AddPreviousValues gives the edits without an old value that of change.Previous, which must hold no secret.
 // A verdict cannot have those values, because they are not part of the change's digest.
 func (a *Assessment) AddPreviousValues(change *spec.Change) {

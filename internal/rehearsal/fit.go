@@ -1,0 +1,68 @@
+package rehearsal
+
+import (
+	"context"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/fitting"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+)
+
+// FitAndRehearse is Rehearse for a result of spec.FleetConfig.StartFit. It returns the fitted change with its outcomes.
+// onOutcome gets the outcomes of the submitted change, except for the failures that fitting may replace.
+func (e Executor) FitAndRehearse(
+	ctx context.Context, fleet *Fleet, change *spec.Change, scenarios []spec.Scenario, onOutcome func(Outcome),
+) (*spec.Change, []Outcome, error) {
+	e, closeResources := e.addResources()
+	defer closeResources()
+	reportFinal := func(outcome Outcome) {
+		index := slices.IndexFunc(scenarios, func(source spec.Scenario) bool { return source.Name == outcome.Verdict.Scenario })
+		if onOutcome != nil && (outcome.Verdict.Result == verdict.Pass || !fitting.CanAlterVerdict(change, scenarios[index].Mode)) {
+			onOutcome(outcome)
+		}
+	}
+	fitted, outcomes, err := Fit(fleet, change, scenarios, func(candidate *spec.Change, missing []spec.Scenario) ([]Outcome, error) {
+		defer func() { reportFinal = nil }()
+		return e.Rehearse(ctx, fleet, candidate, missing, reportFinal)
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return fitted, outcomes, nil
+}
+
+// Fit is fitting.Fit that calls rehearse once for each candidate and scenario. It also returns the outcomes of its result, parallel
+// to scenarios. After an error, those that rehearse did not return are zero.
+func Fit(
+	fleet *Fleet, change *spec.Change, scenarios []spec.Scenario, rehearse func(*spec.Change, []spec.Scenario) ([]Outcome, error),
+) (*spec.Change, []Outcome, error) {
+	input, outcomesByDigest := fitting.Input{Fleet: &fleet.Snapshot.Fleet, Change: change}, map[string][]Outcome{}
+	for _, source := range scenarios {
+		input.Modes = append(input.Modes, source.Mode)
+	}
+	input.Evaluate = func(candidate *spec.Change, scenarioIndexes []int) (verdicts []*verdict.Verdict, err error) {
+		digest := candidate.Digest()
+		if outcomesByDigest[digest] == nil {
+			outcomesByDigest[digest] = make([]Outcome, len(scenarios))
+		}
+		var missing []spec.Scenario
+		var destinations []*Outcome
+		for _, index := range scenarioIndexes {
+			outcome := &outcomesByDigest[digest][index]
+			if verdicts = append(verdicts, &outcome.Verdict); outcome.Verdict.Result == "" {
+				missing, destinations = append(missing, scenarios[index]), append(destinations, outcome)
+			}
+		}
+		if len(missing) == 0 {
+			return verdicts, nil
+		}
+		outcomes, err := rehearse(candidate, missing)
+		for index, outcome := range outcomes {
+			*destinations[index] = outcome
+		}
+		return verdicts, err
+	}
+	fitted, err := fitting.Fit(input)
+	return fitted, outcomesByDigest[fitted.Digest()], err
+}

@@ -1,0 +1,224 @@
+// Package fitting narrows the envelope and the stages that a change does not state, until they no longer decide its verdicts.
+// It reads only verdicts, so its result is a pure function of the change, the snapshot and the scenarios.
+// journal/fitting.md compares the alternatives.
+package fitting
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+)
+
+// maxProbeCount bounds the scenarios in which candidates are compared. Only the chosen candidate runs in all of them.
+const maxProbeCount = 3
+
+// Input describes one rehearsal.
+type Input struct {
+	// Fleet needs no telemetry.
+	Fleet *snapshot.Fleet
+	// Change is a result of spec.FleetConfig.StartFit.
+	Change *spec.Change
+	// Modes has the mode of each scenario.
+	Modes []spec.ChangeMode
+	// Evaluate returns the verdicts of a candidate in the scenarios with the given indexes. Fit repeats requests, so it should cache them.
+	Evaluate func(candidate *spec.Change, scenarioIndexes []int) ([]*verdict.Verdict, error)
+}
+
+// CanAlterVerdict reports whether Fit may replace a failure of change in a scenario of the given mode.
+func CanAlterVerdict(change *spec.Change, mode spec.ChangeMode) bool {
+	return change.HasFittedEnvelope() || len(change.Rollout) == 0 && isStaged(mode)
+}
+
+func isStaged(mode spec.ChangeMode) bool { return cmp.Or(mode, spec.ModeDeployed) != spec.ModeDeployed }
+
+// severity orders the results of a scenario.
+type severity int
+
+const (
+	severityNone severity = iota
+	// severityApproval is a pass whose worst subject exceeds its margin.
+	severityApproval
+	severityFailure
+)
+
+func getSeverity(result *verdict.Verdict) severity {
+	switch {
+	case result.Result == verdict.Fail:
+		return severityFailure
+	case getMeanScore(result) > spec.One:
+		return severityApproval
+	}
+	return severityNone
+}
+
+func getMeanScore(result *verdict.Verdict) spec.Ratio {
+	if result.Estimate == nil {
+		return 0
+	}
+	return result.Estimate.Mean
+}
+
+// objection is a verdict that is more severe than the change itself explains.
+type objection struct {
+	scenarioIndex int
+	*verdict.Verdict
+}
+
+type fitter struct {
+	Input
+	*space
+	// tolerated is the highest severity that the narrowest candidate has had.
+	tolerated severity
+	// err is the first error of Evaluate. No candidate has an objection after it, which ends every loop.
+	err error
+	// evaluated is the last argument of Evaluate.
+	evaluated *spec.Change
+}
+
+// Fit returns the change to report and to push, which Evaluate has judged in all scenarios. Its envelope and stages are the widest
+// whose verdicts are no more severe than those of the narrowest. A change that fails with the narrowest gets no assumed effect.
+// With an error of Evaluate, it returns the candidate that had it.
+func Fit(input Input) (*spec.Change, error) {
+	f := &fitter{Input: input, space: newSpace(input.Fleet, input.Change)}
+	allIndexes := make([]int, len(input.Modes))
+	for index := range allIndexes {
+		allIndexes[index] = index
+	}
+	current := f.getWidest()
+	for objections := f.listObjections(current, allIndexes); len(objections) > 0; objections = f.listObjections(current, allIndexes) {
+		probes, smallest := f.selectProbes(objections), current
+		if isStaged(f.Modes[probes[0]]) {
+			smallest.stageStep = len(f.plans) - 1
+		}
+		if own := f.listObjections(f.removeEffect(smallest), probes); len(own) > 0 {
+			if f.tolerated = getSeverity(own[0].Verdict); f.tolerated == severityFailure {
+				current = f.removeEffect(current)
+			}
+			continue
+		}
+		// Smaller stages cost only time, so the envelope is fitted to the smallest.
+		current = f.widenStages(f.narrowEnvelopes(smallest, probes), current.stageStep, probes)
+	}
+	return f.evaluated, f.err
+}
+
+// listObjections returns the most severe first.
+func (f *fitter) listObjections(current candidate, scenarioIndexes []int) (objections []objection) {
+	var verdicts []*verdict.Verdict
+	if f.err == nil {
+		f.evaluated = f.buildChange(current)
+		verdicts, f.err = f.Evaluate(f.evaluated, scenarioIndexes)
+	}
+	if f.err != nil {
+		return nil
+	}
+	for index, result := range verdicts {
+		if getSeverity(result) > f.tolerated {
+			objections = append(objections, objection{scenarioIndexes[index], result})
+		}
+	}
+	slices.SortFunc(objections, func(a, b objection) int {
+		return cmp.Or(cmp.Compare(getSeverity(b.Verdict), getSeverity(a.Verdict)), cmp.Compare(getMeanScore(b.Verdict), getMeanScore(a.Verdict)),
+			cmp.Compare(a.ScenarioDigest, b.ScenarioDigest))
+	})
+	return objections
+}
+
+// selectProbes returns the worst scenarios on which the stages have no effect or, if there are none, the worst of the others.
+func (f *fitter) selectProbes(objections []objection) (probes []int) {
+	hasDeployed := slices.ContainsFunc(objections, func(current objection) bool { return !isStaged(f.Modes[current.scenarioIndex]) })
+	for _, current := range objections {
+		if isStaged(f.Modes[current.scenarioIndex]) != hasDeployed && len(probes) < maxProbeCount {
+			probes = append(probes, current.scenarioIndex)
+		}
+	}
+	return probes
+}
+
+// narrowEnvelopes returns a candidate without an objection in probes. f.removeEffect(start) must be one.
+func (f *fitter) narrowEnvelopes(start candidate, probes []int) candidate {
+	current := start
+	for objections := f.listObjections(current, probes); len(objections) > 0; objections = f.listObjections(current, probes) {
+		current = f.bisectEnvelopes(current, objections, probes)
+	}
+	// Usually only one of the two factors causes the harm.
+	onlyCPU, onlyStartup := current, current
+	onlyCPU.startupSteps, onlyStartup.cpuSteps = start.startupSteps, start.cpuSteps
+	for _, wider := range []candidate{onlyCPU, onlyStartup} {
+		if len(f.listObjections(wider, probes)) == 0 {
+			return wider
+		}
+	}
+	return current
+}
+
+// bisectEnvelopes narrows the envelope of each service that objections implicate. One bisection serves all of them.
+func (f *fitter) bisectEnvelopes(start candidate, objections []objection, probes []int) candidate {
+	// The interval of each service holds its number of further steps.
+	lower, upper := make([]int, len(f.services)), make([]int, len(f.services))
+	for index, isImplicated := range f.findImplicated(start, objections) {
+		if remaining := f.countRemainingSteps(start, index); isImplicated && remaining > 0 {
+			lower[index], upper[index] = 1, remaining
+		}
+	}
+	for !slices.Equal(lower, upper) {
+		middle := make([]int, len(lower))
+		for index := range middle {
+			middle[index] = (lower[index] + upper[index]) / 2
+		}
+		tested := start.addSteps(middle)
+		for index, isImplicated := range f.findImplicated(tested, f.listObjections(tested, probes)) {
+			if isImplicated {
+				lower[index] = min(middle[index]+1, upper[index])
+			} else {
+				upper[index] = middle[index]
+			}
+		}
+	}
+	return start.addSteps(lower)
+}
+
+// maxSeparateCount bounds the services that get envelopes of their own. Among more, they compete for spare hosts and harm each
+// other's callees, and the live stages can measure a common envelope on all of their hosts.
+const maxSeparateCount = 20
+
+// findImplicated returns, parallel to f.services, whose envelope may have caused objections. That of every service may have
+// harmed one that has no envelope, or none left to narrow.
+func (f *fitter) findImplicated(current candidate, objections []objection) []bool {
+	isImplicated := make([]bool, len(f.services))
+	for _, result := range objections {
+		for _, service := range listHarmedServices(result.Verdict) {
+			index, found := slices.BinarySearch(f.services, service)
+			if !found || len(f.services) > maxSeparateCount || f.countRemainingSteps(current, index) == 0 {
+				return slices.Repeat([]bool{true}, len(f.services))
+			}
+			isImplicated[index] = true
+		}
+	}
+	return isImplicated
+}
+
+// listHarmedServices returns at least one name, which may be empty.
+func listHarmedServices(result *verdict.Verdict) (services []string) {
+	for _, violation := range result.Violations {
+		services = append(services, violation.Service)
+	}
+	if len(services) == 0 {
+		return []string{cmp.Or(result.Estimate, &verdict.Estimate{}).Service}
+	}
+	return services
+}
+
+// widenStages returns current, which has no objection in probes, with the first plan from firstStep on that has none either.
+func (f *fitter) widenStages(current candidate, firstStep int, probes []int) candidate {
+	wider := current
+	for wider.stageStep = firstStep; wider.stageStep < current.stageStep; wider.stageStep++ {
+		if len(f.listObjections(wider, probes)) == 0 {
+			return wider
+		}
+	}
+	return current
+}
