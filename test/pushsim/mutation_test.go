@@ -46,7 +46,7 @@ var mutations = []mutation{
 		"\t\t!slices.Equal(write.Changes, planned.Changes) || !slices.Equal(write.Sources, planned.Sources) {", "if write == nil {"),
 	newMutation("write-has-its-largest-budget", "plan/usage.go", "slices.ContainsFunc(write.Sources, exceedsBudget)",
 		"!slices.ContainsFunc(write.Sources, func(source Source) bool { return !exceedsBudget(source) })"),
-	newMutation("rollbacks-deliver-halted-values", "plan/write.go", "|| view.hasHeldValue(change))", "|| true)").requireCase("rollback-of-restoring-fix-writes-halted-value"),
+	newMutation("rollbacks-deliver-halted-values", "plan/write.go", "|| view.hasHeldValue(change)", "|| true").requireCase("rollback-of-restoring-fix-writes-halted-value"),
 	newMutation("permits-ignore-halts", "plan/write.go", "if s.isHalted(source) || ", "if ").addEdit("permit/permit.go", "!halt.isCleared && halt.StopsSource(source)", "false"),
 	newMutation("drift-is-overwritten", "plan/desired.go", "return target.SetLeaves(kept...)", "return target.SetLeaves(kept[:0]...)"),
 	newMutation("paths-are-not-locked", "plan/step.go", "if isAhead && ", "if false && isAhead && "),

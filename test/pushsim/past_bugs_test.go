@@ -76,9 +76,11 @@ var catchUpBugs = map[string]func(*testing.T){
 	"catch-up-through-revert-skips-checks": func(t *testing.T) { prepareFailedCatchUp(t) },
 	"reimage-restarts-failed-catch-up": func(t *testing.T) {
 		f := prepareFailedCatchUp(t)
-		f.findUnhealthyAgent().reimage(parseDocument("mode=old"))
+		failed, since := f.findUnhealthyAgent(), f.now
+		failed.reimage(parseDocument("mode=old"))
 		f.waitUntilIdle()
-		f.requireHolders("mode=new", 2)
+		testsupport.AssertEqual(t, "writes of all hosts and of the failed one", []int{len(f.listWriteTimes(since, "")), len(f.listWriteTimes(since, failed.Name))}, []int{1, 1})
+		f.requireHolders("mode=new", 3)
 	},
 	"aborted-fix-releases-failed-catch-up": func(t *testing.T) {
 		f := prepareFailedCatchUp(t)

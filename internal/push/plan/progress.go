@@ -69,8 +69,9 @@ func (s *State) ListCatchUps() map[string]*CatchUp {
 		return catchUps[rolloutID]
 	}
 	for _, stage := range s.ListStages() {
-		if stage.Rollout == "" && !stage.IsReverse {
-			for _, source := range stage.Writes[0].Sources {
+		for _, source := range stage.Writes[0].Sources {
+			// The reverse source of an ended rollout has its limits.
+			if stage.Rollout == "" && (!stage.IsReverse || source.Budget > 0 && stage.Phase != PhaseBaking) {
 				getCatchUp(source.Rollout).IsStaged = true
 			}
 		}

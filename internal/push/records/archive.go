@@ -69,7 +69,7 @@ func (m *Mirror) summarizeStage(stage *plan.Stage) (rolloutIDs []string, summari
 			}
 			if !slices.Contains(rolloutIDs, source.Rollout) {
 				summary := StageSummary{
-					ID: stage.ID, Owner: stage.Rollout, IsReverse: source.IsReverse, IsCatchUp: stage.Rollout == "" && !source.IsReverse,
+					ID: stage.ID, Owner: stage.Rollout, IsReverse: source.IsReverse, IsCatchUp: stage.Rollout == "" && (!source.IsReverse || source.Budget > 0),
 					Budget: stage.Budget, Bake: stage.Bake, StartedAt: stage.StartedAt,
 				}
 				for _, rehearsed := range stage.Evidence {

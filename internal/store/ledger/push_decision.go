@@ -32,7 +32,7 @@ type Decision struct {
 	ReleasedStages []string `json:"released_stages,omitempty"`
 	// Charge is nil unless the decision starts a stage.
 	Charge *Charge `json:"charge,omitempty"`
-	// OpenedRollouts can be halted from now on. ClosedRollouts no longer can, and their halts are cleared.
+	// OpenedRollouts can be halted from now on. The halts of ClosedRollouts are cleared, and only those that are also opened can get new ones.
 	OpenedRollouts []string `json:"opened_rollouts,omitempty"`
 	ClosedRollouts []string `json:"closed_rollouts,omitempty"`
 	// UnfinishedRollouts keep their snapshots, and have the fleet-wide halts in their history, until they are among EndedRollouts.
@@ -175,15 +175,15 @@ func (v *View) isHaltable(rolloutID string) bool {
 }
 
 func (tx *transaction) updateHalts(decision *Decision) error {
-	for _, id := range decision.OpenedRollouts {
-		tx.putRecord(tableHaltableRollouts, id, id)
-	}
 	for _, id := range decision.ClosedRollouts {
 		if err := checkIdentifiers("rollout ID", id); err != nil {
 			return err
 		}
 		tx.batch.Delete(tableHaltableRollouts, id)
 		tx.clearOwnHalts(id)
+	}
+	for _, id := range decision.OpenedRollouts {
+		tx.putRecord(tableHaltableRollouts, id, id)
 	}
 	for _, reference := range decision.OverriddenHalts {
 		if halt, found := tx.GetHalt(reference.Halt); found && !slices.Contains(halt.RevertedRollouts, reference.Rollout) {
