@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
@@ -24,7 +24,7 @@ func (c *testCluster) startCertifiedAgent(host, service, certifiedServices strin
 func (c *testCluster) waitForExcludedCount(expected int) {
 	c.Helper()
 	c.waitUntil("the status names the excluded hosts", func() bool {
-		return strings.Count(c.runCommand("config", "show", "api"), rollout.ExclusionError) == expected
+		return strings.Count(c.runCommand("config", "show", "api"), legacy.ExclusionError) == expected
 	})
 }
 
@@ -56,7 +56,7 @@ func TestConfigWithASecretNeedsARecordingOrACertificateWithTheService(t *testing
 		}
 	}
 	testsupport.AssertEqual(t, "excluded hosts in stages", listedCount, 0)
-	testsupport.AssertEqual(t, "excluded hosts in rollout show", strings.Count(c.runCommand("rollout", "show", id), rollout.ExclusionError), 3)
+	testsupport.AssertEqual(t, "excluded hosts in rollout show", strings.Count(c.runCommand("rollout", "show", id), legacy.ExclusionError), 3)
 	for _, host := range excluded {
 		testsupport.AssertEqual(t, "reloads of "+host, len(c.readReloads(host)), 0)
 	}
@@ -88,7 +88,7 @@ func TestAgentWithoutCertifiedServicesGetsOnlyTheValuesOfItsOwn(t *testing.T) {
 	c.runCommand("rollout", "wait", c.startRollout(c.rehearseChange("services: [web], set: {threads: 14}", fastPlan).ID))
 	c.waitForValue("threads", "14", "moved", "moved-twice")
 	c.startCertifiedAgent("moved-twice", "other", "")
-	c.waitUntil("the host is excluded", func() bool { return strings.Contains(c.runCommand("status"), rollout.ExclusionError) })
+	c.waitUntil("the host is excluded", func() bool { return strings.Contains(c.runCommand("status"), legacy.ExclusionError) })
 
 	excluded := []string{"web-0000", "web-0001/api", "unlisted/api", "moved", "moved-twice"}
 	for _, host := range excluded {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/push/document"
-	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/rehearsal/report"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"
@@ -58,7 +57,7 @@ func (a *startAttempt) listApprovalReasons(reader *document.Reader) error {
 
 // checkApproval refuses unless the approval covers drift, the services without signals, and every other reason.
 func (a *startAttempt) checkApproval(view *ledger.View, drift map[string]string) error {
-	approval, command := cmp.Or(a.details.Approval, &rollout.Approval{}), "`twin approve "+a.details.Rehearsal+" --reason TEXT`"
+	approval, command := cmp.Or(a.details.Approval, &ledger.Approval{}), "`twin approve "+a.details.Rehearsal+" --reason TEXT`"
 	for _, service := range slices.Sorted(maps.Keys(drift)) {
 		if !slices.Contains(approval.DriftedServices, service) {
 			return api.Errorf(api.CodeGateRefused, "service %s has drift: %s; an operator can keep it with `twin config adopt %[1]s`, or allow a push over it with %[3]s",
@@ -179,7 +178,7 @@ func (l *leaderState) approveRehearsal(r *http.Request) (api.Approval, error) {
 			return api.Approval{}, api.Errorf(api.CodeGateRefused, "this would now also cover the drift of %s: %s", service, a.drift[service])
 		}
 	}
-	approval := rollout.Approval{
+	approval := ledger.Approval{
 		Rehearsal: a.request.Rehearsal, Reason: request.Reason, ApprovedBy: getCaller(r).Name,
 		ExpiresAt: time.Now().Add(approvalLifetime).UTC(), DriftedServices: driftedServices, UnmonitoredServices: a.details.UnmonitoredServices,
 	}

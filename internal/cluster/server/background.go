@@ -8,6 +8,7 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/store/ledger"
+	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 )
 
 // auditSampleSize is the number of most recent rehearsals from which an audit draws.
@@ -15,7 +16,7 @@ const auditSampleSize = 200
 
 // runPrewarmer starts the control runs of the latest recording with the committed config, and again when either changes.
 func (l *leaderState) runPrewarmer() {
-	changed, unsubscribe := l.ledger.Subscribe(ledger.TableSnapshots, ledger.TableCommitted)
+	changed, unsubscribe := l.ledger.Subscribe(ledger.TableSnapshots, legacy.TableCommitted)
 	defer unsubscribe()
 	for prewarmedID := ""; l.term.Err() == nil; {
 		// A submission reports the error, and starts the runs itself.

@@ -172,7 +172,7 @@ func (s *Server) pinCommitted(ctx context.Context) (pinnedConfig, error) {
 	err := s.push.ReadLocal(func(view *ledger.View, mirror *records.Mirror) error {
 		latest, err := findSnapshot(view, "")
 		recording, _ := view.GetSnapshot(latest.ID)
-		if key = (pinnedKey{latest.ID, recording.Sequence, nil, view.MixRevision()}); view.HasPushRecords() {
+		if key = (pinnedKey{latest.ID, recording.Sequence, nil, view.OpenLegacy().MixRevision()}); view.HasPushRecords() {
 			key.state, key.version = mirror.State, mirror.State.GetConfigVersion()
 		}
 		if s.current.pinned.Snapshot != nil {

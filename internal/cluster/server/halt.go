@@ -14,6 +14,7 @@ import (
 	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
+	"github.com/kobaltline/twin/internal/store/ledger/schema"
 )
 
 const (
@@ -29,7 +30,7 @@ func (s *Server) createHalt(r *http.Request) (api.Halt, error) {
 		return api.Halt{}, err
 	}
 	halt := rollout.HaltRecord{ID: request.ID, Rollout: request.Rollout, CreatedBy: getCaller(r).Name}
-	if err := rollout.ValidateHalt(halt.GetHalt()); err != nil {
+	if err := schema.ValidateHalt(halt.GetHalt()); err != nil {
 		return api.Halt{}, api.Errorf(api.CodeInvalidInput, "%v", err)
 	}
 	if request.All == (request.Rollout != "") {

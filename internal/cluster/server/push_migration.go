@@ -41,7 +41,7 @@ func sleepFor(ctx context.Context, duration time.Duration) error {
 func (l *leaderState) attemptMigration(ctx context.Context) error {
 	isMigrated, hasRollouts := false, false
 	err := l.readLedger(ctx, func(view *ledger.View) error {
-		if isMigrated, hasRollouts = view.HasPushRecords(), len(view.ListRollouts(1)) > 0; !view.HasVersion4() {
+		if isMigrated, hasRollouts = view.HasPushRecords(), len(view.OpenLegacy().ListRollouts(1)) > 0; !view.HasVersion4() {
 			return ledger.ErrUpgradePending
 		}
 		return nil

@@ -8,7 +8,6 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"
-	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -63,7 +62,7 @@ func hasAppliedPolicy(r *http.Request, _ *ledger.View, output json.RawMessage) b
 }
 
 func hasApproved(r *http.Request, _ *ledger.View, output json.RawMessage) bool {
-	var approval rollout.Approval
+	var approval ledger.Approval
 	return json.Unmarshal(output, &approval) == nil && approval.Rehearsal == r.PathValue("id")
 }
 

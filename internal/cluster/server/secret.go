@@ -11,7 +11,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/mix"
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/push/revision"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -124,7 +124,7 @@ func (s *Server) sealSecrets(ctx context.Context, fleet *spec.FleetConfig, chang
 	indexes := map[ledger.Secret]int{}
 	mapValues(change, func(key string, value spec.Value) spec.Value {
 		if fleet.RedactValue(key, value) == spec.RedactedValue {
-			secret := ledger.Secret{Key: key, Value: rollout.NewValue(value)}
+			secret := ledger.Secret{Key: key, Value: string(revision.NewValue(value))}
 			indexes[secret], secret.Submitter = len(secrets), caller.Name
 			secrets = append(secrets, secret)
 		}
@@ -138,7 +138,7 @@ func (s *Server) sealSecrets(ctx context.Context, fleet *spec.FleetConfig, chang
 		return nil, err
 	}
 	return mapValues(change, func(key string, value spec.Value) spec.Value {
-		if index, isSecret := indexes[ledger.Secret{Key: key, Value: rollout.NewValue(value)}]; isSecret {
+		if index, isSecret := indexes[ledger.Secret{Key: key, Value: string(revision.NewValue(value))}]; isSecret {
 			return spec.Value(references[index])
 		}
 		return value
@@ -186,12 +186,12 @@ func unsealValue(view *ledger.View, key string, value spec.Value) (spec.Value, e
 	return secret.Decode(), nil
 }
 
-func getSecretValue(view *ledger.View, key string, reference spec.Value) (rollout.Value, error) {
+func getSecretValue(view *ledger.View, key string, reference spec.Value) (revision.Value, error) {
 	secret, found := view.GetSecret(string(reference))
 	if !found || secret.Key != key {
 		return "", api.Errorf(api.CodeGateRefused, "%s is not a reference to a value of %s in this cluster; rehearse the change with the value itself", reference, key)
 	}
-	return secret.Value, nil
+	return revision.Value(secret.Value), nil
 }
 
 // authorizeChunk refuses a chunk with a value that has become secret since it was stored. Its digest rules out

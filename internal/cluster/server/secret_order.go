@@ -6,7 +6,6 @@ import (
 	"maps"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -20,7 +19,7 @@ func (s *Server) sealOrder(ctx context.Context, fleet *spec.FleetConfig, change 
 		return change, nil
 	}
 	encoded, _ := json.Marshal(secret) // Strings always encode.
-	references, err := s.saveSecrets(ctx, []ledger.Secret{{Key: orderSecretKey, Value: rollout.Value(encoded), Submitter: submitter}})
+	references, err := s.saveSecrets(ctx, []ledger.Secret{{Key: orderSecretKey, Value: string(encoded), Submitter: submitter}})
 	if err != nil {
 		return nil, err
 	}

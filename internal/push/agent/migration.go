@@ -5,7 +5,7 @@ import (
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 )
 
 // originalsKey holds, in the store of an older release, the JSON text that each written key had before.
@@ -24,7 +24,7 @@ func migrateState(state *twinv1.HostState, states *store) error {
 	state.Values = map[string]*twinv1.HeldValue{}
 	for _, layer := range state.GetLayers() {
 		for key, text := range layer.GetUpdate().GetSettings() {
-			value := string(rollout.NewValue(spec.Value(text)))
+			value := string(legacy.NewValue(spec.Value(text)))
 			state.Values[key] = &twinv1.HeldValue{Value: value, Written: &value, Original: originals[key]}
 		}
 	}

@@ -6,7 +6,7 @@ import (
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/push/configfile"
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/push/revision"
 )
 
 // ownValuesKey holds the path of the config file if its last read gave a key that the agent did not add, and otherwise noOwnValues.
@@ -17,13 +17,14 @@ const (
 
 // listAddedKeys returns the keys that the config file lacked before the agent's first write of them, or that had only such members.
 func listAddedKeys(state *twinv1.HostState) (keys []string) {
-	isOwn := func(leaf string) bool {
-		return !slices.ContainsFunc(keys, func(added string) bool { return rollout.ContainsKey(added, leaf) })
+	isOwn := func(leaf revision.Leaf) bool {
+		return !slices.ContainsFunc(keys, func(added string) bool { return revision.Path(added).Contains(leaf.Path) })
 	}
 	// Members precede their mapping.
 	for _, key := range slices.Backward(slices.Sorted(maps.Keys(state.GetValues()))) {
 		held := state.GetValues()[key]
-		if held.Written != nil && !slices.ContainsFunc(slices.Collect(maps.Keys(rollout.Value(held.GetOriginal()).ListLeaves(key))), isOwn) {
+		original, err := revision.ParseValues(revision.Path(key), held.GetOriginal())
+		if held.Written != nil && err == nil && !slices.ContainsFunc(original, isOwn) {
 			keys = append(keys, key)
 		}
 	}
@@ -44,7 +45,7 @@ func (t *fileTarget) trackOwnValues(h *host, state *twinv1.HostState) error {
 	if stored == nil { // An older release stored only the reported keys.
 		addedKeys := listAddedKeys(state)
 		for key, held := range state.GetValues() {
-			isRelated := func(added string) bool { return rollout.ContainsKey(added, key) || rollout.ContainsKey(key, added) }
+			isRelated := func(added string) bool { return revision.Path(added).Overlaps(revision.Path(key)) }
 			hadOwnValues = hadOwnValues || held.GetValue() != "" && !slices.ContainsFunc(addedKeys, isRelated)
 		}
 	}

@@ -10,15 +10,15 @@ import (
 
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/revision"
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 )
 
 // migratedIncarnation precedes the plan.Host.Incarnation of every later arrival.
 const migratedIncarnation = 1
 
 type oldHost struct {
-	rollout.HostConfig
-	desiredConfig rollout.DesiredConfig
+	legacy.HostConfig
+	desiredConfig legacy.DesiredConfig
 	// drifted and behind are those of the old rules.
 	drifted, behind revision.Paths
 	// stated holds the keys that have a state, and known those whose held value the ledger can tell.
@@ -41,7 +41,7 @@ func parsePaths(keys []string) (paths revision.Paths) {
 }
 
 // addHost must get the hosts in the order of their names.
-func (s *serviceConverter) addHost(config rollout.HostConfig) {
+func (s *serviceConverter) addHost(config legacy.HostConfig) {
 	host := &oldHost{HostConfig: config, desiredConfig: s.resolver.ResolveAgent(&config), stated: parsePaths(slices.Sorted(maps.Keys(config.Keys)))}
 	if host.IsController {
 		host.Zone = ""
@@ -64,18 +64,18 @@ func (s *serviceConverter) readHostValues(host *oldHost) {
 	for _, key := range slices.Sorted(maps.Keys(host.Keys)) {
 		state, path := host.Keys[key], revision.ParsePath(key)
 		members := host.stated.Select(func(other revision.Path) bool { return other != path && path.Contains(other) })
-		selectPart := func(value rollout.Value) revision.Values {
+		selectPart := func(value legacy.Value) revision.Values {
 			return s.parseValues(key, value).Select(func(leaf revision.Path) bool { return !members.Covers(leaf) })
 		}
 		desiredValue := host.desiredConfig.GetSetting(&host.HostConfig, key).Value
 		originals, desired = append(originals, selectPart(state.Original)...), append(desired, selectPart(desiredValue)...)
-		candidates := append([]rollout.Value{desiredValue, state.DriftValue, state.Original}, s.pushedValues[key]...)
-		index := slices.IndexFunc(candidates, func(value rollout.Value) bool {
+		candidates := append([]legacy.Value{desiredValue, state.DriftValue, state.Original}, s.pushedValues[key]...)
+		index := slices.IndexFunc(candidates, func(value legacy.Value) bool {
 			digest := sha256.Sum256([]byte(selectPart(value).FormatJSON(path)))
 			return state.Held == fmt.Sprintf("#%x", digest[:16])
 		})
 		if literal, isLiteral := strings.CutPrefix(state.Held, "="); isLiteral {
-			held = append(held, selectPart(rollout.Value(literal))...)
+			held = append(held, selectPart(legacy.Value(literal))...)
 		} else if index >= 0 {
 			held = append(held, selectPart(candidates[index])...)
 		} else {
@@ -103,7 +103,7 @@ func (s *serviceConverter) convertHosts() {
 			Observed: old.held, ReportedPaths: old.known.ListRoots(), ReconciledPaths: managed.Select(old.stated.Covers).ListRoots(),
 			Timeline: sortTimeline(old.timeline), IsUnhealthy: old.isUnhealthy,
 		}
-		if old.Error == rollout.ExclusionError {
+		if old.Error == legacy.ExclusionError {
 			host.Trust = plan.TrustNone
 		} else if old.IsServiceUnverified {
 			host.Trust = plan.TrustUnverified

@@ -27,7 +27,7 @@ func checkConversion(t *testing.T, store *storage.Store, description string) {
 			if err != nil || len(overrides) > 0 {
 				t.Fatalf("%s with the defaults %v: overrides %v, error %v", description, defaults, overrides, err)
 			}
-			for old := range view.ScanHostConfigs() {
+			for old := range view.OpenLegacy().ScanHostConfigs() {
 				keys := parsePaths(slices.Collect(maps.Keys(old.Keys)))
 				if !decision.Hosts[old.Name].ReportedPaths.CoversAll(keys) {
 					t.Fatalf("%s: host %s has only the paths %v of %v", description, old.Name, decision.Hosts[old.Name].ReportedPaths, keys)

@@ -9,8 +9,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/revision"
-	"github.com/kobaltline/twin/internal/push/rollout"
-	"github.com/kobaltline/twin/internal/store/ledger"
+	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 )
 
 // This file converts what rehearsals read of a service's past: original values, reference configs, timelines and measurements.
@@ -63,7 +62,7 @@ func (s *serviceConverter) convertOriginals() {
 }
 
 // adoptCorrection keeps the adopted value of a key that no rollout has pushed. If no host holds it, an import has observed it.
-func (s *serviceConverter) adoptCorrection(setting rollout.Setting, isCommitted bool) {
+func (s *serviceConverter) adoptCorrection(setting legacy.Setting, isCommitted bool) {
 	path := revision.ParsePath(setting.Key)
 	if len(s.record.Committed.SelectConfig(revision.Scope{}).ListValues().SelectPaths(revision.Paths{path})) == 0 && isCommitted && setting.Zone == "" {
 		s.record.AdoptedImports = s.record.AdoptedImports.SetLeaves(s.parseValues(setting.Key, setting.Value)...)
@@ -73,7 +72,7 @@ func (s *serviceConverter) adoptCorrection(setting rollout.Setting, isCommitted 
 }
 
 // convertBaseline finds the values that the service's last rollout with an `accept` has made its baseline.
-func (s *serviceConverter) convertBaseline(config rollout.ServiceConfig) {
+func (s *serviceConverter) convertBaseline(config legacy.ServiceConfig) {
 	reference := plan.Reference{IsBaseline: true}
 	for _, setting := range config.Committed {
 		baseline, path := config.GetBaseline(setting), revision.ParsePath(setting.Key)
@@ -93,11 +92,11 @@ func (s *serviceConverter) convertBaseline(config rollout.ServiceConfig) {
 }
 
 // addFix precedes convertTarget. A completed rollout of a modelled key since the baseline is a fix if its verdicts say so, or say nothing.
-func (s *serviceConverter) addFix(old *oldRollout, edit ledger.RolloutEdit) {
-	isLaterModelled := func(setting rollout.Setting) bool {
+func (s *serviceConverter) addFix(old *oldRollout, edit legacy.RolloutEdit) {
+	isLaterModelled := func(setting legacy.Setting) bool {
 		return s.keys.IsModelled(revision.ParsePath(setting.Key)) && setting.CommitRevision > s.acceptedRevision
 	}
-	if old.Outcome != rollout.OutcomeComplete || len(s.record.References) == maxPastCount || !slices.ContainsFunc(edit.Settings, isLaterModelled) ||
+	if old.Outcome != legacy.OutcomeComplete || len(s.record.References) == maxPastCount || !slices.ContainsFunc(edit.Settings, isLaterModelled) ||
 		!old.getFixedSet().Contains(edit.Service) || edit.Service == "" {
 		return
 	}
@@ -108,11 +107,11 @@ func (s *serviceConverter) addFix(old *oldRollout, edit ledger.RolloutEdit) {
 			paths, fix.Stated = paths.Add(path), fix.Stated.ReplaceLeaves(revision.Leaf{Path: path, Value: revision.Value(setting.Baseline.Given)})
 		}
 	}
-	fix.Revision = s.buildRevision(rollout.ServiceConfig{Committed: s.config.Committed}, paths).RetainHosts(func(revision.Scope) bool { return false })
+	fix.Revision = s.buildRevision(legacy.ServiceConfig{Committed: s.config.Committed}, paths).RetainHosts(func(revision.Scope) bool { return false })
 	s.record.References = slices.Insert(s.record.References, 0, fix)
 }
 
-func convertMeasurements(checkpoint *rollout.Checkpoint) map[string]plan.Measurement {
+func convertMeasurements(checkpoint *legacy.Checkpoint) map[string]plan.Measurement {
 	measurements := map[string]plan.Measurement{}
 	for _, service := range slices.AppendSeq(slices.Sorted(maps.Keys(checkpoint.CPUCosts)), slices.Values(slices.Sorted(maps.Keys(checkpoint.StartupTimes)))) {
 		cost, startup := checkpoint.CPUCosts[service], checkpoint.StartupTimes[service]
@@ -129,7 +128,7 @@ type listingTimes struct{ forward, reverse time.Time }
 func (c *converter) readListingTimes(old *oldRollout) map[string]listingTimes {
 	times := map[string]listingTimes{}
 	for _, stage := range old.stages {
-		for _, name := range c.view.ListStageHosts(old.ID, stage.Index) {
+		for _, name := range c.view.OpenLegacy().ListStageHosts(old.ID, stage.Index) {
 			listed := times[name]
 			if stage.IsReverse {
 				listed.reverse = stage.StartedAt
@@ -144,7 +143,7 @@ func (c *converter) readListingTimes(old *oldRollout) map[string]listingTimes {
 
 // addPast adds the measurements and the transitions of a rollout. It must get the newest one first.
 func (s *serviceConverter) addPast(old *oldRollout, target *plan.Target, change valueChange) {
-	if measured := old.Checkpoint.StartupTimes[target.Service]; measured.Mean > 0 && old.Outcome == rollout.OutcomeComplete && len(s.record.StartupTimes) < maxPastCount {
+	if measured := old.Checkpoint.StartupTimes[target.Service]; measured.Mean > 0 && old.Outcome == legacy.OutcomeComplete && len(s.record.StartupTimes) < maxPastCount {
 		s.record.StartupTimes = slices.Insert(s.record.StartupTimes, 0, plan.StartupTime{
 			Rollout: old.ID, EndedAt: old.EndedAt, Zones: old.Zones[target.Service], Mean: measured.Mean, Stated: measured.Stated,
 		})
@@ -158,7 +157,7 @@ func (s *serviceConverter) addPast(old *oldRollout, target *plan.Target, change 
 	}
 	if !old.CompletedAt.IsZero() {
 		s.record.Timeline = append(s.record.Timeline, s.newTransition(old.CompletedAt, change.before, change.after))
-		if index := slices.IndexFunc(old.stages, func(stage rollout.Stage) bool { return stage.IsReverse }); old.IsReversing {
+		if index := slices.IndexFunc(old.stages, func(stage legacy.Stage) bool { return stage.IsReverse }); old.IsReversing {
 			reversedAt := cmp.Or(old.EndedAt, s.decision.WallTime)
 			if index >= 0 {
 				reversedAt = old.stages[index].StartedAt
@@ -198,7 +197,7 @@ func (s *serviceConverter) newTransition(at time.Time, from, to revision.Revisio
 // addCPUCost spreads what a completed or an aborted rollout has measured over the hosts of the service.
 func (s *serviceConverter) addCPUCost(old *oldRollout, target *plan.Target) {
 	factor := old.Checkpoint.CPUCosts[target.Service].Factor
-	if factor == 0 || old.Outcome != rollout.OutcomeComplete && old.Outcome != rollout.OutcomeAborted {
+	if factor == 0 || old.Outcome != legacy.OutcomeComplete && old.Outcome != legacy.OutcomeAborted {
 		return
 	}
 	var holderCount spec.Ratio
@@ -208,7 +207,7 @@ func (s *serviceConverter) addCPUCost(old *oldRollout, target *plan.Target) {
 		}
 	}
 	cost := plan.CPUCost{Rollout: old.ID, Factor: spec.One + (factor-spec.One)*holderCount/spec.Ratio(max(len(s.hosts), 1)), AppliedAt: old.EndedAt}
-	if old.Outcome == rollout.OutcomeAborted {
+	if old.Outcome == legacy.OutcomeAborted {
 		cost.AbortedPaths = target.Paths
 	}
 	s.record.CPUCosts = slices.Insert(s.record.CPUCosts, 0, cost)

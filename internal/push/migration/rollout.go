@@ -10,21 +10,20 @@ import (
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/push/revision"
-	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
-	"github.com/kobaltline/twin/internal/store/ledger"
+	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 )
 
 type oldRollout struct {
-	rollout.Rollout
-	edits []ledger.RolloutEdit
+	legacy.Rollout
+	edits []legacy.RolloutEdit
 	// limits and lastStage belong to its last forward stage, and maxBudget to any.
 	limits               revision.Limits
 	lastStage, maxBudget int
-	stages               []rollout.Stage
+	stages               []legacy.Stage
 	// These functions read the ledger once.
 	getFixedSet            func() *verdict.FixedSet
-	listDiscardedAdoptions func() []ledger.PastAdoption
+	listDiscardedAdoptions func() []legacy.PastAdoption
 	getListingTimes        func() map[string]listingTimes
 }
 
@@ -35,12 +34,12 @@ func (c *converter) getRollout(id string) *oldRollout {
 	}
 	old := &oldRollout{lastStage: -1}
 	c.rollouts[id] = old
-	r, found := c.view.GetRollout(id)
+	r, found := c.view.OpenLegacy().GetRollout(id)
 	if !found {
 		return old
 	}
-	old.Rollout, old.edits, old.stages = r, c.view.ListRolloutEdits(id), c.view.ListStages(id)
-	old.listDiscardedAdoptions = sync.OnceValue(func() []ledger.PastAdoption { return c.view.ListDiscardedAdoptions(&r) })
+	old.Rollout, old.edits, old.stages = r, c.view.OpenLegacy().ListRolloutEdits(id), c.view.OpenLegacy().ListStages(id)
+	old.listDiscardedAdoptions = sync.OnceValue(func() []legacy.PastAdoption { return c.view.OpenLegacy().ListDiscardedAdoptions(&r) })
 	old.getFixedSet = sync.OnceValue(func() *verdict.FixedSet {
 		var fixed verdict.FixedSet
 		for _, saved := range c.view.GetVerdicts(r.ChangeDigest, r.Snapshot) {
@@ -94,7 +93,7 @@ func (c *converter) convertRollout(old *oldRollout) {
 	}
 }
 
-func (s *serviceConverter) listUnknownPaths(old *oldRollout, edit ledger.RolloutEdit) (paths revision.Paths) {
+func (s *serviceConverter) listUnknownPaths(old *oldRollout, edit legacy.RolloutEdit) (paths revision.Paths) {
 	for _, setting := range edit.Settings {
 		isUnknown := func(host *oldHost) bool { return host.Keys[setting.Key].IsOriginalUnknown }
 		if setting.IsOldUnknown || slices.ContainsFunc(s.hosts, isUnknown) || s.mayHaveDiscardedAdoption(old, edit, setting.Key) {
@@ -106,17 +105,17 @@ func (s *serviceConverter) listUnknownPaths(old *oldRollout, edit ledger.Rollout
 
 // mayHaveDiscardedAdoption reports whether a completion before ledger version 3 may have replaced the adopted values of single hosts.
 // That release kept no record of them. A host returns by itself to its value of a key that had never been pushed.
-func (s *serviceConverter) mayHaveDiscardedAdoption(old *oldRollout, edit ledger.RolloutEdit, key string) bool {
+func (s *serviceConverter) mayHaveDiscardedAdoption(old *oldRollout, edit legacy.RolloutEdit, key string) bool {
 	overlapsKey := func(other string) bool { return revision.ParsePath(other).Overlaps(revision.ParsePath(key)) }
-	isPushed := func(setting rollout.Setting) bool { return setting.Corrects == nil && overlapsKey(setting.Key) }
-	isRecovered := slices.ContainsFunc(edit.ReplacedLayers, func(layer rollout.Layer) bool { return layer.Rollout == "" })
-	if old.Outcome != rollout.OutcomeComplete || old.ContextDigest != "" || isRecovered || !slices.ContainsFunc(edit.Replaced, isPushed) {
+	isPushed := func(setting legacy.Setting) bool { return setting.Corrects == nil && overlapsKey(setting.Key) }
+	isRecovered := slices.ContainsFunc(edit.ReplacedLayers, func(layer legacy.Layer) bool { return layer.Rollout == "" })
+	if old.Outcome != legacy.OutcomeComplete || old.ContextDigest != "" || isRecovered || !slices.ContainsFunc(edit.Replaced, isPushed) {
 		return false
 	}
-	return slices.ContainsFunc(old.listDiscardedAdoptions(), func(adoption ledger.PastAdoption) bool {
+	return slices.ContainsFunc(old.listDiscardedAdoptions(), func(adoption legacy.PastAdoption) bool {
 		// A later commit of the key had deleted the adopted values.
-		isSuperseded := func(setting rollout.Setting) bool {
-			return setting.Zone == "" && setting.Sequence > adoption.Sequence && rollout.ContainsKey(setting.Key, key)
+		isSuperseded := func(setting legacy.Setting) bool {
+			return setting.Zone == "" && setting.Sequence > adoption.Sequence && legacy.ContainsKey(setting.Key, key)
 		}
 		return adoption.Service == edit.Service && slices.ContainsFunc(adoption.Keys, overlapsKey) && !slices.ContainsFunc(edit.Replaced, isSuperseded)
 	})
@@ -126,24 +125,24 @@ func (s *serviceConverter) mayHaveDiscardedAdoption(old *oldRollout, edit ledger
 type valueChange struct{ before, after revision.Revision }
 
 // convertTarget also takes an ended rollout out of s.config, as its revert would.
-func (s *serviceConverter) convertTarget(old *oldRollout, edit ledger.RolloutEdit) (target plan.Target, change valueChange) {
-	target, settings := plan.Target{Service: edit.Service}, s.selectEffective(rollout.ServiceConfig{Committed: edit.Settings}).Committed
+func (s *serviceConverter) convertTarget(old *oldRollout, edit legacy.RolloutEdit) (target plan.Target, change valueChange) {
+	target, settings := plan.Target{Service: edit.Service}, s.selectEffective(legacy.ServiceConfig{Committed: edit.Settings}).Committed
 	slices.SortStableFunc(settings, compareSettings)
 	for _, setting := range settings {
 		path := revision.ParsePath(setting.Key)
 		converted := plan.Edit{Path: path, Key: setting.Key, Value: string(setting.Value), Old: string(setting.Old), Zone: setting.Zone, IsSecret: setting.IsSecret}
 		target.Edits, target.Paths = append(target.Edits, converted), target.Paths.Add(path)
 	}
-	source, layer := revision.Source{Rollout: old.ID}, (*rollout.Layer)(nil)
+	source, layer := revision.Source{Rollout: old.ID}, (*legacy.Layer)(nil)
 	switch old.Outcome {
-	case rollout.OutcomeComplete:
+	case legacy.OutcomeComplete:
 		s.config.UncommitSettings(edit.Settings, edit.Replaced)
 		for _, replaced := range edit.ReplacedLayers {
 			s.config.RestoreLayer(replaced)
 		}
 		source.Limits = old.limits
-	case rollout.OutcomeAborted:
-		source.Limits, layer = old.limits, &rollout.Layer{}
+	case legacy.OutcomeAborted:
+		source.Limits, layer = old.limits, &legacy.Layer{}
 		if own := s.config.FindLayer(old.ID); own != nil {
 			*layer = *own
 			own.Hosts, own.Settings = nil, nil
@@ -154,7 +153,7 @@ func (s *serviceConverter) convertTarget(old *oldRollout, edit ledger.RolloutEdi
 	for _, setting := range settings {
 		change.after, target.After = s.applySetting(change.after, scopedSetting{setting, nil}, source), s.applySetting(target.After, scopedSetting{setting, layer}, source)
 	}
-	if old.Outcome == rollout.OutcomeReverted {
+	if old.Outcome == legacy.OutcomeReverted {
 		target.After = revision.Revision{}
 	} else if old.HasEnded() {
 		target.Before = change.before
@@ -176,8 +175,8 @@ func findTarget(targets []plan.Target, service string) *plan.Target {
 
 // listWrites returns those of an old stage, as settled ones.
 func (c *converter) listWrites(old *oldRollout, index int, targets []plan.Target) (writes []plan.Write) {
-	for _, name := range c.view.ListStageHosts(old.ID, index) {
-		record, _ := c.view.GetRolloutHost(old.ID, name)
+	for _, name := range c.view.OpenLegacy().ListStageHosts(old.ID, index) {
+		record, _ := c.view.OpenLegacy().GetRolloutHost(old.ID, name)
 		target := findTarget(targets, record.Service)
 		if target == nil || record.Stage != index {
 			continue
@@ -191,7 +190,7 @@ func (c *converter) listWrites(old *oldRollout, index int, targets []plan.Target
 			host.isUnhealthy = host.isUnhealthy || record.IsUnhealthy
 			writes = append(writes, plan.Write{
 				Scope: host.getScope(), Service: host.Service, Changes: listChanges(host, before, target), Sources: []plan.Source{{Source: source}},
-				WasHealthy: true, IsApplied: record.Status == rollout.HostConfirmed,
+				WasHealthy: true, IsApplied: record.Status == legacy.HostConfirmed,
 			})
 		}
 	}
@@ -199,7 +198,7 @@ func (c *converter) listWrites(old *oldRollout, index int, targets []plan.Target
 }
 
 // newStage returns the converted form of an old stage, which sorts before all new ones and permits no write.
-func (c *converter) newStage(old *oldRollout, stage *rollout.Stage, targets []plan.Target) *plan.Stage {
+func (c *converter) newStage(old *oldRollout, stage *legacy.Stage, targets []plan.Target) *plan.Stage {
 	return &plan.Stage{
 		ID: fmt.Sprintf("%016x-%08x-%s", 0, stage.Index, old.ID), Writes: c.listWrites(old, stage.Index, targets), Bake: stage.Bake.Standard(), Budget: stage.Budget,
 		Phase: plan.PhaseSealed,
@@ -233,7 +232,7 @@ func (c *converter) repeatCatchUpStage(old *oldRollout, targets []plan.Target) {
 
 // keepFailure stops a catch-up in the services of its failed hosts, or in all its services if the ledger names no host.
 func (c *converter) keepFailure(old *oldRollout, targets []plan.Target) {
-	records, sources := c.view.ListRolloutHosts(old.ID), []plan.Source{{Source: revision.Source{Rollout: old.ID, Limits: old.limits}}}
+	records, sources := c.view.OpenLegacy().ListRolloutHosts(old.ID), []plan.Source{{Source: revision.Source{Rollout: old.ID, Limits: old.limits}}}
 	var failures []plan.Write
 	for _, name := range slices.Sorted(maps.Keys(records)) {
 		target := findTarget(targets, records[name].Service)

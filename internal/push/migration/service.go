@@ -7,20 +7,19 @@ import (
 
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/revision"
-	"github.com/kobaltline/twin/internal/push/rollout"
-	"github.com/kobaltline/twin/internal/store/ledger"
+	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 )
 
 type serviceConverter struct {
 	*converter
 	record   *plan.Service
-	resolver *rollout.HostResolver
+	resolver *legacy.HostResolver
 	// config starts as the current one, and loses each ended rollout once that is converted.
-	config rollout.ServiceConfig
+	config legacy.ServiceConfig
 	// hosts is sorted by name.
 	hosts []*oldHost
 	// pushedValues holds the values that rollouts have given to each key.
-	pushedValues   map[string][]rollout.Value
+	pushedValues   map[string][]legacy.Value
 	reversingPaths revision.Paths
 	// originals states the hosts' own values of all managed paths.
 	originals revision.Revision
@@ -31,21 +30,21 @@ type serviceConverter struct {
 
 func (c *converter) getService(name string) *serviceConverter {
 	if c.services[name] == nil {
-		config := c.view.GetServiceConfig(name)
+		config := c.view.OpenLegacy().GetServiceConfig(name)
 		c.services[name] = &serviceConverter{
 			converter: c, record: &plan.Service{Name: name, Number: c.decision.Progress.Number}, config: config,
-			resolver: rollout.NewHostResolver(c.recording, name, config), pushedValues: map[string][]rollout.Value{},
+			resolver: legacy.NewHostResolver(&c.recording.Config, c.recording.Zones, name, config), pushedValues: map[string][]legacy.Value{},
 		}
 	}
 	return c.services[name]
 }
 
-func (s *serviceConverter) selectEffective(config rollout.ServiceConfig) rollout.ServiceConfig {
+func (s *serviceConverter) selectEffective(config legacy.ServiceConfig) legacy.ServiceConfig {
 	return config.SelectEffective(&s.recording.Config, s.recording.Zones, s.record.Name)
 }
 
 // addRolloutPaths must get the newest rollout first.
-func (s *serviceConverter) addRolloutPaths(old *oldRollout, edit ledger.RolloutEdit) {
+func (s *serviceConverter) addRolloutPaths(old *oldRollout, edit legacy.RolloutEdit) {
 	for _, setting := range edit.Settings {
 		path := revision.ParsePath(setting.Key)
 		if s.pushedValues[setting.Key] = append(s.pushedValues[setting.Key], setting.Value); setting.IsSecret {
@@ -109,13 +108,13 @@ func (s *serviceConverter) convertCommitted() {
 
 // scopedSetting is a committed setting, or one of a layer with its hosts.
 type scopedSetting struct {
-	rollout.Setting
-	layer *rollout.Layer
+	legacy.Setting
+	layer *legacy.Layer
 }
 
 // buildRevision returns the values of paths that config gives to the hosts, without the unfinished rollouts. A correction is no setting:
 // it only states what the hosts hold by themselves.
-func (s *serviceConverter) buildRevision(config rollout.ServiceConfig, paths revision.Paths) revision.Revision {
+func (s *serviceConverter) buildRevision(config legacy.ServiceConfig, paths revision.Paths) revision.Revision {
 	effective := s.selectEffective(config)
 	var settings []scopedSetting
 	for _, setting := range effective.Committed {
@@ -139,12 +138,12 @@ func (s *serviceConverter) buildRevision(config rollout.ServiceConfig, paths rev
 }
 
 // compareSettings sorts a setting after those that it overrides.
-func compareSettings(a, b rollout.Setting) int {
+func compareSettings(a, b legacy.Setting) int {
 	return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Zone, b.Zone))
 }
 
 // findSource returns none for an adopted setting, which names the rollout that it has replaced.
-func (s *serviceConverter) findSource(setting rollout.Setting) revision.Source {
+func (s *serviceConverter) findSource(setting legacy.Setting) revision.Source {
 	if old := s.getRollout(setting.Rollout); old.ID != "" && old.Sequence == setting.Sequence {
 		return revision.Source{Rollout: old.ID, Limits: old.limits}
 	}

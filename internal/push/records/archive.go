@@ -12,6 +12,7 @@ import (
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/revision"
 	"github.com/kobaltline/twin/internal/store/ledger"
+	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 )
 
 // This file reads the history of rollouts. What an earlier release recorded stays in the tables of ledger version 3.
@@ -105,7 +106,7 @@ func ReadRollout(view *ledger.View, id string) (*plan.Rollout, error) {
 			return found, err
 		}
 	}
-	old, err := view.FindRollout(id)
+	old, err := view.OpenLegacy().FindRollout(id)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +121,7 @@ func ScanRolloutIDs(view *ledger.View) iter.Seq[string] {
 				return
 			}
 		}
-		for id := range view.ScanRolloutIDs() {
+		for id := range view.OpenLegacy().ScanRolloutIDs() {
 			if !yield(id) {
 				return
 			}
@@ -139,7 +140,7 @@ func formatIndexName(number uint64, rolloutID string) string {
 // ListEdits returns the edits of a rollout, sorted by service.
 func ListEdits(view *ledger.View, rolloutID string) ([]ServiceEdits, error) {
 	edits, err := scanValues[ServiceEdits](view, kindEdits, rolloutID+"\x00")
-	for _, old := range view.ListRolloutEdits(rolloutID) {
+	for _, old := range view.OpenLegacy().ListRolloutEdits(rolloutID) {
 		edits = append(edits, convertEdits(old))
 	}
 	return edits, err
@@ -147,14 +148,14 @@ func ListEdits(view *ledger.View, rolloutID string) ([]ServiceEdits, error) {
 
 // FindEdits returns the edits of a rollout in one service, or nil.
 func FindEdits(view *ledger.View, rolloutID, service string) (*ServiceEdits, error) {
-	if settings := view.ListRolloutSettings(rolloutID, service); len(settings) > 0 {
-		return new(convertEdits(ledger.RolloutEdit{Service: service, Settings: settings})), nil
+	if settings := view.OpenLegacy().ListRolloutSettings(rolloutID, service); len(settings) > 0 {
+		return new(convertEdits(legacy.RolloutEdit{Service: service, Settings: settings})), nil
 	}
 	edits, _, err := readRecord[ServiceEdits](view, kindEdits, rolloutID+"\x00"+service)
 	return edits, err
 }
 
-func convertEdits(old ledger.RolloutEdit) ServiceEdits {
+func convertEdits(old legacy.RolloutEdit) ServiceEdits {
 	converted := ServiceEdits{Service: old.Service}
 	for _, setting := range old.Settings {
 		converted.Edits = append(converted.Edits, Edit{
@@ -167,7 +168,7 @@ func convertEdits(old ledger.RolloutEdit) ServiceEdits {
 
 // ListStageSummaries returns the stages of a rollout in the order of their start.
 func ListStageSummaries(view *ledger.View, rolloutID string) (summaries []StageSummary, err error) {
-	for _, old := range view.ListStages(rolloutID) {
+	for _, old := range view.OpenLegacy().ListStages(rolloutID) {
 		summaries = append(summaries, StageSummary{
 			IsReverse: old.IsReverse, IsCatchUp: old.IsCatchUp, Budget: old.Budget, Bake: old.Bake.Standard(), HostCount: old.HostCount,
 			ConfirmedCount: old.ConfirmedCount, StartedAt: old.StartedAt, ClosedAt: old.ReleasedAt, Snapshots: []string{old.Snapshot},
@@ -199,7 +200,7 @@ func ReadStage(view *ledger.View, summary *StageSummary) (*plan.Stage, error) {
 func ListStageHosts(view *ledger.View, rolloutID string, index int, summary *StageSummary) (hosts []string, err error) {
 	stage, err := ReadStage(view, summary)
 	if stage == nil {
-		return view.ListStageHosts(rolloutID, index), err
+		return view.OpenLegacy().ListStageHosts(rolloutID, index), err
 	}
 	for _, write := range stage.Writes {
 		if write.HasRollout(rolloutID) {
@@ -217,7 +218,7 @@ func ListClosedStages(view *ledger.View, rolloutID string) ([]*plan.Stage, error
 
 // FindStageIndex returns the index of a stage in the result of ListStageSummaries.
 func FindStageIndex(view *ledger.View, rolloutID, stageID string) int {
-	index := len(view.ListStages(rolloutID))
+	index := len(view.OpenLegacy().ListStages(rolloutID))
 	for record := range view.ScanPushRecords(kindStageSummary, rolloutID+"\x00") {
 		if record.Name >= rolloutID+"\x00"+stageID {
 			break

@@ -5,7 +5,8 @@ import (
 
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/push/plan"
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger"
+	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 )
 
 // Details is the content of plan.Request.Details: what the admission of a rollout has fixed, and no rule of package plan reads.
@@ -19,8 +20,8 @@ type Details struct {
 	// TargetHostCount counts the target hosts of that snapshot.
 	TargetHostCount int `json:"target_host_count"`
 	// Approval is the one under ApprovalKey, which the start consumes.
-	Approval    *rollout.Approval `json:"approval,omitempty"`
-	ApprovalKey string            `json:"approval_key,omitempty"`
+	Approval    *ledger.Approval `json:"approval,omitempty"`
+	ApprovalKey string           `json:"approval_key,omitempty"`
 	// IsVerified is true if the change has no `accept` and no unverified key. Approval then covers no harm.
 	IsVerified bool `json:"verified,omitempty"`
 	// IsUnmodelled is true if the change has only opaque and inert keys.
@@ -48,7 +49,7 @@ func DecodeDetails(r *plan.Rollout) (details Details) {
 }
 
 // ConvertDetails returns the plan.Request.Details of a rollout of ledger version 3.
-func ConvertDetails(old *rollout.Rollout) json.RawMessage {
+func ConvertDetails(old *legacy.Rollout) json.RawMessage {
 	return Details{
 		Rehearsal: old.Rehearsal, ChangeDigest: old.ChangeDigest, ChangeName: old.ChangeName, Snapshot: old.Snapshot, TargetHostCount: old.TargetHostCount,
 		Approval: old.Approval, IsVerified: old.IsVerified, IsUnmodelled: old.IsUnmodelled, UnmonitoredServices: old.UnmonitoredServices, Pusher: old.Pusher,
@@ -56,7 +57,7 @@ func ConvertDetails(old *rollout.Rollout) json.RawMessage {
 }
 
 // ConvertRollout returns what a rollout of ledger version 3 shows, without its plan's progress, limits and layout.
-func ConvertRollout(old *rollout.Rollout) *plan.Rollout {
+func ConvertRollout(old *legacy.Rollout) *plan.Rollout {
 	converted := &plan.Rollout{
 		Request: plan.Request{ID: old.ID, Actor: old.StartedBy, Plan: old.Stages, AcceptedServices: old.AcceptedServices, Details: ConvertDetails(old)},
 		Status:  plan.Status(old.Outcome), Reason: old.Reason, Snapshot: old.Snapshot, StartedAt: old.StartedAt, EndedAt: old.EndedAt,

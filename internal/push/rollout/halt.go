@@ -1,31 +1,15 @@
 package rollout
 
 import (
-	"fmt"
-	"regexp"
 	"slices"
-	"strings"
-	"unicode"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/store/ledger/schema"
 )
 
 // clearedHistoryLength bounds the cleared IDs that a HaltSet remembers. Forgetting one is
 // safe: a delayed copy of that halt is held until the next reply clears it again.
 const clearedHistoryLength = 16
-
-var idPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
-
-// ValidateHalt checks the syntax of a halt's ID and of its rollout ID, if it has one.
-func ValidateHalt(halt *twinv1.Halt) error {
-	if !idPattern.MatchString(halt.GetId()) || halt.GetRollout() != "" && !idPattern.MatchString(halt.GetRollout()) {
-		return fmt.Errorf("halt ID %.80q and rollout ID %.80q must have 1 to 64 letters, digits, '-' or '_'", halt.GetId(), halt.GetRollout())
-	}
-	if strings.ContainsFunc(halt.GetCreatedBy(), unicode.IsControl) {
-		return fmt.Errorf("the author %.80q of halt %s has a control character", halt.GetCreatedBy(), halt.GetId())
-	}
-	return nil
-}
 
 // CoversRollout reports whether halt is fleet-wide or names the rollout.
 func CoversRollout(halt *twinv1.Halt, rolloutID string) bool {
@@ -74,14 +58,14 @@ func (s *HaltSet) ApplyNotice(notice *twinv1.HaltNotice) bool {
 	if !notice.GetCleared() {
 		if index < 0 {
 			s.held = append(slices.Clip(s.held), notice.GetHalt())
-			if IsRestoreHalt(notice.GetHalt()) {
+			if schema.IsRestoreHalt(notice.GetHalt()) {
 				s.ResetCleared()
 			}
 		}
 		return index < 0
 	}
 	// Each restore of one backup starts its halts under the same IDs, so such a halt can come into force again.
-	if !IsRestoreHalt(notice.GetHalt()) {
+	if !schema.IsRestoreHalt(notice.GetHalt()) {
 		s.cleared = append(s.cleared[max(0, len(s.cleared)+1-clearedHistoryLength):], id)
 	}
 	if index >= 0 {
@@ -110,3 +94,6 @@ func (s *HaltSet) BlocksPermit(permit *twinv1.Permit) bool {
 	}
 	return false
 }
+
+// HaltRecord is the ledger's record of one halt.
+type HaltRecord = schema.HaltRecord

@@ -1,3 +1,5 @@
+// Package rollout holds what servers, relays and agents share of the live push, as step functions without I/O, clocks or goroutines:
+// the set of halts, a host's state machine, and the membership of the fleet. Package plan has the rules.
 package rollout
 
 import (
@@ -14,6 +16,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/store/ledger/schema"
 )
 
 // PermitLifetime is how long after sending its request a host may start to apply a permit.
@@ -175,7 +178,7 @@ func (h *Host) ReceiveNotice(notice *twinv1.HaltNotice) bool {
 	h.isDirty = h.isDirty || isChanged
 	h.needsRequest = h.needsRequest || isChanged && notice.GetCleared() && (h.isBehind || h.state.GetActivating() || h.isReloadDue)
 	// A restored ledger must learn what the host holds before anyone resumes.
-	h.needsRequest = h.needsRequest || isChanged && IsRestoreHalt(notice.GetHalt())
+	h.needsRequest = h.needsRequest || isChanged && schema.IsRestoreHalt(notice.GetHalt())
 	return isChanged && !notice.GetCleared()
 }
 
@@ -440,4 +443,14 @@ func (h *Host) SetHealth(generation uint64, isHealthy bool) {
 	if !h.isApplying && generation == h.state.GetGeneration() && isUnhealthy != h.state.GetUnhealthy() {
 		h.state.Unhealthy, h.isDirty, h.needsRequest = isUnhealthy, true, true
 	}
+}
+
+// markSecretValues stores which keys reply names as secret. A key loses that mark only with a permit for another value.
+func (h *Host) markSecretValues(reply *twinv1.PermitReply) {
+	for _, key := range reply.GetSecretKeys() {
+		if held := h.state.GetValues()[key]; held != nil && !held.GetSecret() {
+			held.Secret, h.isDirty = true, true
+		}
+	}
+	h.secretKeys = reply.GetSecretKeys()
 }

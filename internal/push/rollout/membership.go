@@ -89,3 +89,6 @@ func (m *Membership) FindMember(name string) (Member, bool) {
 
 // IsSharedMachine reports whether a member has the name MACHINE/NAME.
 func (m *Membership) IsSharedMachine(machine string) bool { return m.sharedMachines[machine] }
+
+// IsMemberOf reports whether the host with the given name is a member of service.
+func (m *Membership) IsMemberOf(name, service string) bool { return m.byName[name].Service == service }

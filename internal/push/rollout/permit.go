@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/store/ledger/schema"
 )
 
 // maxHeldBytes bounds the keys and values in one request, and so a host's record in the ledger.
@@ -12,7 +13,7 @@ const maxHeldBytes = 1 << 20
 // ValidateRequest checks the identifiers and the size of a request that comes from an agent.
 func ValidateRequest(request *twinv1.PermitRequest) error {
 	for _, halt := range request.GetHalts() {
-		if err := ValidateHalt(halt); err != nil {
+		if err := schema.ValidateHalt(halt); err != nil {
 			return err
 		}
 	}

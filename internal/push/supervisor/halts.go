@@ -11,6 +11,7 @@ import (
 	"github.com/kobaltline/twin/internal/base/wakeup"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
+	"github.com/kobaltline/twin/internal/store/ledger/schema"
 )
 
 const haltRetryInterval = 250 * time.Millisecond
@@ -34,10 +35,10 @@ func (h *Hub) holdReportedHalts(halts []*twinv1.Halt) {
 		isCommitted := false
 		err := h.ledger.ReadLocal(func(view *ledger.View) error {
 			_, isCommitted = view.GetHalt(halt.GetId())
-			return rollout.ValidateHalt(halt)
+			return schema.ValidateHalt(halt)
 		})
 		if err == nil && !isCommitted {
-			h.HoldHalt(rollout.NewRecoveredHalt(halt))
+			h.HoldHalt(schema.NewRecoveredHalt(halt))
 		}
 	}
 }

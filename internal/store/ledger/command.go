@@ -8,58 +8,20 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/kobaltline/twin/internal/store/ledger/replication"
+	"github.com/kobaltline/twin/internal/store/ledger/schema"
 	"github.com/kobaltline/twin/internal/store/ledger/storage"
 )
 
 const (
 	// retainedRequestCount is the number of most recent request IDs whose outcomes are kept.
 	retainedRequestCount = 1_000_000
-	maxIdentifierBytes   = 256
-	// keySeparator joins the parts of a key. Identifiers cannot contain it.
-	keySeparator = "\x00"
-)
-
-// RefusalError is a command's deterministic refusal; the command changed nothing.
-// errors.Is compares two refusals by Code.
-type RefusalError struct {
-	Code    string `json:"code"`
-	Message string `json:"message"`
-}
-
-// Refusal classes, for errors.Is.
-var (
-	ErrInvalid  = &RefusalError{Code: "invalid", Message: "invalid command"}
-	ErrNotFound = &RefusalError{Code: "not_found", Message: "record not found"}
-	ErrConflict = &RefusalError{Code: "conflict", Message: "command conflicts with the ledger state"}
+	keySeparator         = schema.KeySeparator
 )
 
 var errUndecodableInput = errors.New("this release cannot decode the input: upgrade this server")
-
-func (e *RefusalError) Error() string { return e.Message }
-
-// Is reports whether target is a refusal with the same Code.
-func (e *RefusalError) Is(target error) bool {
-	refusal, ok := target.(*RefusalError)
-	return ok && refusal.Code == e.Code
-}
-
-func newRefusal(class *RefusalError, format string, arguments ...any) error {
-	return &RefusalError{Code: class.Code, Message: fmt.Sprintf(format, arguments...)}
-}
-
-// checkIdentifiers refuses values that cannot be part of a key.
-func checkIdentifiers(description string, values ...string) error {
-	for _, value := range values {
-		if value == "" || len(value) > maxIdentifierBytes || strings.Contains(value, keySeparator) {
-			return newRefusal(ErrInvalid, "%s %.80q must have 1 to %d bytes and no NUL", description, value, maxIdentifierBytes)
-		}
-	}
-	return nil
-}
 
 // logEntry is the encoding of a command in the replicated log.
 type logEntry struct {
@@ -110,12 +72,16 @@ func newHandler[Input, Output any](apply func(*transaction, Input) (Output, erro
 	}
 }
 
-// decodeInput rejects unknown fields, because a replica that dropped one would diverge.
 func decodeInput[Input any](encoded []byte) (input Input, err error) {
+	err = decodeStrictly(encoded, &input)
+	return input, err
+}
+
+// decodeStrictly rejects unknown fields, because a replica that dropped one would diverge.
+func decodeStrictly(encoded []byte, input any) error {
 	decoder := json.NewDecoder(bytes.NewReader(encoded))
 	decoder.DisallowUnknownFields()
-	err = decoder.Decode(&input)
-	return input, err
+	return decoder.Decode(input)
 }
 
 // execute commits the command and returns its output. Commands of one kind with the same requestID
@@ -199,10 +165,7 @@ func applyEntry(batch *storage.Batch, data []byte) ([]byte, error) {
 	if err := json.Unmarshal(data, &entry); err != nil {
 		return nil, fmt.Errorf("decode command: %w", err)
 	}
-	handler := commandHandlers[entry.Kind]
-	if entry.Version == version1 && version1Handlers[entry.Kind] != nil {
-		handler = version1Handlers[entry.Kind]
-	}
+	handler := findHandler(&entry)
 	if handler == nil || entry.Version < version1 || entry.Version > supportedVersion {
 		return nil, fmt.Errorf("command %q with version %d is not supported: upgrade this server", entry.Kind, entry.Version)
 	}

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger/replication"
+	"github.com/kobaltline/twin/internal/store/ledger/schema"
 	"github.com/kobaltline/twin/internal/store/ledger/storage"
 )
 
@@ -60,7 +60,7 @@ func Restore(dataDirectory string, input io.Reader, operatorSecrets ...string) e
 		}
 		tx.renewHaltIDs(clusterID)
 		tx.putRecord(tableCounters, pendingRestoreCounter, 1)
-		_, err := applyHalt(tx, rollout.HaltRecord{ID: fmt.Sprintf("%s%x", rollout.RestoreHaltPrefix, clusterID[:8]), CreatedBy: restoreActor})
+		_, err := applyHalt(tx, HaltRecord{ID: fmt.Sprintf("%s%x", schema.RestoreHaltPrefix, clusterID[:8]), CreatedBy: restoreActor})
 		return err
 	})
 }
@@ -93,7 +93,7 @@ func (tx *transaction) addRestoredOperator(secret string) error {
 func (tx *transaction) renewHaltIDs(clusterID storage.ClusterID) {
 	for index, halt := range tx.ListHalts() {
 		renewed := halt
-		renewed.ID, halt.IsCleared = fmt.Sprintf("%s%x-%d", rollout.RestoreHaltPrefix, clusterID[:8], index), true
+		renewed.ID, halt.IsCleared = fmt.Sprintf("%s%x-%d", schema.RestoreHaltPrefix, clusterID[:8], index), true
 		tx.putHalt(renewed)
 		tx.putHalt(halt)
 	}

@@ -2,9 +2,8 @@ package ledger
 
 import (
 	"context"
-	"slices"
 
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger/schema"
 )
 
 var (
@@ -15,22 +14,22 @@ var (
 // SaveHalt records a halt and returns its current record. It is idempotent by halt.ID, also
 // after a resume. The halt of a rollout that can issue no permit is recorded as cleared, so
 // that those who hold it can drop it.
-func (l *Ledger) SaveHalt(ctx context.Context, halt rollout.HaltRecord) (rollout.HaltRecord, error) {
+func (l *Ledger) SaveHalt(ctx context.Context, halt HaltRecord) (HaltRecord, error) {
 	return haltCommand.executeIdempotent(ctx, l, halt)
 }
 
-func applyHalt(tx *transaction, input rollout.HaltRecord) (rollout.HaltRecord, error) {
+func applyHalt(tx *transaction, input HaltRecord) (HaltRecord, error) {
 	return tx.recordHalt(input, "")
 }
 
-func (tx *transaction) recordHalt(input rollout.HaltRecord, cause string) (rollout.HaltRecord, error) {
-	if err := rollout.ValidateHalt(input.GetHalt()); err != nil {
+func (tx *transaction) recordHalt(input HaltRecord, cause string) (HaltRecord, error) {
+	if err := schema.ValidateHalt(input.GetHalt()); err != nil {
 		return input, newRefusal(ErrInvalid, "%v", err)
 	}
 	if saved, found := tx.GetHalt(input.ID); found {
 		return saved, nil
 	}
-	halt := rollout.HaltRecord{ID: input.ID, Rollout: input.Rollout, CreatedBy: input.CreatedBy, CreatedAt: tx.now}
+	halt := HaltRecord{ID: input.ID, Rollout: input.Rollout, CreatedBy: input.CreatedBy, CreatedAt: tx.now}
 	halt.IsCleared = halt.Rollout != "" && !tx.isHaltable(halt.Rollout)
 	tx.putHalt(halt)
 	if !halt.IsCleared {
@@ -65,22 +64,10 @@ func applyResume(tx *transaction, intervention Intervention) (none struct{}, err
 	if intervention.Rollout == "" || clearedCount > 0 || tx.HasPushRecords() {
 		return none, nil
 	}
-	r, err := tx.FindRollout(intervention.Rollout)
-	if err != nil {
-		return none, err
-	}
-	if r.HasEnded() && r.Outcome != rollout.OutcomeComplete {
-		return none, newRefusal(ErrConflict, "rollout %s is %s and cannot be resumed", r.ID, r.Outcome)
-	}
-	if tx.HasVersion3() && r.HasFailedCatchUp() {
-		r.ResumedStageCount, r.WaitingFor = r.CountStages(), ""
-		tx.putRollout(r)
-		tx.recordEvent(Event{Kind: EventResumed, Actor: intervention.Operator, Rollout: r.ID, Detail: "the failed catch-up continues"})
-	}
-	return none, tx.checkNotHalted(r)
+	return none, tx.openLegacy().ResumeCatchUp(intervention.Rollout, intervention.Operator)
 }
 
-func (tx *transaction) putHalt(halt rollout.HaltRecord) {
+func (tx *transaction) putHalt(halt HaltRecord) {
 	tx.putRecord(TableHalts, halt.ID, halt)
 	if halt.IsCleared {
 		tx.batch.Delete(tableActiveHaltIndex, halt.ID)
@@ -100,12 +87,12 @@ func (tx *transaction) clearOwnHalts(rolloutID string) {
 }
 
 // GetHalt returns the halt with the given ID.
-func (v *View) GetHalt(id string) (rollout.HaltRecord, bool) {
-	return getRecord[rollout.HaltRecord](v, TableHalts, id)
+func (v *View) GetHalt(id string) (HaltRecord, bool) {
+	return getRecord[HaltRecord](v, TableHalts, id)
 }
 
 // ListHalts returns the halts that are not cleared, ordered by ID.
-func (v *View) ListHalts() (halts []rollout.HaltRecord) {
+func (v *View) ListHalts() (halts []HaltRecord) {
 	for id := range scanRecords[string](v, tableActiveHaltIndex, "") {
 		halt, _ := v.GetHalt(id)
 		halts = append(halts, halt)
@@ -113,18 +100,17 @@ func (v *View) ListHalts() (halts []rollout.HaltRecord) {
 	return halts
 }
 
-// ListStoppingHalts returns the halts that stop r in its current direction.
-func (v *View) ListStoppingHalts(r *rollout.Rollout) []rollout.HaltRecord {
-	return slices.DeleteFunc(v.ListHalts(), func(halt rollout.HaltRecord) bool { return !halt.StopsRollout(r) })
-}
+// Tables of the halts.
+const (
+	TableHalts           Table = schema.TableHalts
+	tableActiveHaltIndex Table = 'A'
+)
 
-func (v *View) checkNotHalted(r *rollout.Rollout) error {
-	switch halts := v.ListStoppingHalts(r); {
-	case len(halts) == 0:
-		return nil
-	case halts[0].Rollout == "":
-		return newRefusal(ErrGateRefused, "fleet-wide halt %s is in force until `twin rollout resume --all`", halts[0].ID)
-	default:
-		return newRefusal(ErrGateRefused, "halt %s is in force until `twin rollout resume %s`", halts[0].ID, r.ID)
-	}
+// Intervention is an operator's command for one rollout.
+type Intervention struct {
+	// Rollout is empty in a resume of fleet-wide halts.
+	Rollout  string `json:"rollout"`
+	Operator string `json:"operator"`
+	// Halts names the halts that a resume clears, or that a revert overrides.
+	Halts []string `json:"halts,omitempty"`
 }

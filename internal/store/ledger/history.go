@@ -2,58 +2,18 @@ package ledger
 
 import (
 	"iter"
-	"time"
 
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger/legacy"
+	"github.com/kobaltline/twin/internal/store/ledger/schema"
 )
 
 // Tables of the history. Both sort newer events first, the index within each rollout.
 const (
-	TableHistory      Table = 'I'
-	tableHistoryIndex Table = 'G'
+	TableHistory      Table = schema.TableHistory
+	tableHistoryIndex Table = schema.TableHistoryIndex
 )
 
 const eventCounter = "events"
-
-// EventKind is the type of an Event. The values are part of the API.
-type EventKind string
-
-// Event kinds.
-const (
-	EventApproved  EventKind = "approved"
-	EventStarted   EventKind = "started"
-	EventHalted    EventKind = "halted"
-	EventResumed   EventKind = "resumed"
-	EventReversed  EventKind = "reverted"
-	EventAborted   EventKind = "aborted"
-	EventCompleted EventKind = "completed"
-	// EventRevertFinished follows EventReversed once the last reverse stage has ended.
-	EventRevertFinished EventKind = "revert_finished"
-	EventPolicyChanged  EventKind = "policy_changed"
-	EventAdopted        EventKind = "adopted"
-	// EventReleased ends the management of a key.
-	EventReleased EventKind = "released"
-	// EventControllersReplaced is a recording whose executables differ from the previous one's.
-	EventControllersReplaced EventKind = "controllers_replaced"
-)
-
-var endEventKinds = map[rollout.Outcome]EventKind{
-	rollout.OutcomeComplete: EventCompleted, rollout.OutcomeReverted: EventRevertFinished, rollout.OutcomeAborted: EventAborted,
-}
-
-// Event is one entry of the history.
-type Event struct {
-	// Sequence counts from 1.
-	Sequence uint64    `json:"sequence"`
-	Time     time.Time `json:"time"`
-	Kind     EventKind `json:"kind"`
-	// Actor is empty if twin acted by itself.
-	Actor     string `json:"actor,omitempty"`
-	Rollout   string `json:"rollout,omitempty"`
-	Rehearsal string `json:"rehearsal,omitempty"`
-	Halt      string `json:"halt,omitempty"`
-	Detail    string `json:"detail,omitempty"`
-}
 
 // recordEvent does nothing before the upgrade to version2, because older replicas keep no history.
 func (tx *transaction) recordEvent(event Event) {
@@ -69,7 +29,7 @@ func (tx *transaction) recordEvent(event Event) {
 	if event.Rollout != "" {
 		tx.putRecord(tableHistoryIndex, event.Rollout+keySeparator+key, event)
 	} else if event.Kind == EventHalted || event.Kind == EventResumed {
-		table := tableOpenRolloutIndex
+		table := legacy.TableOpenRolloutIndex
 		if tx.HasPushRecords() {
 			table = tableUnfinishedRollouts
 		}

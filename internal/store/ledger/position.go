@@ -9,7 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger/schema"
 	"github.com/kobaltline/twin/internal/store/ledger/storage"
 )
 
@@ -18,7 +18,7 @@ const (
 	tableEpochs     Table = '@'
 	currentEpochKey       = "current"
 	// lossHaltPrefix makes agents report their values at once, as after a restore.
-	lossHaltPrefix = rollout.RestoreHaltPrefix + "old-disks-"
+	lossHaltPrefix = schema.RestoreHaltPrefix + "old-disks-"
 	lossHaltAuthor = "the loss of committed ledger commands"
 )
 
@@ -64,7 +64,7 @@ func (l *Ledger) GetPosition() (position *twinv1.LedgerPosition) {
 
 // FindLoss returns the halt to raise if view lacks one of the positions that witness has seen, and has no such halt yet.
 // view must come from a linearizable read that began after the positions arrived. Those of other cluster IDs do not count.
-func (l *Ledger) FindLoss(view *View, witness string, positions []*twinv1.LedgerPosition) (halt rollout.HaltRecord, found bool) {
+func (l *Ledger) FindLoss(view *View, witness string, positions []*twinv1.LedgerPosition) (halt HaltRecord, found bool) {
 	for _, position := range positions {
 		if clusterID := l.GetStatus().ClusterID; !bytes.Equal(position.GetClusterId(), clusterID[:]) || view.hasPosition(position) {
 			continue
@@ -86,7 +86,7 @@ func (v *View) hasPosition(position *twinv1.LedgerPosition) bool {
 }
 
 // ListLosses returns the halts of FindLoss that no resume has cleared.
-func (v *View) ListLosses() (halts []rollout.HaltRecord) {
+func (v *View) ListLosses() (halts []HaltRecord) {
 	for _, halt := range v.ListHalts() {
 		if strings.HasPrefix(halt.ID, lossHaltPrefix) && strings.HasPrefix(halt.CreatedBy, lossHaltAuthor) {
 			halts = append(halts, halt)

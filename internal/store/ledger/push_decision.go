@@ -152,7 +152,7 @@ func (v *View) checkEvidence(decision *Decision) error {
 	if evidence == nil || len(evidence.Rehearsed) == 0 {
 		return newRefusal(ErrNeedsVerdicts, "the decision names no rehearsal")
 	}
-	_, required, err := v.decodePolicy(evidence.BuiltIn)
+	required, err := v.listRequiredScenarios(evidence.BuiltIn)
 	if evidence.NeedsRollback {
 		required = append(required, evidence.BuiltIn.Rollback)
 	}
@@ -167,8 +167,7 @@ func (v *View) checkEvidence(decision *Decision) error {
 
 func (v *View) isHaltable(rolloutID string) bool {
 	if !v.HasPushRecords() {
-		r, found := v.GetRollout(rolloutID)
-		return found && (!r.HasEnded() || r.Outcome == "complete" || v.HasVersion3() && r.IsCatchingUp)
+		return v.OpenLegacy().IsHaltable(rolloutID)
 	}
 	_, found := v.reader.Get(tableHaltableRollouts, rolloutID)
 	return found

@@ -54,19 +54,14 @@ func (v *View) ScanUnfinishedRollouts() iter.Seq[UnfinishedRollout] {
 		return scanRecords[UnfinishedRollout](v, tableUnfinishedRollouts, "")
 	}
 	return func(yield func(UnfinishedRollout) bool) {
-		for _, r := range v.ListOpenRollouts() {
+		for _, r := range v.OpenLegacy().ListOpenRollouts() {
 			used := []string{r.Snapshot}
 			if v.HasVersion3() {
-				used = v.ListRolloutSnapshots(&r)
+				used = v.OpenLegacy().ListRolloutSnapshots(&r)
 			}
 			if !r.HasEnded() && !yield(UnfinishedRollout{r.ID, used}) {
 				return
 			}
 		}
 	}
-}
-
-// ScanRolloutIDs yields the IDs of the rollouts that began before version4's first decision, newest first.
-func (v *View) ScanRolloutIDs() iter.Seq[string] {
-	return scanRecords[string](v, tableRolloutIndex, "")
 }

@@ -3,10 +3,7 @@ package ledger
 import (
 	"context"
 	"slices"
-	"strings"
 	"time"
-
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // Quarantine marks a controller executable as nondeterministic: no verdict on a snapshot that pins
@@ -58,18 +55,4 @@ func (v *View) CheckUpgradedControllers(digests []string) error {
 		return newRefusal(ErrGateRefused, "controller %.12s of the change is quarantined: %s", quarantine.Controller, quarantine.Reason)
 	}
 	return nil
-}
-
-func (v *View) checkUpgradeOfRollout(rolloutID string) error {
-	if !v.HasVersion3() {
-		return nil
-	}
-	var digests []string
-	edit, _ := getRecord[RolloutEdit](v, tableRolloutEdits, rolloutID+keySeparator)
-	for _, setting := range edit.Settings {
-		if strings.HasPrefix(setting.Key, spec.ControllerKeyPrefix) {
-			digests = append(digests, decodeControllerDigest(setting.Value))
-		}
-	}
-	return v.CheckUpgradedControllers(digests)
 }

@@ -17,12 +17,6 @@ const (
 	StatusIncomplete = "incomplete"
 )
 
-// ScenarioReference names one requested scenario of a rehearsal.
-type ScenarioReference struct {
-	Name   string `json:"name"`
-	Digest string `json:"digest"`
-}
-
 // Rehearsal is an accepted request to evaluate a change.
 type Rehearsal struct {
 	ID        string `json:"id"`

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 )
 
 // requestIDSeparator joins the two parts of FormatRequestID.
@@ -17,7 +19,7 @@ var replanRefusals = map[string][]error{
 	"add_snapshot":    {errStaleEpoch},
 	"adopt_config":    {ErrConflict},
 	"commit_decision": {ErrConflict},
-	"revert_rollout":  {ErrRevertNeedsVerdicts},
+	"revert_rollout":  {legacy.ErrRevertNeedsVerdicts},
 }
 
 // FormatRequestID returns the ID of a request that is identified by requestDigest. Before version3,
@@ -110,14 +112,6 @@ func (v *View) FindAddedSnapshot(requestID string) (added Snapshot, found bool, 
 // FindDeletedSnapshot returns the outcome of DeleteSnapshot for requestID.
 func (v *View) FindDeletedSnapshot(requestID string) (deleted Snapshot, found bool, err error) {
 	return deleteSnapshotCommand.findOutcome(v, requestID)
-}
-
-// FindEarlierIntervention returns the outcome that an abort or a revert of an earlier release has stored for requestID.
-func (v *View) FindEarlierIntervention(requestID string) (found bool, err error) {
-	if _, found, err = revertRolloutCommand.findOutcome(v, requestID); !found {
-		_, found, err = abortRolloutCommand.findOutcome(v, requestID)
-	}
-	return found, err
 }
 
 // FindDecision returns the outcome of CommitDecision for requestID, unless that was a conflict.

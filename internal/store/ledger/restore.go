@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger/schema"
 	"github.com/kobaltline/twin/internal/store/ledger/storage"
 )
 
@@ -47,7 +47,7 @@ func applyCompleteRestore(tx *transaction, suffix storage.ClusterIDSuffix) (none
 	tx.batch.Delete(tableCounters, pendingRestoreCounter)
 	tx.batch.CompleteClusterID(suffix)
 	for _, halt := range tx.ListHalts() {
-		if rollout.IsRestoreHalt(halt.GetHalt()) && !strings.Contains(halt.ID, completedHaltSeparator) {
+		if schema.IsRestoreHalt(halt.GetHalt()) && !strings.Contains(halt.ID, completedHaltSeparator) {
 			renewed := halt
 			renewed.ID, halt.IsCleared = fmt.Sprintf("%s%s%x", halt.ID, completedHaltSeparator, suffix[:4]), true
 			tx.putHalt(renewed)
@@ -65,7 +65,7 @@ func (v *View) addRenewedHalts(ids []string) []string {
 	halts := v.ListHalts()
 	for _, id := range ids {
 		for _, halt := range halts {
-			if rollout.IsRestoreHalt(halt.GetHalt()) && strings.HasPrefix(halt.ID, id+completedHaltSeparator) {
+			if schema.IsRestoreHalt(halt.GetHalt()) && strings.HasPrefix(halt.ID, id+completedHaltSeparator) {
 				ids = append(ids[:len(ids):len(ids)], halt.ID)
 			}
 		}
@@ -85,7 +85,7 @@ func (v *View) FormatEventID(event Event) string {
 
 // FollowsRestore reports whether an event that a restore discarded may have had the sequence number of event.
 func (v *View) FollowsRestore(event Event) bool {
-	for halt := range scanRecords[rollout.HaltRecord](v, TableHalts, rollout.RestoreHaltPrefix) {
+	for halt := range scanRecords[HaltRecord](v, TableHalts, schema.RestoreHaltPrefix) {
 		if halt.CreatedBy == restoreActor && (event.Time.After(halt.CreatedAt) || event.Kind == EventHalted && event.Halt == halt.ID) {
 			return true
 		}
@@ -93,21 +93,15 @@ func (v *View) FollowsRestore(event Event) bool {
 	return false
 }
 
-// CountRestoreHalts implements rollout.View.
+// CountRestoreHalts returns the number of restores that the ledger has had.
 func (v *View) CountRestoreHalts() int { return len(v.listBackupTimes()) }
 
 // listBackupTimes returns the time of each backup from which the ledger was restored.
 func (v *View) listBackupTimes() (backupTimes []time.Time) {
-	for halt := range scanRecords[rollout.HaltRecord](v, TableHalts, rollout.RestoreHaltPrefix) {
+	for halt := range scanRecords[HaltRecord](v, TableHalts, schema.RestoreHaltPrefix) {
 		if halt.CreatedBy == restoreActor {
 			backupTimes = append(backupTimes, halt.CreatedAt)
 		}
 	}
 	return backupTimes
-}
-
-// ListRolloutSettings implements rollout.View.
-func (v *View) ListRolloutSettings(rolloutID, service string) []rollout.Setting {
-	edit, _ := getRecord[RolloutEdit](v, tableRolloutEdits, rolloutID+keySeparator+service)
-	return edit.Settings
 }

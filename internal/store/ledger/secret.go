@@ -5,8 +5,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
-
-	"github.com/kobaltline/twin/internal/push/rollout"
 )
 
 // SecretPrefix starts each reference to a secret value.
@@ -21,9 +19,10 @@ const (
 // Secret is the value of a secret key. Changes, snapshots and reports have only its random reference,
 // so no digest that a viewer can read depends on the value.
 type Secret struct {
-	Reference string        `json:"reference"`
-	Key       string        `json:"key"`
-	Value     rollout.Value `json:"value"`
+	Reference string `json:"reference"`
+	Key       string `json:"key"`
+	// Value is JSON text.
+	Value string `json:"value"`
 	// Submitter is empty before version3. Equal references would let one submitter confirm a guess of another's value.
 	Submitter string `json:"submitter,omitempty"`
 }
@@ -53,7 +52,7 @@ func (l *Ledger) SaveSecrets(ctx context.Context, secrets []Secret) (references 
 
 func applySaveSecrets(tx *transaction, secrets []Secret) (references []string, err error) {
 	for _, secret := range secrets {
-		digest := fmt.Sprintf("%x%s", sha256.Sum256([]byte(secret.Key+keySeparator+string(secret.Value))), secret.Submitter)
+		digest := fmt.Sprintf("%x%s", sha256.Sum256([]byte(secret.Key+keySeparator+secret.Value)), secret.Submitter)
 		reference, found := getRecord[string](tx.View, tableSecretIndex, digest)
 		if !found {
 			reference = secret.Reference

@@ -200,7 +200,7 @@ func (l *Ledger) DeleteAllVersions(ctx context.Context, requestID, id string, ve
 
 func applyDeleteRecording(tx *transaction, input deleteRecordingInput) (Snapshot, error) {
 	if !tx.HasPushRecords() {
-		tx.restoreHeldAdoptions(input.ID)
+		tx.openLegacy().RestoreHeldAdoptions(input.ID)
 	}
 	deleted, err := applyDeleteSnapshot(tx, input.ID)
 	if err != nil || deleted.Parent != "" {
@@ -225,7 +225,7 @@ func applyDeleteSnapshot(tx *transaction, id string) (Snapshot, error) {
 		return Snapshot{}, newRefusal(ErrNotFound, "snapshot %q does not exist", id)
 	}
 	if !tx.HasPushRecords() {
-		tx.undoCorrectionExpiry(id)
+		tx.openLegacy().UndoCorrectionExpiry(id)
 	}
 	isDeleted := map[string]bool{}
 	var releasedChunks []string

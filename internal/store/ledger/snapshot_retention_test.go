@@ -3,7 +3,6 @@ package ledger
 import (
 	"testing"
 
-	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger/storage"
 	"github.com/kobaltline/twin/test/testsupport"
 )
@@ -31,32 +30,25 @@ func listRecordingIDs(view *View) (ids []string) {
 func TestDeletionKeepsTheControllersThatRevertsRestore(t *testing.T) {
 	m := newStateMachine(t, "{}")
 	m.addRecording("old", "", "first", "second", "third", "never-pushed", "telemetry")
-	m.writeRecords(func(tx *transaction) {
-		var config rollout.ServiceConfig
-		for index, name := range []string{"first", "second", "third"} {
-			setting := rollout.Setting{Key: "controllers.repair", Value: rollout.Value(`{"digest":"` + name + `"}`), Rollout: name, Sequence: uint64(index + 1)}
-			edit := RolloutEdit{Settings: []rollout.Setting{setting}}
-			edit.Replaced = config.CommitSettings(edit.Settings)
-			tx.putRolloutEdit(name, edit)
-		}
-		tx.putServiceConfig("", config)
-	})
+	m.requireDecision(Decision{NeededControllers: []string{"first", "second", "third"}}, nil)
 	for _, id := range []string{"old", "recording"} {
 		m.requireError(commitCommand(m, deleteSnapshotCommand, id), nil)
 		testsupport.AssertEqual(t, "chunks", readState(m, (*View).ListChunks), []string{"first", "second", "third"})
 	}
 }
 
-func TestSnapshotOfAStageIsNotDeleted(t *testing.T) {
+func TestSnapshotOfAStageIsNotDeletedUntilItsRolloutEnds(t *testing.T) {
 	m := newStateMachine(t, "{}")
-	start := m.prepareStart("a", "[{budget: 1}]")
-	m.saveVerdict(&start, testBuiltIn.Rollback, "verdict")
-	m.requireError(commitCommand(m, startRolloutCommand, start), nil)
 	m.addRecording("later", "")
-	m.writeRecords(func(tx *transaction) {
-		tx.putRecord(tableStages, formatStageKey("a", 0), rollout.Stage{Snapshot: "later"})
-	})
-	m.requireError(commitCommand(m, deleteSnapshotCommand, "later"), ErrConflict)
+	records := RecordList{{RecordKey: RecordKey{Kind: "progress"}, Data: []byte("{}")}}
+	for _, id := range []string{"recording", "later"} {
+		m.requireDecision(Decision{Records: records, UnfinishedRollouts: []UnfinishedRollout{{"a", []string{id}}}}, nil)
+	}
+	for _, id := range []string{"recording", "later"} {
+		m.requireError(commitCommand(m, deleteSnapshotCommand, id), ErrConflict)
+	}
+	m.requireDecision(Decision{EndedRollouts: []string{"a"}}, nil)
+	m.requireError(commitCommand(m, deleteSnapshotCommand, "later"), nil)
 }
 
 func TestCopyOfARecordingTakesItsPosition(t *testing.T) {
@@ -77,20 +69,20 @@ func TestRequestKeepsItsFinalOutcomeAcrossAttemptsAndReleases(t *testing.T) {
 	requestID := FormatRequestID("request", "key")
 	storeOutcome := func(id string, refusal *RefusalError) {
 		m.writeRecords(func(tx *transaction) {
-			tx.storeOutcome(revertRolloutCommand.kind+keySeparator+id, tx.encodeRecord(outcome[struct{}]{Refusal: refusal}))
+			tx.storeOutcome(commitDecisionCommand.kind+keySeparator+id, tx.encodeRecord(outcome[struct{}]{Refusal: refusal}))
 		})
 	}
 	assertAttempt := func(expectedID string, hasOutcome bool) {
 		t.Helper()
 		readState(m, func(view *View) bool {
-			if id, encoded := view.findAttempt(revertRolloutCommand.kind, requestID); id != expectedID || (encoded != nil) != hasOutcome {
+			if id, encoded := view.findAttempt(commitDecisionCommand.kind, requestID); id != expectedID || (encoded != nil) != hasOutcome {
 				t.Errorf("attempt %q with outcome %s; expected %q, with an outcome: %t", id, encoded, expectedID, hasOutcome)
 			}
 			return true
 		})
 	}
 	assertAttempt("request", false)
-	storeOutcome("request", ErrRevertNeedsVerdicts)
+	storeOutcome("request", ErrConflict)
 	assertAttempt("request/1", false)
 	storeOutcome("request/1", nil)
 	assertAttempt("request/1", true)

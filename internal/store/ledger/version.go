@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 	"github.com/kobaltline/twin/internal/store/ledger/replication"
 )
 
@@ -54,9 +55,9 @@ func applyUpgrade(tx *transaction, input upgradeInput) (none struct{}, err error
 	tx.putRecord(tableCounters, versionCounter, version2)
 	tx.putRecord(TablePolicy, policyRulesKey, input.PolicyRules)
 	tx.buildSnapshotIndex()
-	tx.migrateRollouts(input.Services)
+	tx.openLegacy().MigrateToVersion2(input.Services)
 	// These tables are small, and replicas of version1 can differ in them without an error.
-	tx.batch.StartStateHash(TablePolicy, TableRollouts, TableHalts, TableSnapshots, TableTokens)
+	tx.batch.StartStateHash(TablePolicy, legacy.TableRollouts, TableHalts, TableSnapshots, TableTokens)
 	return none, nil
 }
 
@@ -81,7 +82,7 @@ func (l *Ledger) selectEntryVersion(ctx context.Context, requiredVersion int) (v
 func (l *Ledger) RequireCommittedConfig(ctx context.Context) error {
 	needsUpgrade := false
 	err := l.Read(ctx, func(view *View) error {
-		needsUpgrade = view.getVersion() < version2 && len(view.ListRollouts(1)) > 0
+		needsUpgrade = view.getVersion() < version2 && len(view.OpenLegacy().ListRollouts(1)) > 0
 		return nil
 	})
 	if err != nil || !needsUpgrade {
@@ -125,7 +126,7 @@ func (l *Ledger) upgradeToVersion2(ctx context.Context) error {
 	err := l.Read(ctx, func(view *View) error {
 		version = view.getVersion()
 		policy, _ = view.GetPolicy()
-		if len(view.ListRollouts(1)) > 0 {
+		if len(view.OpenLegacy().ListRollouts(1)) > 0 {
 			recording, _ = view.GetLatestRecording()
 		}
 		return nil
@@ -191,3 +192,6 @@ func (l *Ledger) upgradeWhenSupported() {
 		}
 	}
 }
+
+// HasCurrentConfig reports whether the ledger has version2, which added the desired config and the history.
+func (v *View) HasCurrentConfig() bool { return v.getVersion() >= version2 }

@@ -3,7 +3,7 @@ package ledger
 import (
 	"strings"
 
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger/schema"
 )
 
 // version3Input holds what the migration to version3 cannot compute from the state.
@@ -21,7 +21,7 @@ const version2EventCounter = "version2_events"
 
 // PrecedesVersion3 reports whether a server of version2 may have seen event.
 func (v *View) PrecedesVersion3(event Event) bool {
-	isFromRestore := strings.HasPrefix(event.Halt, rollout.RestoreHaltPrefix) && event.Kind == EventHalted
+	isFromRestore := strings.HasPrefix(event.Halt, schema.RestoreHaltPrefix) && event.Kind == EventHalted
 	return !isFromRestore && (!v.HasVersion3() || event.Sequence <= v.getCounter(version2EventCounter))
 }
 
@@ -31,13 +31,6 @@ func applyUpgradeToVersion3(tx *transaction, _ version3Input) (none struct{}, er
 	}
 	tx.putRecord(tableCounters, versionCounter, version3)
 	tx.putRecord(tableCounters, version2EventCounter, tx.getCounter(eventCounter))
-	tx.repairMigratedRollouts()
-	tx.markUnknownOriginals()
-	tx.rebuildReplacedLayers()
-	tx.rebuildBaselines()
-	tx.rebuildDependents()
-	tx.removeControllerCorrections()
-	// version2 did not record which completions the verdicts of their last stage do not cover.
-	tx.requestCompletionRehearsals(&rollout.Definition{})
+	tx.openLegacy().MigrateToVersion3()
 	return none, nil
 }

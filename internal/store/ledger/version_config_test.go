@@ -4,17 +4,15 @@ import (
 	"encoding/json"
 	"testing"
 
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
 func TestCommittedConfigIsRefusedUntilRolloutsOfVersion1AreMigrated(t *testing.T) {
 	c := newMixedCluster(t, func(_ int, tx *transaction) {
-		r := newRolloutV1("a", rollout.OutcomeComplete, "")
-		r.Sequence, r.Checkpoint = tx.advanceSequence(rolloutSequenceCounter), json.RawMessage("{}")
-		r.Change = changeV1{Services: json.RawMessage(`["api"]`), Set: map[string]json.RawMessage{"label": json.RawMessage("1")}}
-		tx.putRecord(tableRolloutIndex, formatIndexKey(r.Sequence), r.ID)
-		tx.putRolloutV1(&r)
+		const record = `{"id": "a", "sequence": 1, "outcome": "complete", "checkpoint": {}, "change": {"services": ["api"], "set": {"label": 1}}}`
+		tx.putRecord('N', formatIndexKey(1), "a")
+		tx.putRecord(legacy.TableRollouts, "a", json.RawMessage(record))
 	})
 	first, _, older := c.startCurrentRelease(0), c.startCurrentRelease(1), c.startOlderRelease(2, version1)
 	testsupport.RequireError(t, first.RequireCommittedConfig(c.ctx), ErrUpgradePending)
@@ -22,6 +20,6 @@ func TestCommittedConfigIsRefusedUntilRolloutsOfVersion1AreMigrated(t *testing.T
 	c.startCurrentRelease(2)
 	testsupport.WaitUntil(t, "the committed config is available", func() bool { return first.RequireCommittedConfig(c.ctx) == nil })
 	c.readView(first, func(view *View) {
-		testsupport.AssertEqual(t, "committed setting count", len(view.GetServiceConfig("api").Committed), 1)
+		testsupport.AssertEqual(t, "committed setting count", len(view.OpenLegacy().GetServiceConfig("api").Committed), 1)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/kobaltline/twin/internal/store/ledger/schema"
 	"github.com/kobaltline/twin/internal/store/ledger/storage"
 )
 
@@ -27,7 +28,7 @@ const (
 	tableRequestOutcomes Table = 'd'
 	tableRequestRing     Table = 'e'
 	tableTokenHashes     Table = 'h'
-	tableCounters        Table = 'n'
+	tableCounters        Table = schema.TableCounters
 	tableSequenceIndex   Table = 'o'
 	tableUnfinishedIndex Table = 'u'
 )
@@ -97,14 +98,6 @@ func (v *View) getCounter(name string) uint64 {
 // incrementCounter returns the new value of the counter; the first is 1.
 func (tx *transaction) incrementCounter(name string) uint64 {
 	value := tx.getCounter(name) + 1
-	tx.putRecord(tableCounters, name, value)
-	return value
-}
-
-// advanceSequence is incrementCounter for a value that hosts store. It is at least the Unix time in
-// milliseconds, so that it also exceeds the values that were lost by restoring a backup.
-func (tx *transaction) advanceSequence(name string) uint64 {
-	value := max(tx.getCounter(name)+1, uint64(max(0, tx.now.UnixMilli())))
 	tx.putRecord(tableCounters, name, value)
 	return value
 }

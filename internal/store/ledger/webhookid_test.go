@@ -6,14 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger/schema"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
 func TestOnlyEventsAfterARestoreMayRepeatASequenceNumber(t *testing.T) {
 	m := newStateMachine(t, "{}")
-	for _, halt := range []rollout.HaltRecord{
-		{ID: "before", CreatedBy: "operator"}, {ID: rollout.RestoreHaltPrefix + "1", CreatedBy: restoreActor}, {ID: "after", CreatedBy: "operator"},
+	for _, halt := range []HaltRecord{
+		{ID: "before", CreatedBy: "operator"}, {ID: schema.RestoreHaltPrefix + "1", CreatedBy: restoreActor}, {ID: "after", CreatedBy: "operator"},
 	} {
 		m.wallTime = m.wallTime.Add(time.Second)
 		m.requireError(commitCommand(m, haltCommand, halt), nil)
@@ -30,13 +30,15 @@ func TestOnlyEventsAfterARestoreMayRepeatASequenceNumber(t *testing.T) {
 }
 
 func TestUpgradeKeepsTheIDOfAnEventAfterARestore(t *testing.T) {
-	m := newMigratedStateMachine(t, "label")
+	m := newEmptyStateMachine(t)
+	m.wallTime = time.Unix(1_800_000_000, 0)
+	m.requireError(commitCommand(m, upgradeCommand, upgradeInput{}), nil)
 	commitHalt := func(id, actor string) Event {
 		m.wallTime = m.wallTime.Add(time.Second)
-		m.requireError(commitCommand(m, haltCommand, rollout.HaltRecord{ID: id, CreatedBy: actor}), nil)
+		m.requireError(commitCommand(m, haltCommand, HaltRecord{ID: id, CreatedBy: actor}), nil)
 		return readState(m, func(view *View) Event { return slices.Collect(view.ScanHistory(""))[0] })
 	}
-	commitHalt(rollout.RestoreHaltPrefix+"1", restoreActor)
+	commitHalt(schema.RestoreHaltPrefix+"1", restoreActor)
 	before := commitHalt("before", "operator")
 	m.requireError(commitCommand(m, upgradeToVersion3Command, version3Input{}), nil)
 	after := commitHalt("after", "operator")

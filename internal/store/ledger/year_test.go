@@ -9,8 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger/storage"
 	"github.com/kobaltline/twin/test/testsupport"
 )
@@ -87,37 +85,27 @@ func (tx *transaction) addPassedRehearsal(change, snapshotID string) string {
 	return id
 }
 
-// addCompletedRollout rehearses a change of one key, and takes it through stages of one host each.
+// addCompletedRollout rehearses a change of one key, and stores the records that remain of its rollout in stages of one host each.
 func (tx *transaction) addCompletedRollout(index int, service string, ownChunks []string) {
 	recording, _ := tx.GetLatestRecording()
 	change := computeTestDigest("change", index)
 	id := tx.addPassedRehearsal(change, recording.ID)
-	setting := rollout.Setting{Key: fmt.Sprint("key", index%YearKeyCount), Value: rollout.Value(fmt.Sprint(index))}
-	testsupport.RequireValue(applyStartRollout(tx, RolloutStart{
-		Definition: rollout.Definition{
-			ID: id, Rehearsal: id, ChangeDigest: change, Snapshot: recording.ID, Services: []string{service},
-			Stages: []spec.Stage{{Budget: spec.Budget{Hosts: 1}}},
-		},
-		Edits:   []ServiceEdit{{[]string{service}, []rollout.Setting{setting}}},
-		BuiltIn: getYearScenarios(), CommittedRevision: tx.CommittedRevision(),
-	}))
-	advanceRollout := func(action rollout.Action, snapshotID string, hosts ...rollout.Member) {
-		r, _ := tx.GetRollout(id)
-		testsupport.RequireValue(applyAdvanceRollout(tx, advanceRolloutInput{
-			BuiltIn: getYearScenarios(), Mix: RehearsedMix{snapshotID, tx.MixRevision()},
-			Proposal: rollout.Proposal{
-				Rollout: id, Action: action, ExpectedStage: r.CountStages(), ExpectedRevision: r.Revision, Recording: recording.ID, Hosts: hosts,
-			},
-		}))
+	var decision Decision
+	addRecord := func(kind, name, format string, arguments ...any) {
+		decision.Records = append(decision.Records, Record{RecordKey: RecordKey{kind, name}, Data: fmt.Appendf(nil, format, arguments...)})
 	}
+	addRecord("rollout_index", fmt.Sprintf("%016x%s", ^uint64(0), id), "true")
+	addRecord("ended_rollout", id, `{"id": %q, "status": "complete", "details": {"rehearsal": %[1]q, "change_digest": %q}}`, id, change)
+	addRecord("edits", id+keySeparator+service, `{"service": %q, "edits": [{"key": "key%d", "value": "%d"}]}`, service, index%YearKeyCount, index)
 	for stage := range stagesPerRollout {
-		derived, host := recording, rollout.Member{Name: fmt.Sprint(service, "-departed-", stage), Service: service}
+		derived := recording
 		derived.ID, derived.Parent = computeTestDigest(id, stage), recording.ID
 		testsupport.RequireValue(applyAddSnapshot(tx, addSnapshotInput{Snapshot: derived, Chunks: ownChunks}))
 		tx.addPassedRehearsal(change, derived.ID)
-		advanceRollout(rollout.ActionStage, derived.ID, host)
-		r, _ := tx.GetRollout(id)
-		tx.recordReports(&r, []hostReport{{rollout.Report{IsApplied: true}, host}})
+		name := fmt.Sprint(id, keySeparator, stage)
+		addRecord("stage_summary", name, `{"id": "%d", "owner": %q, "budget": 1, "host_count": 1, "snapshots": [%q]}`, stage, id, derived.ID)
+		addRecord("closed_stage", name, `{"id": "%d", "rollout": %q, "writes": [{"host": "departed", "service": %q}]}`, stage, id, service)
 	}
-	advanceRollout(rollout.ActionFinish, "")
+	decision.Events = []Event{{Kind: EventStarted, Rollout: id}, {Kind: EventCompleted, Rollout: id}}
+	testsupport.RequireValue(applyCommitDecision(tx, decision))
 }

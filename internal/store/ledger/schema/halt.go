@@ -1,0 +1,59 @@
+package schema
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+	"unicode"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+)
+
+// RestoreHaltPrefix starts the IDs of the halts with which a restored ledger begins.
+const RestoreHaltPrefix = "restore-"
+
+// IsRestoreHalt reports whether halt comes from a ledger whose records of the hosts may be out of date.
+func IsRestoreHalt(halt *twinv1.Halt) bool { return strings.HasPrefix(halt.GetId(), RestoreHaltPrefix) }
+
+var idPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
+
+// ValidateHalt checks the syntax of a halt's ID and of its rollout ID, if it has one.
+func ValidateHalt(halt *twinv1.Halt) error {
+	if !idPattern.MatchString(halt.GetId()) || halt.GetRollout() != "" && !idPattern.MatchString(halt.GetRollout()) {
+		return fmt.Errorf("halt ID %.80q and rollout ID %.80q must have 1 to 64 letters, digits, '-' or '_'", halt.GetId(), halt.GetRollout())
+	}
+	if strings.ContainsFunc(halt.GetCreatedBy(), unicode.IsControl) {
+		return fmt.Errorf("the author %.80q of halt %s has a control character", halt.GetCreatedBy(), halt.GetId())
+	}
+	return nil
+}
+
+// HaltRecord is the ledger's record of one halt. It is never deleted, so a delayed copy of
+// a cleared halt changes nothing.
+type HaltRecord struct {
+	ID string `json:"id"`
+	// Rollout is empty for a fleet-wide halt.
+	Rollout   string    `json:"rollout,omitempty"`
+	CreatedBy string    `json:"created_by"`
+	CreatedAt time.Time `json:"created_at"`
+	IsCleared bool      `json:"cleared,omitempty"`
+	// RevertedRollouts holds the rollouts whose reverse direction a revert has exempted.
+	RevertedRollouts []string `json:"reverted_rollouts,omitempty"`
+}
+
+// GetHalt returns the record's wire form.
+func (h *HaltRecord) GetHalt() *twinv1.Halt {
+	return &twinv1.Halt{Id: h.ID, Rollout: h.Rollout, CreatedBy: h.CreatedBy}
+}
+
+// NewRecoveredHalt returns the record of a halt that no server had committed. Its author is not authenticated.
+func NewRecoveredHalt(halt *twinv1.Halt) HaltRecord {
+	const suffix = " (as a relay or an agent reports)"
+	author := fmt.Sprintf("%.80s%s", cmp.Or(strings.TrimSuffix(halt.GetCreatedBy(), suffix), "unknown"), suffix)
+	return HaltRecord{ID: halt.GetId(), Rollout: halt.GetRollout(), CreatedBy: author}
+}
+
+// GateActor is the author of the halts that follow failed rehearsals.
+const GateActor = "the gate"
