@@ -11,8 +11,8 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// connectionTracker derives the plan.Presence of each host from the connected agents and the recording.
-type connectionTracker struct {
+// ConnectionTracker derives the plan.Presence of each host from the connected agents and the recording. The zero value is ready to use.
+type ConnectionTracker struct {
 	hosts map[string]*trackedHost
 	// The presences reflect these inputs, until nextExpiry unless that is zero.
 	agents     *rollout.Agents
@@ -30,15 +30,18 @@ type trackedHost struct {
 }
 
 // expectHost gives an unknown host the reconnect timeout to appear.
-func (t *connectionTracker) expectHost(name, service string, now time.Time) *trackedHost {
+func (t *ConnectionTracker) expectHost(name, service string, now time.Time) *trackedHost {
+	if t.hosts == nil {
+		t.hosts = map[string]*trackedHost{}
+	}
 	if t.hosts[name] == nil {
 		t.hosts[name] = &trackedHost{service: service, seenAt: now}
 	}
 	return t.hosts[name]
 }
 
-// updatePresences returns the presences that have changed.
-func (t *connectionTracker) updatePresences(agents *rollout.Agents, controllers *rollout.Membership, recording *rollout.Recording, now time.Time) map[string]records.HostPresence {
+// UpdatePresences returns the presences that have changed.
+func (t *ConnectionTracker) UpdatePresences(agents *rollout.Agents, controllers *rollout.Membership, recording *rollout.Recording, now time.Time) map[string]records.HostPresence {
 	if t.agents == agents && t.recording == recording && (t.nextExpiry.IsZero() || now.Before(t.nextExpiry)) {
 		return nil
 	}
@@ -77,7 +80,7 @@ func (t *connectionTracker) updatePresences(agents *rollout.Agents, controllers 
 	return changes
 }
 
-func (t *connectionTracker) addConnections(agents *rollout.Agents, controllers *rollout.Membership, now time.Time) {
+func (t *ConnectionTracker) addConnections(agents *rollout.Agents, controllers *rollout.Membership, now time.Time) {
 	connectHost := func(name, service string, presence plan.Presence) {
 		host := t.expectHost(name, service, now)
 		host.service, host.connection = cmp.Or(service, plan.SpareService), presence
@@ -101,7 +104,7 @@ func (t *connectionTracker) addConnections(agents *rollout.Agents, controllers *
 
 // followConnections gives the store each change of a presence until ctx ends. The hosts with a record may not have reached a new server yet.
 func (h *Hub) followConnections(ctx context.Context) {
-	tracker := connectionTracker{hosts: map[string]*trackedHost{}}
+	var tracker ConnectionTracker
 	expectStoredHosts := func(_ *ledger.View, mirror *records.Mirror) error {
 		for _, service := range mirror.State.ListServiceNames() {
 			for _, host := range mirror.State.ListHosts(service) {
@@ -113,7 +116,7 @@ func (h *Hub) followConnections(ctx context.Context) {
 	repeatUntilDone(ctx, nil, func(context.Context) time.Duration {
 		start := time.Now()
 		if h.hasPresences.Load() || h.store.ReadLocal(expectStoredHosts) == nil {
-			if changes := tracker.updatePresences(h.Presence.Agents(), h.Presence.GetControllers(), h.GetRecording(), time.Now()); len(changes) > 0 {
+			if changes := tracker.UpdatePresences(h.Presence.Agents(), h.Presence.GetControllers(), h.GetRecording(), time.Now()); len(changes) > 0 {
 				h.store.SetPresences(changes)
 			}
 			h.hasPresences.Store(true)
