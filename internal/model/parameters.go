@@ -47,9 +47,9 @@ type configKey struct {
 }
 
 type variant struct {
-	// edits leads from fleet.yaml to the config of the control run.
-	edits      []spec.Edit
-	changeEdit spec.Edit
+	// edits leads from fleet.yaml to the config of the control run. Only newPlan reads it and changeEdit.
+	edits      []spec.Edit `deephash:"-"`
+	changeEdit spec.Edit   `deephash:"-"`
 	// changeReloads is the result of reloadsProcess for changeEdit.
 	isTarget, changeReloads bool
 }
@@ -57,7 +57,8 @@ type variant struct {
 // parameters is everything specific to a service that its simulation reads. It is immutable.
 type parameters struct {
 	*reference
-	faults []*serviceFault
+	// faults follows from the recording and RunSpec.Faults.
+	faults []*serviceFault `deephash:"-"`
 	// variants starts with the one that gives the keys of the service as a whole.
 	variants []variant
 	// slotVariants covers the recorded hosts, and zoneVariants new ones. They are nil if all hosts have variants[0].

@@ -39,6 +39,7 @@ type Prepared struct {
 	// positions holds 16 times the index of each service's block, plus its lane.
 	positions []int32
 	changes   *changeCache
+	digests   *digestCache
 	wirings   *lru.Cache[shardID, *wiring]
 }
 
@@ -84,16 +85,22 @@ func PrepareInParallel(source *snapshot.Snapshot, runTasks TaskRunner, storage S
 	return p.Derive(source)
 }
 
-// Derive returns what Prepare would for a snapshot with the receiver's recording. They share the recording's data.
+// Derive returns what Prepare would for a snapshot with the receiver's recording. They share the recording's data, and
+// only the services whose pushes differ are resolved again.
 func (p *Prepared) Derive(source *snapshot.Snapshot) (derived *Prepared, err error) {
 	if source.RecordingDigest != p.Snapshot.RecordingDigest {
 		return nil, fmt.Errorf("snapshot %s has another recording than snapshot %s", source.ID, p.Snapshot.ID)
 	}
 	derived = new(*p)
 	derived.Snapshot, derived.baseParameters = source, make([]*parameters, len(p.recordings))
+	hasEqualFiles := p.baseParameters != nil && source.HasEqualFleetFiles(p.Snapshot)
 	err = p.forEachServiceRange(func(first, end int) (err error) {
 		for index := first; index < end && err == nil; index++ {
-			derived.baseParameters[index], err = p.deriveParameters(&source.Fleet, index)
+			if hasEqualFiles && source.HasEqualPushes(&p.Snapshot.Fleet, p.recordings[index].name) {
+				derived.baseParameters[index] = p.baseParameters[index]
+			} else {
+				derived.baseParameters[index], err = p.deriveParameters(&source.Fleet, index)
+			}
 		}
 		return err
 	})
@@ -108,7 +115,7 @@ func (p *Prepared) Derive(source *snapshot.Snapshot) (derived *Prepared, err err
 			derived.positions[service.index] = int32(index*vec.LaneCount + lane)
 		}
 	}
-	derived.changes = newChangeCache()
+	derived.changes, derived.digests = newChangeCache(), newDigestCache(derived, p)
 	derived.wirings, err = lru.New[shardID, *wiring](wiringCacheSize)
 	return derived, err
 }

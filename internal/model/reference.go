@@ -20,9 +20,10 @@ const (
 
 // reference is a service's recording together with the config that it reflects. All deviations are relative to it.
 type reference struct {
-	*recording
+	// recording and configBase are equal in all snapshots of a recording, whose ID a RunKey covers.
+	*recording `deephash:"-"`
 	// configBase shortens the resolution of each config of a run. It is nil for the platform.
-	configBase *spec.ServiceBase
+	configBase *spec.ServiceBase `deephash:"-"`
 	// recorded is the config in the middle of the recording, with the hosts' mean CallFactor, and the lowest CPUCost of any host at any time.
 	recorded spec.Config
 	// costPeriods is nil unless pushes gave hosts different costs during the recording.

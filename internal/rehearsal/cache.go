@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/singleflight"
 
@@ -18,7 +17,8 @@ import (
 
 const (
 	// maxFetchedCount bounds the stored results of other workers, which are cheap to fetch again.
-	maxFetchedCount = 4
+	maxFetchedCount  = 4
+	pairShareDivisor = 3
 	// otherRecordingRetention is how long an unused control stays once controls of another recording are stored.
 	otherRecordingRetention = time.Minute
 )
@@ -61,7 +61,7 @@ type controlKey struct {
 	isFetched bool
 }
 
-// ControlCache stores control runs of any number of snapshots within a memory limit, and evicts
+// ControlCache stores control runs and pairs of any number of snapshots within a memory limit, and evicts
 // the least recently used. It is safe for concurrent use.
 type ControlCache struct {
 	mutex               sync.Mutex
@@ -75,8 +75,8 @@ type ControlCache struct {
 	// lastSweep is when the controls of other recordings were last looked for.
 	lastSweep time.Time
 
-	// pairs holds recent comparisons, by snapshot and run.
-	pairs        *lru.Cache[string, []byte]
+	// pairs takes up to one part in pairShareDivisor of maxBytes, which the controls then lack.
+	pairs        *pairStore
 	runningPairs singleflight.Group
 }
 
@@ -95,8 +95,8 @@ type sharedRun struct {
 // NewControlCache returns a cache that holds at most maxBytes.
 func NewControlCache(maxBytes int64) *ControlCache {
 	cache := &ControlCache{maxBytes: maxBytes, latestLogs: map[RunID]*storedControl{}, running: map[controlKey]*sharedRun{}}
-	// These fail only for a size below 1.
-	cache.pairs, _ = lru.New[string, []byte](maxSharedPairs)
+	cache.pairs = newPairStore(maxBytes / pairShareDivisor)
+	// NewLRU fails only for a size below 1.
 	cache.controls, _ = simplelru.NewLRU(math.MaxInt, func(key controlKey, evicted *storedControl) {
 		cache.sizeBytes -= evicted.sizeBytes
 		if cache.latestLogs[key.run] == evicted {
@@ -109,11 +109,11 @@ func NewControlCache(maxBytes int64) *ControlCache {
 	return cache
 }
 
-// SizeBytes returns the estimated memory of the stored controls.
+// SizeBytes returns the estimated memory of the stored controls and pairs.
 func (c *ControlCache) SizeBytes() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.sizeBytes
+	return c.sizeBytes + c.pairs.getSizeBytes()
 }
 
 // HasLog reports whether the cache has the log of a run, for any snapshot of its recording.
@@ -248,15 +248,23 @@ func (c *ControlCache) touchBase(control *storedControl) bool {
 }
 
 func (c *ControlCache) evictExcess() {
-	for c.sizeBytes > max(c.maxBytes, 0) {
+	for limit := c.maxBytes - c.pairs.getSizeBytes(); c.sizeBytes > max(limit, 0); {
 		c.controls.RemoveOldest()
 	}
 }
 
-// Resize changes the memory limit, and evicts the controls that exceed it.
+// Resize changes the memory limit, and evicts what exceeds it.
 func (c *ControlCache) Resize(maxBytes int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.maxBytes = maxBytes
+	c.pairs.setLimit(maxBytes / pairShareDivisor)
+	c.evictExcess()
+}
+
+func (c *ControlCache) addPair(key pairKey, pair *storedPair) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.pairs.addPair(key, pair)
 	c.evictExcess()
 }

@@ -126,8 +126,8 @@ func TestLaterPairsAreSharedThroughTheCache(t *testing.T) {
 	change, source := parseInput(t, harmfulChange, "")
 	assertVerdictEqualsFullRuns(t, fleet, change, source, executor)
 	repeated := testsupport.RequireValue(executor.Evaluate(t.Context(), fleet, change, source))
-	if repeated.Stats.Runs != 1 || repeated.Verdict.Replicates < 2 {
-		t.Errorf("the second evaluation of %d replicates executed %d runs; expected 1", repeated.Verdict.Replicates, repeated.Stats.Runs)
+	if repeated.Stats.Runs != 0 || repeated.Verdict.Replicates < 2 {
+		t.Errorf("the second evaluation of %d replicates executed %d runs; expected none", repeated.Verdict.Replicates, repeated.Stats.Runs)
 	}
 }
 

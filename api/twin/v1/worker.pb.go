@@ -889,6 +889,8 @@ type Assignment struct {
 	Starved bool `protobuf:"varint,18,opt,name=starved,proto3" json:"starved,omitempty"`
 	// The time of the latest determinism alarm, or 0. The task uses no run that started before its worker knew of that alarm.
 	AlarmUnixNano int64 `protobuf:"varint,19,opt,name=alarm_unix_nano,json=alarmUnixNano,proto3" json:"alarm_unix_nano,omitempty"`
+	// Unless the worker has stored the first pair, the task ends with TaskResult.spread set to reuse.
+	Lookup        bool `protobuf:"varint,20,opt,name=lookup,proto3" json:"lookup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1054,6 +1056,13 @@ func (x *Assignment) GetAlarmUnixNano() int64 {
 		return x.AlarmUnixNano
 	}
 	return 0
+}
+
+func (x *Assignment) GetLookup() bool {
+	if x != nil {
+		return x.Lookup
+	}
+	return false
 }
 
 // Reuse says how the first pair of a task uses a control run that other tasks share.
@@ -2010,7 +2019,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"snapshotId\x12#\n" +
 	"\rchange_digest\x18\x04 \x01(\tR\fchangeDigest\x12'\n" +
 	"\x0fscenario_digest\x18\x05 \x01(\tR\x0escenarioDigest\x12!\n" +
-	"\frehearsal_id\x18\x06 \x01(\tR\vrehearsalId\"\x86\x05\n" +
+	"\frehearsal_id\x18\x06 \x01(\tR\vrehearsalId\"\x9e\x05\n" +
 	"\n" +
 	"Assignment\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.twin.v1.TaskIdentityR\x04task\x12\x1f\n" +
@@ -2035,7 +2044,8 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x05short\x18\x10 \x01(\bR\x05short\x12\x1b\n" +
 	"\tsaves_cpu\x18\x11 \x01(\bR\bsavesCpu\x12\x18\n" +
 	"\astarved\x18\x12 \x01(\bR\astarved\x12&\n" +
-	"\x0falarm_unix_nano\x18\x13 \x01(\x03R\ralarmUnixNano\"o\n" +
+	"\x0falarm_unix_nano\x18\x13 \x01(\x03R\ralarmUnixNano\x12\x16\n" +
+	"\x06lookup\x18\x14 \x01(\bR\x06lookup\"o\n" +
 	"\x05Reuse\x12\x1f\n" +
 	"\vcontrol_key\x18\x01 \x01(\x06R\n" +
 	"controlKey\x12\"\n" +

@@ -48,6 +48,8 @@ type attempt struct {
 	startedAt time.Time
 	// sequence is the assignment's number in the worker's session; zero if the attempt is older.
 	sequence uint64
+	// isLookup reports that the attempt ends at once unless its worker has stored the first pair.
+	isLookup bool
 	// holdsControl reports that the attempt uses the control's log on its worker, and computes it if necessary.
 	holdsControl bool
 	// controlSource is the worker from which the attempt otherwise fetches the control's result, or nil.
@@ -73,7 +75,7 @@ func (t *task) selectUsage(w *worker) usage {
 	switch {
 	case t.isPaced():
 		return pacedUsage
-	case t.isDifferential() && w.controls[t.control]:
+	case w == t.previousWorker || t.isDifferential() && w.controls[t.control]:
 		return shortUsage
 	default:
 		return longUsage
@@ -82,9 +84,10 @@ func (t *task) selectUsage(w *worker) usage {
 
 // startAttempt records that w executes t.
 func (s *Scheduler) startAttempt(now time.Time, t *task, w *worker) *attempt {
-	a := &attempt{task: t, worker: w, flow: t.owner.flow, usage: t.selectUsage(w), startedAt: now}
+	a := &attempt{task: t, worker: w, flow: t.owner.flow, usage: t.selectUsage(w), startedAt: now, isLookup: w == t.previousWorker}
 	a.addToCounts(1)
-	if t.control != nil {
+	t.previousWorker = nil
+	if t.control != nil && !a.isLookup {
 		a.holdsControl = t.isDifferential() || t.isControl() || w.controls[t.control] || t.control.findHolder() == nil
 	}
 	if a.holdsControl {
@@ -148,7 +151,7 @@ func (s *Scheduler) sendAssignment(a *attempt) {
 	t, w, options := a.task, a.worker, a.task.input.Options
 	assignment := &twinv1.Assignment{
 		Task: t.identity, Run: t.run, Analysis: t.analysis, Priority: uint32(s.selectAssignedPriority(a)), Reuse: t.reuse,
-		Short: a.usage == shortUsage, SavesCpu: s.shouldSaveCPU(a), Starved: a.flow.kind == promotionJob,
+		Short: a.usage == shortUsage, Lookup: a.isLookup, SavesCpu: s.shouldSaveCPU(a), Starved: a.flow.kind == promotionJob,
 		Engine: options.Engine, Partitions: uint32(options.Partitions), NoReuse: options.NoReuse, AlarmUnixNano: s.alarmUnixNano,
 		ChunkSources: s.getChunkSources(w, t.input.getRecordingID()), CheckpointHolders: t.checkpointHolders,
 	}
@@ -156,7 +159,7 @@ func (s *Scheduler) sendAssignment(a *attempt) {
 		assignment.ChangeJson, assignment.ScenarioJson, assignment.Speed = t.input.ChangeJSON, t.scenario.JSON, options.Speed
 	}
 	assignment.Peers = s.listPeers(w, max(options.Partitions, minPeerCount)+sparePeerCount)
-	if t.control != nil && !a.holdsControl && (a.controlSource == nil || a.hasLostControlSource()) {
+	if t.control != nil && !a.holdsControl && !a.isLookup && (a.controlSource == nil || a.hasLostControlSource()) {
 		a.controlSource = t.control.selectSource()
 	}
 	if a.controlSource != nil {

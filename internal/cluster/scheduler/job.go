@@ -97,9 +97,10 @@ func (s *Scheduler) AddRehearsal(now time.Time, accepted Rehearsal) {
 		rehearsalID = j.id
 	}
 	input := accepted.Input // A pointer into accepted would retain its Scenarios.
-	tasks := make([]*task, len(accepted.Scenarios))
+	tasks, shapes := make([]*task, len(accepted.Scenarios)), listShapes(&input)
 	for index, scenario := range accepted.Scenarios {
 		tasks[index] = s.newTask(twinv1.TaskKind_TASK_KIND_EVALUATE, &input, scenario, rehearsalID)
+		s.setAffinity(tasks[index], shapes)
 	}
 	s.addPendingTasks(now, j, tasks...)
 	if len(j.pending) == 0 {

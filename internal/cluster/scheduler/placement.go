@@ -83,6 +83,9 @@ func (p *placement) placeTask(t *task, needsIdleCore bool) bool {
 	if needsIdleCore && t.probability < 1 && !p.maySpeculate(t.probability) {
 		return false
 	}
+	if p.placeLookup(t) {
+		return true
+	}
 	if t.owner.promoted != nil && !needsIdleCore {
 		return p.assignTask(t, p.selectWorkerToShare(t))
 	}

@@ -61,6 +61,7 @@ func (s *Scheduler) ReceiveResult(now time.Time, session SessionID, result *twin
 	case needsSave(result):
 		save.InterruptedAttempts = max(0, t.startCount-1)
 		s.output.Saves = append(s.output.Saves, save)
+		s.recordAffinity(t, w)
 		s.stopTask(t, result)
 		t.markBlockedJobs(now)
 	case result.GetFailure() == nil:

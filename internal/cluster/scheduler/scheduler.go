@@ -92,6 +92,7 @@ type Scheduler struct {
 	tasks                map[string]*task
 	costs                *simplelru.LRU[costKey, *runCosts]
 	pairResults          *resultCache
+	affinities           *simplelru.LRU[uint64, *worker]
 	// alarmUnixNano is the time of the latest determinism alarm.
 	alarmUnixNano    int64
 	starvationTimers [priorityCount]starvationTimer
@@ -119,7 +120,9 @@ func New(now time.Time, config Config) *Scheduler {
 		jobs: map[string]*job{}, tasks: map[string]*task{}, pairResults: newResultCache(),
 		sessions: map[SessionID]*worker{}, controls: map[uint64]*control{},
 	}
-	s.costs, _ = simplelru.NewLRU[costKey, *runCosts](maxCostEntries, nil) // Fails only for a size below 1.
+	// These fail only for a size below 1.
+	s.costs, _ = simplelru.NewLRU[costKey, *runCosts](maxCostEntries, nil)
+	s.affinities, _ = simplelru.NewLRU[uint64, *worker](maxAffinityCount, nil)
 	s.prewarming = s.getFlow(flowKey{kind: backgroundJob, priority: normalPriority}).addJob("", now)
 	s.auditing = s.getFlow(flowKey{kind: backgroundJob, priority: batchPriority}).addJob("", now)
 	return s

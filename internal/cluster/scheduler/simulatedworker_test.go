@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -42,6 +43,8 @@ type simulatedWorker struct {
 	// controlSeconds holds the remaining work of each control run that was started.
 	controlSeconds          map[uint64]float64
 	cpuSeconds, busySeconds float64
+	// storedPairs has the result of getPairsKey for each verdict that the worker has computed.
+	storedPairs []string
 }
 
 type simulatedTask struct {
@@ -58,6 +61,11 @@ type simulatedTask struct {
 }
 
 func (t *simulatedTask) stopsOnSpread() bool { return t.Short && t.plan.spreads }
+
+// getPairsKey is equal for all changes that multiply no key.
+func (t *simulatedTask) getPairsKey() string {
+	return fmt.Sprint(t.Task.ScenarioDigest, bytes.Contains(t.ChangeJson, []byte("multiply")))
+}
 
 func (w *simulatedWorker) restart() {
 	w.bootID++
@@ -217,6 +225,7 @@ func (s *simulation) requestBatchOrFinish(w *simulatedWorker, t *simulatedTask) 
 }
 
 func (s *simulation) finishTask(w *simulatedWorker, t *simulatedTask, failure *twinv1.TaskFailure) {
+	w.storedPairs = append(w.storedPairs, t.getPairsKey())
 	t.result = &twinv1.TaskResult{
 		Task: t.Task, Failure: failure, Passed: !s.isHarmful(t.Task), CpuSeconds: t.cpuSeconds,
 		Costs: &twinv1.RunCosts{ControlSeconds: t.plan.control, CandidateSeconds: t.plan.candidate},
@@ -272,6 +281,14 @@ func (s *simulation) startTask(w *simulatedWorker, assignment *twinv1.Assignment
 		t.plan = taskPlan{control: t.plan.control}
 	}
 	t.remainingSeconds, t.controlKey = t.plan.candidate, cmp.Or(t.Reuse.GetControlKey(), xxhash.Sum64String(t.Task.Id))
+	if isStored := t.ChangeJson != nil && slices.Contains(w.storedPairs, t.getPairsKey()); isStored || t.Lookup {
+		t.result, w.tasks = &twinv1.TaskResult{Task: t.Task, Spread: t.Reuse}, append(w.tasks, t)
+		if isStored {
+			t.result = &twinv1.TaskResult{Task: t.Task, Passed: true}
+		}
+		s.sendTaskMessage(w, t)
+		return
+	}
 	if t.stopsOnSpread() {
 		t.remainingSeconds = t.plan.control / 20
 	}

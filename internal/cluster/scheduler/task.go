@@ -36,6 +36,9 @@ type task struct {
 	control *control
 	// copyIndex is the number of holders that a control task leaves to other tasks before it adds one.
 	copyIndex int
+	// affinityKeys names the verdicts that probably have the same runs. previousWorker computed one, and is nil from the first attempt on.
+	affinityKeys   []uint64
+	previousWorker *worker
 	// backgroundProbability is the probability that a rehearsal will need what a background job has queued.
 	backgroundProbability float64
 

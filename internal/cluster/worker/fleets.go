@@ -150,7 +150,12 @@ func (c *fleetCache) deriveFleet(ctx context.Context, snapshotID string, manifes
 	if err != nil {
 		return nil
 	}
-	derived, err := cached.Derive(source)
+	// The config of the latest snapshot is the most similar, and only what differs is derived.
+	similar := cached.Fleet
+	if others := cached.derived.Values(); len(others) > 0 {
+		similar = others[len(others)-1]
+	}
+	derived, err := similar.Derive(source)
 	if err != nil {
 		return nil
 	}

@@ -60,11 +60,17 @@ func (t *task) newRunRequest(kind twinv1.TaskKind, run model.RunSpec, pair *rehe
 		Probability: pair.Probability, PredictedCosts: convertCosts(pair.PredictedCosts),
 	}
 	// Runs with the default options are shared between tasks.
-	scope := t.Assignment.GetTask().GetId()
-	if !t.executor.NoReuse && t.executor.Options.AllowsLogs() {
+	scope, content := t.Assignment.GetTask().GetId(), encoded
+	if t.executor.ReusesRuns() {
 		scope, request.Reuse = t.fleet.Snapshot.ID, t.describeReuse(run, pair.FullRuns)
 	}
-	digest := sha256.Sum256(append(fmt.Appendln(nil, kind, scope, t.Assignment.GetAlarmUnixNano()), encoded...))
+	// Any change and snapshot may share a pair. An invalid one has no ID, and its execution reports the error.
+	if t.executor.ReusesRuns() && kind == twinv1.TaskKind_TASK_KIND_PAIR {
+		if id, err := verdict.ComputePairID(t.fleet.Prepared, run); err == nil {
+			scope, content = "", id[:]
+		}
+	}
+	digest := sha256.Sum256(append(fmt.Appendln(nil, kind, scope, t.Assignment.GetAlarmUnixNano()), content...))
 	request.Id = hex.EncodeToString(digest[:16])
 	return request
 }

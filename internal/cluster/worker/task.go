@@ -154,6 +154,9 @@ func (t *task) evaluateScenario(ctx context.Context) (*twinv1.TaskResult, error)
 	if _, err := t.planSharedControl(); err != nil {
 		return nil, err
 	}
+	if t.Assignment.GetLookup() && !t.executor.HasFirstPair(t.fleet, t.change, t.scenario) {
+		return &twinv1.TaskResult{Spread: t.Assignment.GetReuse()}, nil
+	}
 	outcome, err := t.executor.Evaluate(ctx, t.fleet, t.change, t.scenario)
 	if err != nil {
 		return nil, err

@@ -32,6 +32,7 @@ func AddStats(total *verdict.Stats, other verdict.Stats) {
 	total.Workers = max(total.Workers, other.Workers)
 	total.Attempts = max(total.Attempts, other.Attempts)
 	total.Runs += other.Runs
+	total.ReusedPairs += other.ReusedPairs
 	total.EventsCommitted += other.EventsCommitted
 	total.EventsExecuted += other.EventsExecuted
 	total.EventsReused += other.EventsReused

@@ -31,19 +31,13 @@ func findRecordedPeriod(prepared *model.Prepared, service int) (first, end int, 
 }
 
 // listFaithfulTargets returns the targets with a later push whose candidate follows the recording in their recorded period.
-func listFaithfulTargets(prepared *model.Prepared, run model.RunSpec, candidate *model.Result) (services []int) {
-	fleet := &prepared.Snapshot.Fleet
-	if run.Mode != spec.ModeDeployed || len(run.Faults) > 0 || run.Replicate > 0 || len(fleet.Mix.Pushes) == 0 || run.Change == nil {
-		return nil
-	}
-	for _, name := range run.Change.Services.Names {
-		service, _ := fleet.FindService(name)
-		if first, end, hasLaterPush := findRecordedPeriod(prepared, service); hasLaterPush {
-			measured := measureFidelityBetween(prepared, service, prepared.DecodeService(service, candidate.GetRecords(service)),
-				spec.Duration(first)*fleet.Interval, spec.Duration(end)*fleet.Interval)
-			if measured.describeDeviation() == "" {
-				services = append(services, service)
-			}
+func listFaithfulTargets(prepared *model.Prepared, periods []recordedPeriod, candidate *model.Result) (services []int) {
+	interval := prepared.Snapshot.Interval
+	for _, period := range periods {
+		measured := measureFidelityBetween(prepared, period.service, prepared.DecodeService(period.service, candidate.GetRecords(period.service)),
+			spec.Duration(period.first)*interval, spec.Duration(period.end)*interval)
+		if measured.describeDeviation() == "" {
+			services = append(services, period.service)
 		}
 	}
 	return services

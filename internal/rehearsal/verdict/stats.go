@@ -8,6 +8,7 @@ type Stats struct {
 	Workers            int     `json:"workers"`
 	Attempts           int     `json:"attempts"`
 	Runs               int     `json:"runs"`
+	ReusedPairs        int     `json:"reused_pairs"` // stored for an earlier verdict, and so not among the runs
 	EventsCommitted    int64   `json:"events_committed"`
 	EventsExecuted     int64   `json:"events_executed"`
 	EventsReused       int64   `json:"events_reused"`
