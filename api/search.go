@@ -114,14 +114,25 @@ const (
 	SuggestStages    SuggestionKind = "stages"    // smaller stages
 	SuggestEnvelope  SuggestionKind = "envelope"  // a narrower envelope
 	SuggestCompanion SuggestionKind = "companion" // further settings
+	SuggestServices  SuggestionKind = "services"  // without the services that fail
 	SuggestValue     SuggestionKind = "value"     // values nearer to the current ones
 	SuggestSubset    SuggestionKind = "subset"    // one key fewer
 )
 
 // Suggestion is a change that passed every scenario of the failed rehearsal, on the same snapshot.
 type Suggestion struct {
-	Kind        SuggestionKind   `json:"kind"`
-	Description string           `json:"description"`
-	Change      *spec.Change     `json:"change"`
-	Evidence    verdict.Evidence `json:"evidence,omitempty"`
+	Kind        SuggestionKind `json:"kind"`
+	Description string         `json:"description"`
+	Change      *spec.Change   `json:"change"`
+	// Evidence is empty if it depends on an envelope that a rehearsal of Change has yet to fit.
+	Evidence verdict.Evidence `json:"evidence,omitempty"`
+	// Omitted lists the services that a suggestion of kind SuggestServices lacks.
+	Omitted []OmittedService `json:"omitted,omitempty"`
+}
+
+// OmittedService is a target of a failed change, with a violation that its edits probably cause. That may be another service's.
+type OmittedService struct {
+	Service   string            `json:"service"`
+	Scenario  string            `json:"scenario"`
+	Violation verdict.Violation `json:"violation"`
 }

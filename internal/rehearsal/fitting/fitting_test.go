@@ -98,10 +98,10 @@ func TestFitNarrowsOnlyWhatFails(t *testing.T) {
 		expectedBudget    spec.Ratio
 	}{
 		"nothing": {version, nil, spec.One, [3]spec.Envelope{policy, policy, policy}, 25 * percent},
-		"CPU of two services": {version, map[string]spec.Envelope{"s0": newEnvelope(1130, 2000), "s2": newEnvelope(1030, 2000)}, spec.One,
-			[3]spec.Envelope{newEnvelope(1125, 1250), policy, newEnvelope(1020, 1250)}, 25 * percent},
+		"CPU of two services": {version, map[string]spec.Envelope{"s0": newEnvelope(1150, 2000), "s2": newEnvelope(1030, 2000)}, spec.One,
+			[3]spec.Envelope{newEnvelope(1130, 1250), policy, newEnvelope(1020, 1250)}, 25 * percent},
 		"startup time": {version, map[string]spec.Envelope{"s1": newEnvelope(2000, 1100)}, spec.One,
-			[3]spec.Envelope{policy, newEnvelope(1200, 1093), policy}, 25 * percent},
+			[3]spec.Envelope{policy, newEnvelope(1200, 1087), policy}, 25 * percent},
 		"stages": {version, nil, 7 * percent, [3]spec.Envelope{policy, policy, policy}, 5 * percent},
 		"both": {version, map[string]spec.Envelope{"s0": newEnvelope(1000, 2000)}, 10 * percent,
 			[3]spec.Envelope{newEnvelope(1000, 1250), policy, policy}, 10 * percent},
@@ -111,7 +111,7 @@ func TestFitNarrowsOnlyWhatFails(t *testing.T) {
 		"stated envelope": {version + ", envelope: {cpu_cost: 1.2, startup_time: 1.25}", map[string]spec.Envelope{"s0": newEnvelope(1100, 1100)}, spec.One,
 			[3]spec.Envelope{policy, policy, policy}, 25 * percent},
 		"stated CPU": {version + ", envelope: {cpu_cost: 1.5}", map[string]spec.Envelope{"s0": newEnvelope(2000, 1200)}, spec.One,
-			[3]spec.Envelope{newEnvelope(1500, 1156), newEnvelope(1500, 1250), newEnvelope(1500, 1250)}, 25 * percent},
+			[3]spec.Envelope{newEnvelope(1500, 1162), newEnvelope(1500, 1250), newEnvelope(1500, 1250)}, 25 * percent},
 		"no stages pass": {"services: [s0], set: {max_retries: 1}", nil, 0, [3]spec.Envelope{}, 25 * percent},
 	} {
 		fitted, _ := fitFields(t, fleet, test.fields, newLimits(test.limits, test.maxBudget).buildVerdict)

@@ -8,8 +8,8 @@ import (
 )
 
 // allowancePermille holds the share of the policy's allowance that each step of an envelope keeps. For the default of 20% more CPU,
-// steps 1 to 5 are just above what the stages can measure on 8, 12, 24, 72 and 300 hosts.
-var allowancePermille = [...]spec.Ratio{1000, 625, 500, 375, 200, 100, 50, 0}
+// steps 1 to 5 are the narrowest that the stages can measure on 8, 12, 24, 72 and 300 hosts.
+var allowancePermille = [...]spec.Ratio{1000, 650, 500, 350, 200, 100, 50, 0}
 
 const lastEnvelopeStep = len(allowancePermille) - 1
 
@@ -59,6 +59,15 @@ func listSmallerPlans(stages []spec.Stage, hostCount int) (plans [][]spec.Stage)
 		}
 	}
 	return plans
+}
+
+// WithSmallestStages returns a change that states no stages with the smallest that Fit tries.
+func WithSmallestStages(change *spec.Change) *spec.Change {
+	const hostCount = 1_000_000 // enough for all budgets to differ
+	plans, staged := listSmallerPlans(change.GetStages(), hostCount), *change
+	staged.Rollout = plans[len(plans)-1]
+	staged.MarkFitted(spec.FittedRollout)
+	return &staged
 }
 
 func (s *space) getWidest() candidate {

@@ -93,6 +93,7 @@ func appendSuggestions(output []byte, document api.Suggestions, escape func(stri
 			suggestion.Description += ". It is unverified, so it needs an approval"
 		}
 		output = fmt.Appendf(output, "\n%d. %s.\n\n", index+1, escape(suggestion.Description))
+		output = appendOmittedServices(output, suggestion.Omitted, escape)
 		var change bytes.Buffer
 		_ = spec.WriteYAML(&change, suggestion.Change) // A change always encodes.
 		lines := strings.Split(strings.TrimSpace(change.String()), "\n")
@@ -100,6 +101,21 @@ func appendSuggestions(output []byte, document api.Suggestions, escape func(stri
 			lines = []string{"# The change is long; see the JSON result."}
 		}
 		output = fmt.Appendln(output, indent+strings.Join(lines, "\n"+indent))
+	}
+	return output
+}
+
+func appendOmittedServices(output []byte, omitted []api.OmittedService, escape func(string) string) []byte {
+	const maxServiceCount = 10
+	for index, current := range omitted {
+		if index == maxServiceCount {
+			output = fmt.Appendf(output, "   - %d more are in the JSON result.\n", len(omitted)-index)
+			break
+		}
+		output = fmt.Appendf(output, "   - %s\n", escape(fmt.Sprintf("%s fails %s: %s", current.Service, current.Scenario, FormatViolation(current.Violation))))
+	}
+	if len(omitted) > 0 {
+		output = append(output, "\n   The rest:\n\n"...)
 	}
 	return output
 }

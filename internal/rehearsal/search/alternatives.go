@@ -59,6 +59,9 @@ func (s *simulator) planAlternatives(change *spec.Change, violations []verdict.V
 				current[key] = values[key].Value
 			}
 		}
+		if current["max_backends"] == "0" { // No limit equals a high one, from which there are nearer values.
+			current["max_backends"] = spec.Value(strconv.Itoa(2 * countMaxHosts(s.describeService(service, change).Config)))
+		}
 		maps.DeleteFunc(current, func(_ string, value spec.Value) bool { return value == "" })
 		result.CurrentValues = append(result.CurrentValues, current)
 	}

@@ -20,6 +20,20 @@ type subject struct {
 	peakHostCount int
 }
 
+// countMaxHosts returns the largest size that config allows.
+func countMaxHosts(config *spec.Config) int {
+	if config.Autoscaler.Enabled {
+		return config.Autoscaler.MaxHosts
+	}
+	return config.Replicas
+}
+
+// outgrowsBackendList reports whether the change alters the size or the backend list of a service that can then exceed that list.
+func (s subject) outgrowsBackendList() bool {
+	isAltered := s.MaxBackends != s.before.MaxBackends || s.Replicas != s.before.Replicas || s.Autoscaler != s.before.Autoscaler
+	return isAltered && s.MaxBackends > 0 && countMaxHosts(s.Config) > s.MaxBackends
+}
+
 // rule weakens one mechanism of the model that can amplify or prolong a fault.
 type rule struct {
 	title string
@@ -136,6 +150,14 @@ var rules = []rule{
 		propose: func(s subject, _ spec.Ratio) spec.Settings {
 			growth := s.MemoryCost * spec.One / max(s.before.MemoryCost, 1)
 			return proposeIf(growth > spec.One, "memory_limit", scaleUp(s.MemoryLimit, growth))
+		}},
+	{title: "a longer backend list", strengths: singleStrength,
+		propose: func(s subject, _ spec.Ratio) spec.Settings {
+			return proposeIf(s.outgrowsBackendList(), "max_backends", countMaxHosts(s.Config))
+		}},
+	{title: "a size within the backend list", strengths: singleStrength,
+		propose: func(s subject, _ spec.Ratio) spec.Settings {
+			return proposeIf(s.outgrowsBackendList() && s.Autoscaler.Enabled && s.Autoscaler.MinHosts <= s.MaxBackends, "autoscaler.max_hosts", s.MaxBackends)
 		}},
 	{title: "more hosts", strengths: []spec.Ratio{110 * percent, 125 * percent, 150 * percent, 2 * spec.One, 3 * spec.One, 4 * spec.One},
 		propose: func(s subject, factor spec.Ratio) spec.Settings {

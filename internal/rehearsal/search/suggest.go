@@ -32,7 +32,7 @@ type SuggestOptions struct {
 }
 
 // kindOrder has first the kinds that keep all of the change's values.
-var kindOrder = []api.SuggestionKind{api.SuggestStages, api.SuggestEnvelope, api.SuggestCompanion, api.SuggestValue, api.SuggestSubset}
+var kindOrder = []api.SuggestionKind{api.SuggestStages, api.SuggestEnvelope, api.SuggestCompanion, api.SuggestServices, api.SuggestValue, api.SuggestSubset}
 
 type suggester struct {
 	SuggestOptions
@@ -74,9 +74,23 @@ func (s *suggester) searchAlternatives(ctx context.Context) error {
 		return cmp.Or(a.Replicates-b.Replicates, cmp.Compare(a.Stats.CPUSeconds, b.Stats.CPUSeconds))
 	})
 	var violations []verdict.Violation
+	var verdicts []verdict.Verdict
 	for _, failure := range failures {
 		s.checker.recentFailures, violations = append(s.checker.recentFailures, failure.Scenario), append(violations, failure.Violations...)
+		verdicts = append(verdicts, failure.Verdict)
 	}
+	plan, err := s.checker.RunTask(ctx, Task{Kind: taskPlanAlternatives, Change: s.Change, Violations: violations})
+	if s.secretKeys = plan.SecretKeys; err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.storeRemainingServices(ctx, verdicts) })
+	group.Go(func() error { return s.searchAllServices(ctx, violations) })
+	return group.Wait()
+}
+
+// searchAllServices stores the alternatives that keep the change's services.
+func (s *suggester) searchAllServices(ctx context.Context, violations []verdict.Violation) error {
 	subsets := listSubsets(s.Change)
 	sequences := [][]api.Suggestion{listNarrowerEnvelopes(s.Change, s.Rehearsal.SuggestedEnvelope)}
 	if !s.failsWhenDeployed() {
@@ -84,7 +98,7 @@ func (s *suggester) searchAlternatives(ctx context.Context) error {
 	}
 	sequences = slices.AppendSeq(sequences, slices.Chunk(subsets, 1))
 	err := s.searchVariants(ctx, api.Suggestion{Change: s.Change}, violations, sequences)
-	for index := 0; index < len(subsets) && err == nil && len(s.document.Suggestions) == 0; index++ {
+	for index := 0; index < len(subsets) && err == nil && !s.hasSuggestionForAllServices(); index++ {
 		err = s.searchVariants(ctx, subsets[index], violations, nil)
 		if err != nil && api.ConvertError(err).Code == api.CodeInvalidInput { // A key can be valid only with the omitted one.
 			err = nil
@@ -100,7 +114,6 @@ func (s *suggester) searchVariants(ctx context.Context, base api.Suggestion, vio
 	if err != nil {
 		return err
 	}
-	s.secretKeys = plan.SecretKeys
 	baseKeys := base.Change.ListKeys()
 	for _, key := range s.Change.ListKeys() {
 		if !slices.Contains(baseKeys, key) { // A remedy could set it in the opposite direction.
@@ -117,7 +130,7 @@ func (s *suggester) searchVariants(ctx context.Context, base api.Suggestion, vio
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.storeNearestValues(groupContext, base, plan.CurrentValues) })
 	group.Go(func() error { return forEach(groupContext, s.checker.CountCores(), sequences, s.storeFirstPassing) })
-	if err := group.Wait(); err != nil || len(s.document.Suggestions) > 0 {
+	if err := group.Wait(); err != nil || s.hasSuggestionForAllServices() {
 		return err
 	}
 	return s.combineCompanions(ctx, base, plan.Remedies)
@@ -133,9 +146,19 @@ func describeVariant(base, variant api.Suggestion) api.Suggestion {
 
 // failsWhenDeployed reports whether the change fails a scenario in which its stages have no effect.
 func (s *suggester) failsWhenDeployed() bool {
+	return slices.ContainsFunc(s.Initial.FailedScenarios, s.isDeployed)
+}
+
+func (s *suggester) isDeployed(scenarioName string) bool {
 	return slices.ContainsFunc(s.Scenarios, func(source spec.Scenario) bool {
-		return cmp.Or(source.Mode, spec.ModeDeployed) == spec.ModeDeployed && slices.Contains(s.Initial.FailedScenarios, source.Name)
+		return source.Name == scenarioName && cmp.Or(source.Mode, spec.ModeDeployed) == spec.ModeDeployed
 	})
+}
+
+func (s *suggester) hasSuggestionForAllServices() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.document.Suggestions, func(found api.Suggestion) bool { return found.Kind != api.SuggestServices })
 }
 
 func buildCompanion(base api.Suggestion, patches []patch) api.Suggestion {
@@ -213,11 +236,16 @@ func RedactSuggestions(fleet *spec.FleetConfig, document api.Suggestions) api.Su
 
 // storeSuggestion adds a suggestion to the document. It replaces the one that an interrupted search had found.
 func (s *suggester) storeSuggestion(added api.Suggestion, passed *trial) {
-	added.Change, added.Evidence = passed.change, verdict.Assess(passed.passed).Evidence
+	// It has passed with the narrowest values that fitting could reach, so it also passes with those that a rehearsal fits.
+	assessment := verdict.Assess(passed.passed)
+	added.Change, added.Evidence = passed.change.RemoveFit(), assessment.Evidence
+	if assessment.RemoveLackOfHeadroom(); passed.change.HasFittedEnvelope() && len(assessment.Unverified) == 0 {
+		added.Evidence = ""
+	}
 	removeSecretKeys(&added, s.secretKeys)
 	s.updateDocument(func() {
 		suggestions := slices.DeleteFunc(slices.Clone(s.document.Suggestions), func(other api.Suggestion) bool {
-			return added.Kind == other.Kind && (added.Kind == api.SuggestValue || added.Description == other.Description)
+			return added.Kind == other.Kind && (added.Kind == api.SuggestValue || added.Kind == api.SuggestServices || added.Description == other.Description)
 		})
 		suggestions = append(suggestions, added)
 		slices.SortFunc(suggestions, func(a, b api.Suggestion) int {

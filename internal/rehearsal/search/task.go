@@ -24,12 +24,13 @@ type taskKind string
 
 // The comments give the fields of Task that a kind reads, and those of Result that it sets.
 const (
-	taskPlanScan         taskKind = "plan_scan"         // Service -> Services, Candidates
-	taskProbe            taskKind = "probe"             // Service -> Candidates
-	taskMinimize         taskKind = "minimize"          // Candidates -> Finding, Remedies
-	taskTestFix          taskKind = "test_fix"          // Finding, Change -> Passed
-	taskPlanAlternatives taskKind = "plan_alternatives" // Change, Violations -> Remedies, CurrentValues, SecretKeys
-	taskEvaluate         taskKind = "evaluate"          // Change, Scenario -> Passed, Verdict
+	taskPlanScan          taskKind = "plan_scan"          // Service -> Services, Candidates
+	taskProbe             taskKind = "probe"              // Service -> Candidates
+	taskMinimize          taskKind = "minimize"           // Candidates -> Finding, Remedies
+	taskTestFix           taskKind = "test_fix"           // Finding, Change -> Passed
+	taskPlanAlternatives  taskKind = "plan_alternatives"  // Change, Violations -> Remedies, CurrentValues, SecretKeys
+	taskAttributeFailures taskKind = "attribute_failures" // Change, Failures -> Services, Omitted
+	taskEvaluate          taskKind = "evaluate"           // Change, Scenario -> Passed, Verdict
 )
 
 // Task is one step of a search. Its Result is a pure function of the task and the snapshot. Both are JSON-serializable.
@@ -39,6 +40,7 @@ type Task struct {
 	Candidates []candidate         `json:"candidates,omitempty"`
 	Finding    *api.Finding        `json:"finding,omitempty"`
 	Violations []verdict.Violation `json:"violations,omitempty"`
+	Failures   []verdict.Verdict   `json:"failures,omitempty"`
 	// Change and Scenario travel in the fields that every assignment has. A task with both computes a verdict.
 	Change   *spec.Change   `json:"-"`
 	Scenario *spec.Scenario `json:"-"`
@@ -46,14 +48,15 @@ type Task struct {
 
 // Result is the output of a Task.
 type Result struct {
-	Services      []string         `json:"services,omitempty"`
-	Candidates    []candidate      `json:"candidates,omitempty"`
-	Finding       *api.Finding     `json:"finding,omitempty"`
-	Remedies      []remedy         `json:"remedies,omitempty"`
-	CurrentValues []spec.Settings  `json:"current_values,omitempty"`
-	SecretKeys    []string         `json:"secret_keys,omitempty"`
-	Passed        bool             `json:"passed,omitempty"`
-	Verdict       *verdict.Verdict `json:"verdict,omitempty"`
+	Services      []string             `json:"services,omitempty"`
+	Candidates    []candidate          `json:"candidates,omitempty"`
+	Finding       *api.Finding         `json:"finding,omitempty"`
+	Remedies      []remedy             `json:"remedies,omitempty"`
+	CurrentValues []spec.Settings      `json:"current_values,omitempty"`
+	SecretKeys    []string             `json:"secret_keys,omitempty"`
+	Omitted       []api.OmittedService `json:"omitted,omitempty"`
+	Passed        bool                 `json:"passed,omitempty"`
+	Verdict       *verdict.Verdict     `json:"verdict,omitempty"`
 }
 
 // Runner executes the tasks of one search, on one snapshot.
@@ -122,6 +125,8 @@ func ExecuteTask(ctx context.Context, executor rehearsal.Executor, fleet *rehear
 		return s.testFix(ctx, task.Finding, task.Change)
 	case taskPlanAlternatives:
 		return s.planAlternatives(task.Change, task.Violations)
+	case taskAttributeFailures:
+		return s.attributeFailures(task.Change, task.Failures), nil
 	case taskEvaluate:
 		outcome, err := executor.Evaluate(ctx, fleet, task.Change, task.Scenario)
 		return Result{Passed: outcome.Verdict.Result == verdict.Pass, Verdict: &outcome.Verdict}, err

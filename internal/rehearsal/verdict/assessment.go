@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
@@ -120,7 +119,7 @@ func combineParts(parts []*AssessmentPart) Assessment {
 	assessment := Assessment{EditCount: parts[0].EditCount, Envelope: parts[0].Envelope, Unverified: mergeUnverified(parts)}
 	if slices.ContainsFunc(parts, func(part *AssessmentPart) bool { return part.Remedy != nil }) {
 		// A failed change has the narrowest envelope, whatever the headroom.
-		assessment.Unverified = slices.DeleteFunc(assessment.Unverified, func(key UnverifiedKey) bool { return strings.HasPrefix(key.Reason, lackOfHeadroom) })
+		assessment.RemoveLackOfHeadroom()
 	}
 	switch {
 	case len(assessment.Unverified) > 0:

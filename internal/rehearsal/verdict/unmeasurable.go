@@ -13,6 +13,11 @@ import (
 // lackOfHeadroom starts the reason for which a fitted envelope needs an approval.
 const lackOfHeadroom = "the service has no headroom for a wider envelope, and "
 
+// RemoveLackOfHeadroom removes the reasons that are not true of an envelope that is narrower than it needs to be.
+func (a *Assessment) RemoveLackOfHeadroom() {
+	a.Unverified = slices.DeleteFunc(a.Unverified, func(key UnverifiedKey) bool { return strings.HasPrefix(key.Reason, lackOfHeadroom) })
+}
+
 // listUnmeasurableKeys returns the opaque keys whose envelope the live stages cannot enforce on the hosts that get the value.
 func (e *Evaluation) listUnmeasurableKeys(recipientCounts map[opaqueValue]int) (unverified unverifiedList) {
 	for index := range e.effects.Groups {
