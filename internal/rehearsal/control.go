@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/kobaltline/twin/internal/base/runqueue"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
@@ -62,12 +61,6 @@ func (x *execution) findBase(ctx context.Context, ticket *runqueue.Ticket, contr
 		return x.getControl(ctx, ticket, removeFaults(control), controlPlan{needsLog: true})
 	}
 	return x.Cache.findLatestLog(x.fleet.ComputeRunID(removeFaults(control))), nil
-}
-
-// PlanControl returns the control run of a scenario's first pair. change may be nil unless the scenario is relative.
-func (f *Fleet) PlanControl(change *spec.Change, source *spec.Scenario) (model.RunSpec, error) {
-	candidate, err := f.PlanCandidate(change, source)
-	return verdict.ControlOf(candidate.RunSpec), err
 }
 
 // StoreControl executes a control run with its log, unless e.Cache has it.

@@ -8,9 +8,17 @@ import (
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
 )
+
+// PlanControl returns the control run of a scenario's first pair.
+func (f *Fleet) PlanControl(change *spec.Change, source *spec.Scenario) (model.RunSpec, error) {
+	candidate, err := f.PlanCandidate(change, source)
+	return verdict.ControlOf(candidate.RunSpec), err
+}
 
 func TestFurtherVersionExecutesNoRunAndHasItsOwnVerdict(t *testing.T) {
 	fleet, executor := newTestFleet(t, ""), Executor{Cache: NewControlCache(1 << 30)}

@@ -28,7 +28,7 @@ const (
 	TaskKind_TASK_KIND_UNSPECIFIED TaskKind = 0
 	// Compute the verdict of one (snapshot, change, scenario).
 	TaskKind_TASK_KIND_EVALUATE TaskKind = 1
-	// Store a control log: that of Assignment.run or, without one, the scenario's first.
+	// Store a control log: that of Assignment.run or, without one, that of the scenario's Reuse.replicate.
 	TaskKind_TASK_KIND_CONTROL TaskKind = 2
 	// Compute a saved verdict again without reuse, for comparison.
 	TaskKind_TASK_KIND_AUDIT TaskKind = 3
@@ -1073,7 +1073,9 @@ type Reuse struct {
 	// The candidate starts from the control's log, on a worker that has it. Otherwise it needs only the result.
 	Differential bool `protobuf:"varint,2,opt,name=differential,proto3" json:"differential,omitempty"`
 	// The pair's control differs too much from the fault-free one to start from its log.
-	FullControl   bool `protobuf:"varint,3,opt,name=full_control,json=fullControl,proto3" json:"full_control,omitempty"`
+	FullControl bool `protobuf:"varint,3,opt,name=full_control,json=fullControl,proto3" json:"full_control,omitempty"`
+	// If it is not 0, control_key minus this names replicate 0 of the same control. The holders of that are preferred.
+	Replicate     uint32 `protobuf:"varint,4,opt,name=replicate,proto3" json:"replicate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1127,6 +1129,13 @@ func (x *Reuse) GetFullControl() bool {
 		return x.FullControl
 	}
 	return false
+}
+
+func (x *Reuse) GetReplicate() uint32 {
+	if x != nil {
+		return x.Replicate
+	}
+	return 0
 }
 
 // ChunkSources is a worker's position in the mesh that distributes snapshots.
@@ -2045,12 +2054,13 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\tsaves_cpu\x18\x11 \x01(\bR\bsavesCpu\x12\x18\n" +
 	"\astarved\x18\x12 \x01(\bR\astarved\x12&\n" +
 	"\x0falarm_unix_nano\x18\x13 \x01(\x03R\ralarmUnixNano\x12\x16\n" +
-	"\x06lookup\x18\x14 \x01(\bR\x06lookup\"o\n" +
+	"\x06lookup\x18\x14 \x01(\bR\x06lookup\"\x8d\x01\n" +
 	"\x05Reuse\x12\x1f\n" +
 	"\vcontrol_key\x18\x01 \x01(\x06R\n" +
 	"controlKey\x12\"\n" +
 	"\fdifferential\x18\x02 \x01(\bR\fdifferential\x12!\n" +
-	"\ffull_control\x18\x03 \x01(\bR\vfullControl\"v\n" +
+	"\ffull_control\x18\x03 \x01(\bR\vfullControl\x12\x1c\n" +
+	"\treplicate\x18\x04 \x01(\rR\treplicate\"v\n" +
 	"\fChunkSources\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12#\n" +
 	"\rmachine_index\x18\x02 \x01(\rR\fmachineIndex\x12#\n" +

@@ -89,6 +89,9 @@ func (p *placement) placeTask(t *task, needsIdleCore bool) bool {
 	if t.owner.promoted != nil && !needsIdleCore {
 		return p.assignTask(t, p.selectWorkerToShare(t))
 	}
+	if isPlaced, mustWait := p.placeBesideFirstControl(t, needsIdleCore); isPlaced || mustWait {
+		return isPlaced
+	}
 	if t.isDifferential() {
 		if holder := p.selectHolder(t, needsIdleCore); holder != nil {
 			return p.assignTask(t, holder)
@@ -308,7 +311,7 @@ func (p *placement) findLocalTask(t *task, w *worker) *task {
 		}
 		isLocal := w.controls[other.control]
 		if other.isControl() {
-			isLocal = other.control.findHolder() == nil
+			isLocal = other.control.findHolder() == nil && other.firstControlID == ""
 		}
 		if isLocal && p.mayExecute(other, w) {
 			return other

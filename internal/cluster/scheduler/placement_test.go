@@ -12,15 +12,15 @@ import (
 func TestRehearsalsUsePrewarmedControlRunsAcrossLeaders(t *testing.T) {
 	s := newSimulation(t, 8, 4)
 	s.prewarm(50)
-	s.advance(10 * time.Second)
+	s.advance(20 * time.Second)
 	for _, id := range []string{"first", "second"} {
 		s.mustSubmit(id, "alice", 50)
 		s.drainQueue()
 		s.requireWaitBelow(id, 1500*time.Millisecond)
 		s.changeLeader()
 	}
-	if s.controlCount != 50 {
-		t.Fatalf("%d control runs; expected one per scenario", s.controlCount)
+	if s.controlCount != 50*prewarmedReplicateCount {
+		t.Fatalf("%d control runs; expected one per scenario and replicate", s.controlCount)
 	}
 }
 
@@ -59,12 +59,12 @@ func TestNewLeaderPrewarmsOnlyTheControlsThatNoWorkerHolds(t *testing.T) {
 	s := newSimulation(t, 4, 1)
 	for range 2 {
 		s.prewarm(4)
-		s.advance(5 * time.Second)
+		s.advance(10 * time.Second)
 		s.workers[0].restart()
 		s.changeLeader()
 	}
-	if s.controlCount != 4+1 {
-		t.Errorf("%d control runs; expected 4, and 1 for the restarted worker", s.controlCount)
+	if s.controlCount != (4+1)*prewarmedReplicateCount {
+		t.Errorf("%d control runs; expected those of 4 scenarios, and of 1 for the restarted worker", s.controlCount)
 	}
 }
 
@@ -105,8 +105,8 @@ func TestPrewarmedControlsAreSpreadOverWorkersThatLoadAtAboutTheSameTime(t *test
 	s.prewarm(40)
 	s.advance(5 * time.Second)
 	for _, w := range s.workers {
-		if len(w.controlSeconds) > 3 {
-			t.Errorf("worker %s holds %d of 40 controls", w.address, len(w.controlSeconds))
+		if len(w.controlSeconds) > 3*prewarmedReplicateCount {
+			t.Errorf("worker %s holds %d controls of 40 scenarios", w.address, len(w.controlSeconds))
 		}
 	}
 }
@@ -143,11 +143,17 @@ func TestRunsThatSpreadLeaveTheirHolderForIdleCores(t *testing.T) {
 func TestHalfOfALargeClusterHoldsCopiesOfTheControls(t *testing.T) {
 	s := newSimulation(t, 40, 1)
 	s.prewarm(4)
-	s.advance(5 * time.Second)
-	testsupport.AssertEqual(t, "controls", len(s.scheduler.controls), 4)
+	s.advance(15 * time.Second)
+	testsupport.AssertEqual(t, "controls", len(s.scheduler.controls), 4*prewarmedReplicateCount)
 	for _, c := range s.scheduler.controls {
 		testsupport.AssertEqual(t, "holders", len(c.holders), 5)
 	}
+	for _, w := range s.scheduler.workers {
+		if count := len(w.controls); count != 0 && count != prewarmedReplicateCount {
+			t.Errorf("worker %s holds %d controls; expected none, or all replicates of one scenario", w.address, count)
+		}
+	}
+	testsupport.AssertEqual(t, "unfinished tasks", len(s.scheduler.tasks), 0)
 }
 
 func TestFullRunLearnsThatItsControlsHolderHasFrozen(t *testing.T) {

@@ -14,7 +14,7 @@ func newReplicateSimulation(t *testing.T) *simulation {
 	s := newSimulation(t, 20, 1)
 	s.setPlan(taskPlan{control: 1, candidate: 1, batches: []int{4, 4}})
 	s.prewarm(1)
-	s.advance(2 * time.Second)
+	s.advance(8 * time.Second)
 	s.mustSubmit("change", "alice", 1, makeWide)
 	return s
 }

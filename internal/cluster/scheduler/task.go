@@ -36,6 +36,8 @@ type task struct {
 	control *control
 	// copyIndex is the number of holders that a control task leaves to other tasks before it adds one.
 	copyIndex int
+	// firstControlID names the task that prewarms replicate 0 of the same control, if this one prewarms a later replicate.
+	firstControlID string
 	// affinityKeys names the verdicts that probably have the same runs. previousWorker computed one, and is nil from the first attempt on.
 	affinityKeys   []uint64
 	previousWorker *worker

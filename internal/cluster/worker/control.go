@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"reflect"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/rpc/workerlink"
 )
 
@@ -37,16 +40,24 @@ func (t *task) sharesFaultFreeControl(replicate int) bool {
 	return t.Assignment.GetReuse().GetControlKey() == workerlink.ComputeFaultFreeKey(t.fleet.GetRecordingID(), replicate)
 }
 
-// computeControlKey returns the leader's name for a control run.
-func (t *task) computeControlKey(control model.RunSpec) uint64 {
+// computeControlKey returns the leader's name for a control run, and its Reuse.replicate.
+func (t *task) computeControlKey(control model.RunSpec) (key uint64, replicate int) {
 	if len(control.Faults)+len(control.Frozen) == 0 {
-		return workerlink.ComputeFaultFreeKey(t.fleet.GetRecordingID(), control.Replicate)
+		return workerlink.ComputeFaultFreeKey(t.fleet.GetRecordingID(), control.Replicate), control.Replicate
 	}
 	id := t.fleet.ComputeRunID(control)
 	if id == t.sharedControl {
-		return t.Assignment.GetReuse().GetControlKey()
+		return t.Assignment.GetReuse().GetControlKey(), int(t.Assignment.GetReuse().GetReplicate())
 	}
-	return binary.LittleEndian.Uint64(id[:])
+	if t.sharedCandidate != nil && reflect.DeepEqual(control, t.deriveControl(*t.sharedCandidate, control.Replicate)) {
+		return t.Assignment.GetReuse().GetControlKey() + uint64(control.Replicate), control.Replicate
+	}
+	return binary.LittleEndian.Uint64(id[:]), 0
+}
+
+// deriveControl takes the first candidate run of the task's scenario.
+func (t *task) deriveControl(candidate model.RunSpec, replicate int) model.RunSpec {
+	return verdict.ControlOf(scenario.DeriveReplicate(candidate, replicate, t.scenario.Vary, t.fleet.Snapshot.Duration()))
 }
 
 // listControlKeys returns the keys of the control logs that the worker holds.
@@ -59,14 +70,18 @@ func (w *Worker) listControlKeys() []uint64 {
 }
 
 // planSharedControl returns the control run that the verdicts of the task's scenario share, and remembers its key.
-func (t *task) planSharedControl() (control model.RunSpec, err error) {
-	if t.Assignment.GetReuse() != nil && !t.sharesFaultFreeControl(0) {
-		control, err = t.fleet.PlanControl(t.change, t.scenario)
+func (t *task) planSharedControl() (model.RunSpec, error) {
+	replicate := int(t.Assignment.GetReuse().GetReplicate())
+	control := scenario.DeriveReplicate(model.RunSpec{}, replicate, false, 0)
+	if t.Assignment.GetReuse() != nil && !t.sharesFaultFreeControl(replicate) {
+		candidate, err := t.fleet.PlanCandidate(t.change, t.scenario)
+		if err != nil {
+			return control, err
+		}
+		t.sharedCandidate, control = &candidate.RunSpec, t.deriveControl(candidate.RunSpec, replicate)
 	}
-	if err == nil {
-		t.setSharedControl(control)
-	}
-	return control, err
+	t.setSharedControl(control)
+	return control, nil
 }
 
 func (t *task) storeControl(ctx context.Context) (*twinv1.TaskResult, error) {

@@ -92,7 +92,8 @@ func decompressRun(run []byte) ([]byte, error) {
 
 // describeReuse tells the leader where the pair of run should execute.
 func (t *task) describeReuse(run model.RunSpec, full rehearsal.FullRuns) *twinv1.Reuse {
-	return &twinv1.Reuse{ControlKey: t.computeControlKey(full.SelectSharedControl(run)), Differential: !full.Candidate, FullControl: full.Control}
+	key, replicate := t.computeControlKey(full.SelectSharedControl(run))
+	return &twinv1.Reuse{ControlKey: key, Replicate: uint32(replicate), Differential: !full.Candidate, FullControl: full.Control}
 }
 
 func convertCosts(costs rehearsal.PairCosts) *twinv1.RunCosts {

@@ -34,7 +34,9 @@ type task struct {
 	scenario *spec.Scenario
 	// sharedControl is the run that the assignment's control key names.
 	sharedControl rehearsal.RunID
-	isDivided     atomic.Bool
+	// sharedCandidate is the scenario's first run if that key names its control, and otherwise nil.
+	sharedCandidate *model.RunSpec
+	isDivided       atomic.Bool
 
 	mutex sync.Mutex
 	// controlHolder is that of the latest assignment. cancelFetch, unless it is nil, ends the call to it.
