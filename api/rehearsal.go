@@ -87,6 +87,9 @@ type RehearsalSummary struct {
 	Partial bool `json:"partial,omitempty"`
 	// FailedElsewhere is true for a partial pass whose change has failed a required scenario on the same snapshot.
 	FailedElsewhere bool `json:"failed_elsewhere,omitempty"`
+	// Author and PullRequest are those that the change states.
+	Author      string `json:"author,omitempty"`
+	PullRequest string `json:"pull_request,omitempty"`
 	// Error says why the status is StatusIncomplete.
 	Error *Error `json:"error,omitempty"`
 }

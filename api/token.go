@@ -17,13 +17,19 @@ const (
 	RoleOperator Role = "operator"
 )
 
+// RoleImporter only stores and prunes recordings. Of the other roles, only RoleOperator includes it.
+const RoleImporter Role = "importer"
+
 var rolesByRank = []Role{RoleViewer, RoleProposer, RoleOperator}
 
 // IsValid reports whether r is one of the token roles.
-func (r Role) IsValid() bool { return slices.Contains(rolesByRank, r) }
+func (r Role) IsValid() bool { return slices.Contains(rolesByRank, r) || r == RoleImporter }
 
 // Includes reports whether r authorizes everything that required does.
 func (r Role) Includes(required Role) bool {
+	if required == RoleImporter {
+		return r == RoleImporter || r == RoleOperator
+	}
 	return required.IsValid() && slices.Index(rolesByRank, r) >= slices.Index(rolesByRank, required)
 }
 
@@ -32,6 +38,8 @@ type TokenRequest struct {
 	// Name is the submitter identity.
 	Name string `json:"name"`
 	Role Role   `json:"role"`
+	// Teams holds names of the policy's teams, whose services the token then owns.
+	Teams []string `json:"teams,omitempty"`
 	// Validity is the token's lifetime. Without one, the token is valid until it is revoked.
 	Validity spec.Duration `json:"validity,omitempty"`
 }
@@ -45,6 +53,10 @@ type Token struct {
 	Role      Role      `json:"role"`
 	CreatedAt time.Time `json:"created_at"`
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	Teams     []string  `json:"teams,omitempty"`
+	// CreatedBy is the operator who created the token. Issuer is instead the identity provider of a sign-in.
+	CreatedBy string `json:"created_by,omitempty"`
+	Issuer    string `json:"issuer,omitempty"`
 }
 
 // TokenList holds tokens without their secrets.

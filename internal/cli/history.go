@@ -14,33 +14,6 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/client"
 )
 
-const approveHelp = `Approve one start of a passed rehearsal's change. The gate needs that for a change
-with an accept section or an unverified key, on a stale recording, and over drift.
-The approval binds the change and its old values, expires after 24 hours, and
-never replaces a verdict. It needs an operator's token.`
-
-func newApproveCommand() *cobra.Command {
-	var reason string
-	command := &cobra.Command{
-		Use: "approve REHEARSAL_ID", Short: "Approve a deliberate trade-off or missing evidence", Long: approveHelp, Args: cobra.ExactArgs(1),
-		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, arguments []string) (api.Approval, error) {
-			return cluster.ApproveRehearsal(ctx, arguments[0], reason)
-		}, func(output io.Writer, approval api.Approval) {
-			fmt.Fprintf(output, "Approved one start until %s.\n", approval.ExpiresAt.Format(time.RFC3339))
-			if len(approval.UnmonitoredServices) > 0 {
-				fmt.Fprintf(output, "Its stages may pass without request signals of %s.\n", strings.Join(approval.UnmonitoredServices, ", "))
-			}
-			if len(approval.DriftedServices) > 0 {
-				fmt.Fprintf(output, "It may push over the drift of %s.\n", strings.Join(approval.DriftedServices, ", "))
-			}
-			fmt.Fprintln(output, "\nNext: twin rollout start", approval.Rehearsal)
-		}),
-	}
-	command.Flags().StringVar(&reason, "reason", "", "why the change may start; twin history shows it")
-	_ = command.MarkFlagRequired("reason")
-	return command
-}
-
 func newHistoryCommand() *cobra.Command {
 	var limit int
 	command := &cobra.Command{

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -47,4 +49,14 @@ func writePolicyLimits(output io.Writer, policy spec.Policy) {
 		signals = "set; --json shows them" // The URL may contain a password.
 	}
 	fmt.Fprintf(output, "signals:\t%s\nrequired scenarios:\t%d\n", signals, len(policy.Scenarios))
+	for _, name := range slices.Sorted(maps.Keys(policy.Teams)) {
+		team := policy.Teams[name]
+		fmt.Fprintf(output, "team %s:\tservices %q, groups %q\n", name, team.Services, team.Groups)
+	}
+	if policy.Urgent != nil {
+		fmt.Fprintf(output, "urgent:\t%q\n", policy.Urgent)
+	}
+	if policy.SignIn != nil {
+		fmt.Fprintf(output, "sign_in:\t%s\n", policy.SignIn.Providers[0].Issuer)
+	}
 }

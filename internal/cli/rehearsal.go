@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -127,6 +128,11 @@ func describeAdmission(ctx context.Context, cluster *client.Client, id string) s
 	switch {
 	case err != nil:
 		return fmt.Sprintf("The gate's checks did not complete: %v\nNext: twin rollout start %s --dry-run", err, id)
+	case admission.Ownership != nil && len(admission.Ownership.AwaitedTeams) > 0:
+		lines := append([]string{"Waits for: " + strings.Join(admission.Ownership.AwaitedTeams, ", ")}, admission.ApprovalScope...)
+		return fmt.Sprintf("A rollout needs an approval by someone other than its author:\n  %s\nNext, by them: twin approve %s --reason TEXT", report.JoinLines(lines), id)
+	case admission.Ownership != nil && admission.Ownership.StartRefusal != "" && admission.Refusal == "":
+		return admission.Ownership.StartRefusal
 	case admission.Refusal == "":
 		return "Next: twin rollout start " + id
 	}

@@ -36,6 +36,7 @@ rehearsals continue under the next leader.`,
 			if config.Webhook.URL != "" && !isWebURL(config.Webhook.URL) {
 				return spec.Errorf("", 0, "--webhook must be an http:// or https:// URL")
 			}
+			config.ClientSecret = os.Getenv("TWIN_OIDC_CLIENT_SECRET")
 			if config.QueueCapacity < 1 {
 				return spec.Errorf("", 0, "--queue-capacity (%d) must be at least 1", config.QueueCapacity)
 			}
@@ -60,6 +61,7 @@ rehearsals continue under the next leader.`,
 	flags.StringVar(&config.Webhook.URL, "webhook", "", "`URL` that is notified of finished rehearsals, approvals, rollouts and halts (default: $TWIN_WEBHOOK)")
 	_ = command.MarkFlagRequired("data-dir")
 	_ = command.MarkFlagRequired("credentials")
+	command.AddCommand(newTransferLeadershipCommand())
 	return command
 }
 

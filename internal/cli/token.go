@@ -18,23 +18,27 @@ import (
 
 func newTokenCommand() *cobra.Command {
 	var name, role string
+	var teams []string
 	var validity time.Duration
 	create := &cobra.Command{
-		Use: "create --name NAME --role ROLE", Short: "Create a token and print its secret, once", Args: cobra.NoArgs,
+		Use: "create --name NAME {--role ROLE | --team TEAM}", Short: "Create a token and print its secret, once", Args: cobra.NoArgs,
 		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, _ []string) (api.Token, error) {
 			// A validity of 0 means no expiry, so rounding must not produce it.
 			if validity%time.Millisecond != 0 {
 				return api.Token{}, spec.Errorf("", 0, "--validity is %v; expected a whole number of milliseconds", validity)
 			}
 			return client.Call[api.Token](ctx, cluster, http.MethodPost, "/v1/tokens", api.TokenRequest{
-				Name: name, Role: api.Role(strings.ToLower(role)), Validity: spec.Duration(validity.Milliseconds()) * spec.Millisecond,
+				Name: name, Role: cmp.Or(api.Role(strings.ToLower(role)), api.RoleProposer), Teams: teams,
+				Validity: spec.Duration(validity.Milliseconds()) * spec.Millisecond,
 			})
 		}, func(output io.Writer, token api.Token) { fmt.Fprintln(output, token.Token) }),
 	}
 	create.Flags().StringVar(&name, "name", "", "submitter identity")
-	create.Flags().StringVar(&role, "role", "", "viewer, proposer or operator")
+	create.Flags().StringVar(&role, "role", "", "viewer, proposer, operator or importer (default with --team: proposer)")
+	create.Flags().StringArrayVar(&teams, "team", nil, "a team of the policy, whose services the token owns; repeatable")
 	create.Flags().DurationVar(&validity, "validity", 0, "lifetime of the token, such as 720h (default: until it is revoked)")
-	cobra.CheckErr(cmp.Or(create.MarkFlagRequired("name"), create.MarkFlagRequired("role")))
+	cobra.CheckErr(create.MarkFlagRequired("name"))
+	create.MarkFlagsOneRequired("role", "team")
 	list := &cobra.Command{
 		Use: "list", Short: "List the valid tokens", Args: cobra.NoArgs,
 		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, _ []string) (api.TokenList, error) {
@@ -54,12 +58,13 @@ func newTokenCommand() *cobra.Command {
 }
 
 func writeTokens(output io.Writer, list api.TokenList) {
-	fmt.Fprintln(output, "ID\tNAME\tROLE\tCREATED\tEXPIRES")
+	fmt.Fprintln(output, "ID\tNAME\tROLE\tCREATED\tEXPIRES\tTEAMS\tORIGIN")
 	for _, token := range list.Tokens {
 		expiry := "never"
 		if !token.ExpiresAt.IsZero() {
 			expiry = token.ExpiresAt.Format(time.RFC3339)
 		}
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", token.ID, token.Name, token.Role, token.CreatedAt.Format(time.RFC3339), expiry)
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", token.ID, token.Name, token.Role, token.CreatedAt.Format(time.RFC3339), expiry,
+			cmp.Or(strings.Join(token.Teams, ","), "-"), cmp.Or(token.Issuer, token.CreatedBy, "-"))
 	}
 }

@@ -1,4 +1,4 @@
-# console-token-is-in-local-storage (open)
+# console-token-is-in-local-storage (fixed)
 
 Found by a reviewer (a model). A script that is injected into the console could read the token.
 
@@ -11,4 +11,7 @@ requests, `POST /v1/sign-in-codes` and `POST /v1/sign-in`. Splitting the token b
 an operator's right to create tokens, and the sign-in form. So no storage helps; it takes a new kind of credential with fewer rights.
 The Content-Security-Policy admits no foreign or inline script.
 
-Test: `TestScriptCannotReadTheToken`, an expected failure.
+Fix: the token is encrypted in an `HttpOnly` cookie, whose key is in local storage, and `POST /v1/sign-in-codes` refuses a cookie. See [teams](../teams.md).
+An injected script could still send requests while the page is open, and under an operator's session create a token, which the history now shows.
+
+Test: `TestNeitherAScriptNorTheCookieAloneHasTheToken`.

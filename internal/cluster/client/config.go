@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -61,16 +60,21 @@ func (c Config) Save(path string) error {
 	return durable.WriteFile(path, data, 0o600)
 }
 
-// NewFromEnvironment returns the client that TWIN_CONFIG and TWIN_TOKEN describe.
-func NewFromEnvironment() (*Client, error) {
+// LoadEnvironmentConfig reads the file that TWIN_CONFIG names.
+func LoadEnvironmentConfig() (Config, error) {
 	path := os.Getenv(ConfigVariable)
 	if path == "" {
-		return nil, spec.Errorf("", 0, "%s is not set; set it to the client.yaml that `twin up` or `twin init` wrote", ConfigVariable)
+		return Config{}, spec.Errorf("", 0, "%s is not set; set it to the client.yaml that `twin up` or `twin init` wrote", ConfigVariable)
 	}
-	config, err := LoadConfig(path)
+	return LoadConfig(path)
+}
+
+// NewFromEnvironment returns the client that TWIN_CONFIG, TWIN_TOKEN and `twin login` describe.
+func NewFromEnvironment() (*Client, error) {
+	config, err := LoadEnvironmentConfig()
 	if err != nil {
 		return nil, err
 	}
-	config.Token = cmp.Or(os.Getenv(TokenVariable), config.Token)
+	config.Token = config.selectToken()
 	return New(config)
 }

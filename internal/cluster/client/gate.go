@@ -26,8 +26,13 @@ func (c *Client) AdoptConfig(ctx context.Context, service string) (api.Adoption,
 }
 
 // ApproveRehearsal records an operator's approval of one start of a rehearsed change.
-func (c *Client) ApproveRehearsal(ctx context.Context, id, reason string) (api.Approval, error) {
-	return Call[api.Approval](ctx, c, http.MethodPost, "/v1/rehearsals/"+EscapeSegment(id)+"/approve", api.ApprovalRequest{Reason: reason})
+func (c *Client) ApproveRehearsal(ctx context.Context, id, reason string) (api.ApprovalResult, error) {
+	return Call[api.ApprovalResult](ctx, c, http.MethodPost, "/v1/rehearsals/"+EscapeSegment(id)+"/approve", api.ApprovalRequest{Reason: reason})
+}
+
+// ListPendingApprovals returns the changes that wait for the caller's approval, or with includesAll for anyone's.
+func (c *Client) ListPendingApprovals(ctx context.Context, includesAll bool) (api.PendingApprovalList, error) {
+	return Call[api.PendingApprovalList](ctx, c, http.MethodGet, fmt.Sprintf("/v1/approvals?all=%t", includesAll), nil)
 }
 
 // GetHistory returns at most limit events of one rollout, or of all if rolloutID is empty, newest first.

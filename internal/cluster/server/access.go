@@ -4,13 +4,14 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/access"
+	"github.com/kobaltline/twin/internal/cluster/signin"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -30,8 +31,12 @@ func getCaller(r *http.Request) ledger.Token {
 	return token
 }
 
+func convertCaller(token ledger.Token) access.Caller {
+	return access.Caller{Name: token.Name, Role: api.Role(token.Role), Teams: token.Teams}
+}
+
 // enforceAccess passes on only the requests that required admits.
-func (s *Server) enforceAccess(required access, next http.Handler) http.Handler {
+func (s *Server) enforceAccess(required routeAccess, next http.Handler) http.Handler {
 	if required.isPublic {
 		return next
 	}
@@ -64,46 +69,78 @@ func requireCertificate(role pki.Role, next http.Handler) http.Handler {
 	})
 }
 
-func (s *Server) authorizeToken(r *http.Request, required access) (ledger.Token, error) {
-	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
+func (s *Server) authorizeToken(r *http.Request, required routeAccess) (ledger.Token, error) {
+	secret := readCredential(r)
+	if secret == "" {
 		return ledger.Token{}, api.Errorf(api.CodeUnauthenticated, "the request has no bearer token")
 	}
-	if err := s.checkNotDraining(); err != nil {
-		return ledger.Token{}, err
+	token, rules, err := s.authenticateSecret(r.Context(), secret, required)
+	if err != nil {
+		return token, err
 	}
-	var token ledger.Token
-	authenticate := func(view *ledger.View) error {
-		var isValid bool
-		token, isValid = view.AuthenticateToken(secret)
-		if !isValid {
-			return api.Errorf(api.CodeUnauthenticated, "the token is unknown or revoked")
-		}
-		if token.IsExpired(time.Now()) {
-			return api.Errorf(api.CodeUnauthenticated, "the token expired at %s", token.ExpiresAt.Format(time.RFC3339))
-		}
-		return nil
+	requiredRole := required.tokenRole
+	if required.needsOwner && !rules.HasTeams() {
+		requiredRole = api.RoleOperator
 	}
-	if !required.allowsStaleToken || s.ledger.ReadUnrecovered(authenticate) != nil {
-		// Invalid tokens share one limit. Beyond it, only a halt or a token that the local replica knows gets a linearizable read.
-		if required != haltAccess && s.invalidTokenLimits.isExhausted(time.Now(), "") && s.ledger.ReadUnrecovered(authenticate) != nil {
-			return ledger.Token{}, newRateRefusal("requests with invalid tokens exceed")
-		}
-		if err := s.readLedger(r.Context(), authenticate); err != nil {
-			if api.HasCode(err, api.CodeUnauthenticated) {
-				s.invalidTokenLimits.getLimiter("").Reserve()
-			}
-			return token, err
-		}
-	}
-	if !api.Role(token.Role).Includes(required.tokenRole) {
-		return token, api.Errorf(api.CodeForbidden, "this request needs the role %s, and the token of %q has the role %s", required.tokenRole, token.Name, token.Role)
+	if role := api.Role(token.Role); !role.Includes(requiredRole) && (role != api.RoleImporter || !required.admitsImporter) {
+		return token, api.Errorf(api.CodeForbidden, "this request needs the role %s, and the token of %q has the role %s", requiredRole, token.Name, token.Role)
 	}
 	// Routes that work without a majority are for emergencies, so no flood may close them.
 	if required.allowsStaleToken {
 		return token, nil
 	}
 	return token, s.rateLimits.admitRequest(time.Now(), token.Name)
+}
+
+// authenticateSecret returns the caller that a bearer token stands for, with the role and the teams that the policy gives it now.
+func (s *Server) authenticateSecret(ctx context.Context, secret string, required routeAccess) (token ledger.Token, rules access.Rules, err error) {
+	if err := s.checkNotDraining(); err != nil {
+		return token, rules, err
+	}
+	isIdentityToken := signin.IsIdentityToken(secret)
+	authenticate := func(view *ledger.View) error {
+		// A policy that this release cannot decode has no teams and no provider, and must not prevent a halt.
+		policy, _ := s.readPolicy(view)
+		rules = access.Rules{Access: policy.Access}
+		if isIdentityToken {
+			return nil
+		}
+		var isValid bool
+		if token, isValid = view.AuthenticateToken(secret); !isValid {
+			return api.Errorf(api.CodeUnauthenticated, "the token is unknown or revoked")
+		}
+		return checkNotExpired(token)
+	}
+	if !required.allowsStaleToken || s.ledger.ReadUnrecovered(authenticate) != nil {
+		// Invalid tokens share one limit. Beyond it, only a halt or a token that the local replica knows gets a linearizable read.
+		if required != haltAccess && s.invalidTokenLimits.isExhausted(time.Now(), "") && s.ledger.ReadUnrecovered(authenticate) != nil {
+			return token, rules, newRateRefusal("requests with invalid tokens exceed")
+		}
+		err = s.readLedger(ctx, authenticate)
+	}
+	if err == nil && isIdentityToken {
+		var user signin.User
+		user, err = s.providers.VerifyToken(ctx, rules.SignIn, secret)
+		token = convertUser(user)
+	}
+	if api.HasCode(err, api.CodeUnauthenticated) {
+		s.invalidTokenLimits.getLimiter("").Reserve()
+	}
+	if err == nil && token.Issuer != "" {
+		err = resolveGroups(rules, &token)
+	}
+	return token, rules, err
+}
+
+func checkNotExpired(token ledger.Token) error {
+	switch expiry := token.ExpiresAt.Format(time.RFC3339); {
+	case !token.IsExpired(time.Now()):
+		return nil
+	case token.Issuer != "":
+		return api.Errorf(api.CodeUnauthenticated, "the sign-in expired at %s; sign in again, as with `twin login`", expiry)
+	default:
+		return api.Errorf(api.CodeUnauthenticated, "the token expired at %s", expiry)
+	}
 }
 
 func (s *Server) checkNotDraining() error {

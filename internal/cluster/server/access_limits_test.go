@@ -24,7 +24,7 @@ func TestRateLimitsRefuseNoHaltAndNoStatusRequestOfAValidToken(t *testing.T) {
 	// Each limit admits one request.
 	s.invalidTokenLimits.limiters.Store("", rate.NewLimiter(rate.Every(testTimeout*100), 1))
 	s.rateLimits.limiters.Store("operator", rate.NewLimiter(rate.Every(testTimeout*100), 1))
-	authorize := func(token string, required access) error {
+	authorize := func(token string, required routeAccess) error {
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
 		request.Header.Set("Authorization", "Bearer "+token)
 		_, err := s.authorizeToken(request, required)

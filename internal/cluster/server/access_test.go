@@ -54,30 +54,38 @@ func (c *testCluster) sendRequest(r rawRequest) rawResponse {
 	return result
 }
 
-// expectedCallers states, independently of the route table, who may use each route. The first
-// expression that matches a route's pattern applies.
-var expectedCallers = []struct{ expression, callers string }{
-	{`^GET /(healthz|readyz)$`, "anonymous revoked viewer proposer operator server worker relay agent"},
-	{`^GET /(\{\$\}|assets/)|^POST /v1/sign-in$`, "anonymous revoked viewer proposer operator server worker relay agent"},
-	{`^POST /v1/sign-in-codes$`, "viewer proposer operator"},
-	{`^GET /v1/backup$`, "operator"},
-	{`^\w+ /v1/tokens`, "operator"},
-	{`^GET /(v1/|metrics$)|^/v1/$`, "viewer proposer operator"},
-	{`^POST /v1/(rehearsals/.*/approve|config/adopt)$`, "operator"},
-	{`^POST /v1/rehearsals`, "proposer operator"},
-	{`^(POST|PUT|DELETE) /v1/(chunks|snapshots|policy)`, "operator"},
-	{`^POST /v1/(rollouts|halts|scans)$`, "proposer operator"},
-	{`^POST /v1/rollouts/`, "operator"},
-	{`^GET /relay/v1/(watch|leader-watch|permits)$`, "relay"},
-	{`^GET /relay/v1/forwarded-watch$`, "server"},
-	{`^/twin.v1.WorkerService/$|^GET /worker/`, "worker"},
-	{`^GET /debug/`, "operator"},
-	{`^(GET )?/peer/`, "server"},
+const (
+	everyone  = "anonymous revoked importer server worker relay agent " + viewers
+	viewers   = "viewer " + proposers
+	proposers = "proposer stranger owner operator"
+)
+
+// expectedCallers states, independently of the route table, who may use each route. The first expression that matches a route's
+// pattern applies. The proposer has no team, the owner's has the service of the route's rehearsal or rollout, and the stranger's has another.
+var expectedCallers = []struct{ expression, callers, callersWithTeams string }{
+	{`^GET /(healthz|readyz)$`, everyone, everyone},
+	{`^GET /(\{\$\}|assets/)|^\w+ /v1/sign-(in|in/authorizations|out)$`, everyone, everyone},
+	{`^POST /v1/sign-in-codes$`, viewers, viewers},
+	{`^GET /v1/identity$`, "importer " + viewers, "importer " + viewers},
+	{`^GET /v1/backup$|^\w+ /v1/tokens|^GET /debug/`, "operator", "operator"},
+	{`^GET /(v1/|metrics$)|^/v1/$`, viewers, viewers},
+	{`^POST /v1/(config/\w+|rollouts/resume|leadership)$`, "operator", "operator"},
+	{`^POST /v1/(rehearsals/\{id\}/approve|rollouts/\{id\}/(resume|abort|revert))$`, "operator", "owner operator"},
+	{`^POST /v1/rollouts$`, proposers, "owner operator"},
+	{`^POST /v1/rehearsals/(\{id\}/)?cancel$`, "operator", "operator"}, // The submitter may too.
+	{`^POST /v1/(rehearsals|rehearsals/\{id\}/suggestions|halts|scans)$`, proposers, proposers},
+	{`^(POST|PUT) /v1/(chunks|snapshots)`, "importer operator", "importer operator"},
+	{`^(PUT /v1/policy|DELETE /v1/snapshots/)`, "operator", "operator"},
+	{`^GET /relay/v1/(watch|leader-watch|permits)$`, "relay", "relay"},
+	{`^GET /relay/v1/forwarded-watch$|^(GET )?/peer/`, "server", "server"},
+	{`^GET /worker/`, "worker", "worker"},
 }
 
-func listExpectedCallers(pattern string) []string {
+func listExpectedCallers(pattern string, hasTeams bool) []string {
 	for _, rule := range expectedCallers {
-		if regexp.MustCompile(rule.expression).MatchString(pattern) {
+		if isMatch := regexp.MustCompile(rule.expression).MatchString(pattern); isMatch && hasTeams {
+			return strings.Fields(rule.callersWithTeams)
+		} else if isMatch {
 			return strings.Fields(rule.callers)
 		}
 	}
@@ -96,27 +104,54 @@ func (c *testCluster) listRoutePatterns() (patterns []string) {
 	return patterns
 }
 
-func TestEveryRouteEnforcesItsRole(t *testing.T) {
-	c := startCluster(t, 1, Config{})
+func (c *testCluster) applyPolicyFields(fields string) {
+	testsupport.RequireValue(c.operator.ApplyPolicy(c.Context(), testsupport.RequireValue(spec.ParsePolicy("", []byte(testPolicy+fields)))))
+}
+
+func (c *testCluster) createToken(request api.TokenRequest) string {
+	return testsupport.RequireValue(client.Call[api.Token](c.Context(), c.operator, http.MethodPost, "/v1/tokens", request)).Token
+}
+
+const testTeams = "max_snapshot_age: 87600h\nteams: {shop: {services: [check*], groups: [shop-engineers]}, data: {services: [db]}}\n"
+
+func TestEveryRouteEnforcesItsRoleAndItsTeam(t *testing.T) {
+	c := startRehearsalCluster(t, 1, Config{})
+	c.startWorker(reportPass)
+	c.applyPolicyFields(testTeams)
 	callers := map[string]rawRequest{"anonymous": {}}
-	for name, role := range map[string]api.Role{"viewer": "viewer", "proposer": "proposer", "operator": "operator", "revoked": "operator"} {
-		callers[name] = rawRequest{token: testsupport.RequireValue(c.operator.CreateToken(t.Context(), name, role)).Token}
+	for _, request := range []api.TokenRequest{
+		{Name: "viewer", Role: "viewer", Teams: []string{"shop"}}, {Name: "proposer", Role: "proposer"}, {Name: "importer", Role: "importer"},
+		{Name: "owner", Role: "proposer", Teams: []string{"shop"}}, {Name: "stranger", Role: "proposer", Teams: []string{"data"}},
+		{Name: "operator", Role: "operator"}, {Name: "revoked", Role: "operator"},
+	} {
+		callers[request.Name] = rawRequest{token: c.createToken(request)}
 	}
 	testsupport.RequireValue(c.operator.RevokeTokens(t.Context(), "revoked"))
 	for _, role := range []pki.Role{pki.RoleServer, pki.RoleWorker, pki.RoleRelay, pki.RoleAgent} {
 		callers[string(role)] = rawRequest{identity: c.issueIdentity(t.TempDir(), pki.Request{Role: role, Name: "peer", Hosts: []string{"host"}})}
 	}
+	rehearsalID := testsupport.RequireValue(c.newClientWithRole("author", api.RoleProposer).SubmitRehearsal(t.Context(), newRequest(10))).ID
+	c.waitForStatus(rehearsalID, api.StatusPass)
+	testsupport.RequireValue(c.operator.ApproveRehearsal(t.Context(), rehearsalID, "test"))
+	rolloutID := testsupport.RequireValue(client.Call[api.Rollout](t.Context(), c.operator, http.MethodPost, "/v1/rollouts", api.RolloutRequest{Rehearsal: rehearsalID})).ID
+	bodies := map[string]string{
+		"POST /v1/rollouts": `{"dry_run": true, "rehearsal": "` + rehearsalID + `"}`, "POST /v1/rehearsals/cancel": `{"submitter": "author"}`,
+	}
+	identifiers := strings.NewReplacer("rehearsals/{id}", "rehearsals/"+rehearsalID, "rollouts/{id}", "rollouts/"+rolloutID)
 	wildcard := regexp.MustCompile(`\{\w+(\.\.\.)?\}`)
-	for _, pattern := range c.listRoutePatterns() {
-		method, path, _ := strings.Cut(strings.TrimSuffix(wildcard.ReplaceAllString(pattern, "x"), "{$}"), "/")
-		for name, request := range callers {
-			request.method, request.path = cmp.Or(strings.TrimSpace(method), http.MethodPost), "/"+path+"?seconds=1"
-			statusCode := c.sendRequest(request).statusCode
-			isAdmitted := statusCode != http.StatusUnauthorized && statusCode != http.StatusForbidden
-			if expected := listExpectedCallers(pattern); isAdmitted != slices.Contains(expected, name) {
-				t.Errorf("%s as %s: status %d; the expected callers are %v", pattern, name, statusCode, expected)
+	for _, hasTeams := range []bool{true, false} {
+		for _, pattern := range c.listRoutePatterns() {
+			method, path, _ := strings.Cut(strings.TrimSuffix(wildcard.ReplaceAllString(identifiers.Replace(pattern), "x"), "{$}"), "/")
+			for name, request := range callers {
+				request.method, request.path, request.body = cmp.Or(strings.TrimSpace(method), http.MethodPost), "/"+path+"?seconds=1", bodies[pattern]
+				statusCode := c.sendRequest(request).statusCode
+				isAdmitted := statusCode != http.StatusUnauthorized && statusCode != http.StatusForbidden
+				if expected := listExpectedCallers(pattern, hasTeams); isAdmitted != slices.Contains(expected, name) {
+					t.Errorf("%s as %s, with teams %t: status %d; the expected callers are %v", pattern, name, hasTeams, statusCode, expected)
+				}
 			}
 		}
+		c.applyPolicyFields("")
 	}
 }
 

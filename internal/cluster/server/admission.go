@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/rehearsal/report"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
@@ -69,12 +70,13 @@ func (a *startAttempt) checkAdmission(ctx context.Context, admission *api.Admiss
 		if err := a.listApprovalReasons(view, recording); err != nil {
 			return err
 		}
-		if admission.ApprovalScope, err = a.listApprovalScope(view, recording); err != nil {
+		if err := a.addApprovalScope(view, recording, admission); err != nil {
 			return err
 		}
 		if err := a.checkSavedFailures(view); err != nil {
 			return err
 		}
+		admission.ApprovalKey = a.start.ApprovalKey
 		described := view.DescribeAdmission(a.start, time.Now())
 		admission.NeedsApproval, admission.LockingRollouts = described.NeedsApproval, described.LockingRollouts
 		admission.Approval = (*api.Approval)(described.Approval)
@@ -108,14 +110,16 @@ func (a *startAttempt) checkSavedFailures(view *ledger.View) error {
 		view.CheckRequiredVerdicts(definition.ChangeDigest, definition.Snapshot, getBuiltInReferences()))
 }
 
-// listApprovalScope returns every harm, unverified key, drift and lack of evidence that an approval would allow.
+// addApprovalScope lists every harm, unverified key, drift and lack of evidence that an approval would allow, and their services.
 // The lines hold no elapsed time, because Admission.State is their digest.
-func (a *startAttempt) listApprovalScope(view *ledger.View, recording *rollout.Recording) (lines []string, err error) {
+func (a *startAttempt) addApprovalScope(view *ledger.View, recording *rollout.Recording, admission *api.Admission) error {
+	var lines []string
 	policy, err := a.readPolicy(view)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	verdicts, unverified, err := a.readEvidence(view, policy.required)
+	services := slices.Concat(access.ListRiskedServices(a.change, unverified), a.start.Definition.UnmonitoredServices, slices.Collect(maps.Keys(a.start.Drift)))
 	addLines := func(prefix string, texts ...string) {
 		for _, text := range texts {
 			lines = append(lines, prefix+text)
@@ -139,8 +143,11 @@ func (a *startAttempt) listApprovalScope(view *ledger.View, recording *rollout.R
 	if latest, _ := view.GetLatestRecording(); time.Since(latest.RecordingEnd) > policy.MaxSnapshotAge.Standard() {
 		lines = append(lines, fmt.Sprintf("A start although the recording is stale: it ended at %s, and max_snapshot_age is %v",
 			latest.RecordingEnd.Format(time.RFC3339), policy.MaxSnapshotAge))
+		services = append(services, access.ListChangedServices(a.change)...)
 	}
-	return lines, err
+	slices.Sort(services)
+	admission.ApprovalScope, admission.ApprovalServices = lines, slices.Compact(services)
+	return err
 }
 
 // readEvidence returns the change's verdicts for the required scenarios, and the unverified keys of those and of the rollback scenario.

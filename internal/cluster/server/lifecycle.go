@@ -143,7 +143,7 @@ func planRehearsal(view *ledger.View, id string) (plan plannedRehearsal) {
 // planMissingVerdicts takes the saved verdicts by scenario digest.
 func (r *rehearsalRecord) planMissingVerdicts(verdicts map[string]ledger.Verdict) (plan plannedRehearsal) {
 	plan.ID, plan.sequence, plan.scenarioCount = r.ID, r.Sequence, len(r.Scenarios)
-	plan.Input, plan.Submitter, plan.Priority, plan.AcceptedAt = r.getSchedulerInput(), r.Submitter, r.request.Priority, r.AcceptedAt
+	plan.Input, plan.Submitter, plan.Priority, plan.AcceptedAt = r.getSchedulerInput(), r.getSubmitter().GetShare(), r.request.Priority, r.AcceptedAt
 	plan.timeout = time.Duration(r.request.TimeoutSeconds * float64(time.Second))
 	for _, reference := range r.Scenarios {
 		if saved, found := verdicts[reference.Digest]; found {

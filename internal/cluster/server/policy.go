@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
@@ -123,7 +125,28 @@ func checkPolicyVersion(view *ledger.View, policy *spec.Policy) error {
 	if signals := policy.Signals; signals != nil && (signals.DesiredHosts != "" || len(signals.ExemptServices) > 0) && !view.HasVersion4() {
 		return api.Errorf(api.CodeConflict, "signals.desired_hosts and signals.exempt_services need ledger version 4: upgrade and start every server")
 	}
+	if !policy.IsEmpty() && !view.HasVersion4() {
+		return api.Errorf(api.CodeConflict, "teams, urgent and sign_in need ledger version 4: upgrade and start every server")
+	}
 	return nil
+}
+
+// describePolicyDifference returns the text that the history shows to every viewer.
+func describePolicyDifference(previous, current spec.Policy) string {
+	const maxLineCount = 200
+	for _, policy := range []*spec.Policy{&previous, &current} {
+		if policy.Signals != nil {
+			policy.Signals = removeCredentials(*policy.Signals)
+		}
+		if len(policy.Scenarios) == 0 {
+			policy.Scenarios = scenario.ListBuiltIn()
+		}
+	}
+	lines := access.ListPolicyDifferences(previous, current)
+	if len(lines) > maxLineCount {
+		lines = append(lines[:maxLineCount], fmt.Sprintf("%d further differences", len(lines)-maxLineCount))
+	}
+	return strings.Join(lines, "; ")
 }
 
 func (s *Server) applyPolicy(r *http.Request) (spec.Policy, error) {
@@ -135,12 +158,20 @@ func (s *Server) applyPolicy(r *http.Request) (spec.Policy, error) {
 	if err != nil {
 		return document, fmt.Errorf("encode the policy: %w", err)
 	}
-	if err := s.readLedger(r.Context(), func(view *ledger.View) error { return checkPolicyVersion(view, &document) }); err != nil {
+	var difference string
+	err = s.readLedger(r.Context(), func(view *ledger.View) error {
+		// A policy that does not decode must be replaceable.
+		if previous, err := s.readPolicy(view); err == nil {
+			difference = describePolicyDifference(previous.Policy, document)
+		}
+		return checkPolicyVersion(view, &document)
+	})
+	if err != nil {
 		return document, err
 	}
 	var stored ledger.Policy
 	err = s.callLedger(r.Context(), func(ctx context.Context) (err error) {
-		stored, err = s.ledger.SetPolicy(ctx, getRequestID(r), encoded, getCaller(r).Name)
+		stored, err = s.ledger.SetPolicy(ctx, getRequestID(r), encoded, getCaller(r).Name, difference)
 		return err
 	})
 	if err != nil {

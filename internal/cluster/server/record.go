@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/store/ledger"
@@ -19,10 +20,14 @@ const storedRequestVersion = 1
 type storedRequest struct {
 	Version int `json:"version"`
 	// Digest distinguishes a retry from another request with the same idempotency key.
-	Digest     string          `json:"digest"`
-	Change     json.RawMessage `json:"change"`
-	ChangeName string          `json:"change_name,omitempty"`
-	IsWide     bool            `json:"fleet_wide,omitempty"`
+	Digest      string          `json:"digest"`
+	Change      json.RawMessage `json:"change"`
+	ChangeName  string          `json:"change_name,omitempty"`
+	Author      string          `json:"author,omitempty"`
+	PullRequest string          `json:"pull_request,omitempty"`
+	// Teams holds the submitter's at the time of the submission.
+	Teams  []string `json:"teams,omitempty"`
+	IsWide bool     `json:"fleet_wide,omitempty"`
 	// IsFitting is true until a fitted change replaces Change, which it does only if they differ.
 	IsFitting bool   `json:"fitting,omitempty"`
 	HostCount int    `json:"host_count"`
@@ -66,6 +71,11 @@ func decodeRehearsal(stored ledger.Rehearsal) (*rehearsalRecord, error) {
 		return nil, api.Errorf(api.CodeInternal, "decode the record of rehearsal %s: %v", stored.ID, err)
 	}
 	return record, nil
+}
+
+// getSubmitter returns the submitter without any right beyond its teams'.
+func (r *rehearsalRecord) getSubmitter() access.Caller {
+	return access.Caller{Name: r.Submitter, Role: api.RoleProposer, Teams: r.request.Teams}
 }
 
 func readRehearsal(view *ledger.View, id string) (*rehearsalRecord, error) {

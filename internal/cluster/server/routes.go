@@ -18,15 +18,19 @@ import (
 type route struct {
 	// pattern has the syntax of http.ServeMux.
 	pattern string
-	access  access
+	access  routeAccess
 	handler http.Handler
 }
 
-// access says who may use a route. The zero value admits nobody.
-type access struct {
+// routeAccess says who may use a route. The zero value admits nobody.
+type routeAccess struct {
 	isPublic bool
 	// tokenRole is the least role that the request's bearer token must have.
 	tokenRole api.Role
+	// needsOwner raises tokenRole to api.RoleOperator unless the policy has teams. The handler must check the caller's services.
+	needsOwner bool
+	// admitsImporter also admits api.RoleImporter.
+	admitsImporter bool
 	// allowsStaleToken checks the token against the local replica, so the route works
 	// without a majority. A cut-off or recovering server may then accept a token that was revoked since.
 	allowsStaleToken bool
@@ -35,15 +39,18 @@ type access struct {
 }
 
 var (
-	publicAccess   = access{isPublic: true}
-	viewerAccess   = access{tokenRole: api.RoleViewer}
-	proposerAccess = access{tokenRole: api.RoleProposer}
-	operatorAccess = access{tokenRole: api.RoleOperator}
-	monitorAccess  = access{tokenRole: api.RoleViewer, allowsStaleToken: true}
-	haltAccess     = access{tokenRole: api.RoleProposer, allowsStaleToken: true}
-	relayAccess    = access{certificateRole: pki.RoleRelay}
-	serverAccess   = access{certificateRole: pki.RoleServer}
-	workerAccess   = access{certificateRole: pki.RoleWorker}
+	publicAccess   = routeAccess{isPublic: true}
+	viewerAccess   = routeAccess{tokenRole: api.RoleViewer}
+	proposerAccess = routeAccess{tokenRole: api.RoleProposer}
+	operatorAccess = routeAccess{tokenRole: api.RoleOperator}
+	ownerAccess    = routeAccess{tokenRole: api.RoleProposer, needsOwner: true}
+	importerAccess = routeAccess{tokenRole: api.RoleOperator, admitsImporter: true}
+	identityAccess = routeAccess{tokenRole: api.RoleViewer, admitsImporter: true, allowsStaleToken: true}
+	monitorAccess  = routeAccess{tokenRole: api.RoleViewer, allowsStaleToken: true}
+	haltAccess     = routeAccess{tokenRole: api.RoleProposer, allowsStaleToken: true}
+	relayAccess    = routeAccess{certificateRole: pki.RoleRelay}
+	serverAccess   = routeAccess{certificateRole: pki.RoleServer}
+	workerAccess   = routeAccess{certificateRole: pki.RoleWorker}
 )
 
 // listRoutes returns everything that the server's port serves.
@@ -69,14 +76,15 @@ func (s *Server) listClientRoutes() []route {
 		{"POST /v1/scans", proposerAccess, serveOnLeader(s, (*leaderState).startScan)},
 		{"GET /v1/scans/{id}", viewerAccess, serveOnLeader(s, (*leaderState).getScan)},
 
-		{"POST /v1/rollouts", proposerAccess, serveOnLeader(s, (*leaderState).startRollout)},
+		{"POST /v1/rollouts", proposerAccess, serveOnLeader(s, (*leaderState).startAsOwner)},
 		{"GET /v1/rollouts", viewerAccess, serveJSON(s.listRollouts)},
 		{"POST /v1/rollouts/resume", operatorAccess, s.refuseReusedKey(serveJSON(s.resumeAllRollouts))},
 		{"GET /v1/rollouts/{id}", viewerAccess, serveJSON(s.getRollout)},
-		{"POST /v1/rollouts/{id}/resume", operatorAccess, s.refuseReusedKey(s.requireRolloutState(s.serveIntervention(s.ledger.ResumeRollouts)))},
-		{"POST /v1/rollouts/{id}/abort", operatorAccess, s.refuseReusedKey(s.requireRolloutState(s.serveIntervention(s.ledger.AbortRollout)))},
-		{"POST /v1/rollouts/{id}/revert", operatorAccess, s.refuseReusedKey(s.requireRolloutState(s.prepareRevert(s.serveRevert)))},
-		{"POST /v1/rehearsals/{id}/approve", operatorAccess, s.refuseReusedKey(serveOnLeader(s, (*leaderState).approveIfUnchanged))},
+		{"POST /v1/rollouts/{id}/resume", ownerAccess, s.requireRolloutOwner(s.refuseReusedKey(s.requireRolloutState(s.serveIntervention(s.ledger.ResumeRollouts))))},
+		{"POST /v1/rollouts/{id}/abort", ownerAccess, s.requireRolloutOwner(s.refuseReusedKey(s.requireRolloutState(s.serveIntervention(s.ledger.AbortRollout))))},
+		{"POST /v1/rollouts/{id}/revert", ownerAccess, s.requireRolloutOwner(s.refuseReusedKey(s.requireRolloutState(s.prepareRevert(s.serveRevert))))},
+		{"POST /v1/rehearsals/{id}/approve", ownerAccess, s.refuseReusedKey(serveOnLeader(s, (*leaderState).approveAsOwner))},
+		{"GET /v1/approvals", viewerAccess, serveOnLeader(s, (*leaderState).listPendingApprovals)},
 		{"GET /v1/history", viewerAccess, serveJSON(s.getHistory)},
 		{"GET /v1/config", viewerAccess, serveOnLeader(s, (*leaderState).getConfig)},
 		{"GET /v1/config/export", viewerAccess, serveOnLeader(s, (*leaderState).exportConfig)},
@@ -85,12 +93,12 @@ func (s *Server) listClientRoutes() []route {
 		{"GET /v1/halts", monitorAccess, s.forwardIfUnrecovered(serveJSON(s.listHalts))},
 		{"GET /v1/halts/{id}", monitorAccess, s.forwardIfUnrecovered(serveJSON(s.getHalt))},
 
-		{"POST /v1/chunks/missing", operatorAccess, serveJSON(s.findMissingChunks)},
-		{"PUT /v1/chunks/{digest}", operatorAccess, serveJSON(s.putChunk)},
+		{"POST /v1/chunks/missing", importerAccess, serveJSON(s.findMissingChunks)},
+		{"PUT /v1/chunks/{digest}", importerAccess, serveJSON(s.putChunk)},
 		{"GET /v1/chunks/{digest}", viewerAccess, http.HandlerFunc(s.serveChunk)},
-		{"POST /v1/snapshots", operatorAccess, s.refuseReusedKey(serveJSON(s.createSnapshot))},
-		{"POST /v1/snapshots/announce", operatorAccess, serveOnLeader(s, (*leaderState).announceSnapshot)},
-		{"POST /v1/snapshots/prune", operatorAccess, s.refuseReusedKey(serveJSON(s.pruneSnapshots))},
+		{"POST /v1/snapshots", importerAccess, s.refuseReusedKey(serveJSON(s.createRecording))},
+		{"POST /v1/snapshots/announce", importerAccess, serveOnLeader(s, (*leaderState).announceSnapshot)},
+		{"POST /v1/snapshots/prune", importerAccess, s.refuseReusedKey(serveJSON(s.pruneSnapshots))},
 		{"GET /v1/snapshots", viewerAccess, serveJSON(s.listSnapshots)},
 		{"GET /v1/snapshots/{id}", viewerAccess, serveJSON(s.getSnapshot)},
 		{"DELETE /v1/snapshots/{id}", operatorAccess, s.refuseReusedKey(serveJSON(s.deleteSnapshot))},
@@ -102,19 +110,23 @@ func (s *Server) listClientRoutes() []route {
 		{"GET /v1/tokens", operatorAccess, serveJSON(s.listTokens)},
 		{"DELETE /v1/tokens/{id}", operatorAccess, s.refuseReusedKey(serveJSON(s.revokeTokens))},
 
+		{"POST /v1/leadership", operatorAccess, serveOnLeader(s, (*leaderState).transferLeadership)},
 		{"GET /v1/backup", operatorAccess, http.HandlerFunc(s.serveBackup)},
 
 		{"GET /{$}", publicAccess, web.NewHandler()},
 		{"GET /assets/{name}", publicAccess, web.NewHandler()},
 		{"POST /v1/sign-in-codes", monitorAccess, serveJSON(s.createSignInCode)},
-		{"POST /v1/sign-in", publicAccess, http.HandlerFunc(s.serveSignIn)},
-		{"GET /v1/identity", monitorAccess, serveJSON(getIdentity)},
+		{"POST /v1/sign-in", publicAccess, limitPublicRequest(http.HandlerFunc(s.serveSignIn))},
+		{"GET /v1/sign-in", publicAccess, serveJSON(s.describeSignIn)},
+		{"POST /v1/sign-in/authorizations", publicAccess, limitPublicRequest(serveJSON(s.beginAuthorization))},
+		{"POST /v1/sign-out", publicAccess, limitPublicRequest(http.HandlerFunc(s.serveSignOut))},
+		{"GET /v1/identity", identityAccess, serveJSON(getIdentity)},
 		{"GET /v1/activity", viewerAccess, serveOnLeader(s, (*leaderState).getActivity)},
 		{"GET /v1/services", viewerAccess, serveOnLeader(s, (*leaderState).listServices)},
 		{"GET /v1/services/{name}", viewerAccess, serveOnLeader(s, (*leaderState).getService)},
 		{"GET /v1/rehearsals/search", viewerAccess, serveOnLeader(s, (*leaderState).searchRehearsals)},
 		{"GET /v1/rehearsals/{id}/summary", viewerAccess, serveOnLeader(s, (*leaderState).getRehearsalOverview)},
-		{"GET /v1/rehearsals/{id}/admission", viewerAccess, serveOnLeader(s, (*leaderState).getAdmission)},
+		{"GET /v1/rehearsals/{id}/admission", viewerAccess, serveOnLeader(s, (*leaderState).getAdmissionWithOwners)},
 		{"GET /v1/rehearsals/{id}/playback", viewerAccess, serveOnLeader(s, (*leaderState).getPlayback)},
 		{"GET /v1/rehearsals/{id}/ablation", viewerAccess, serveOnLeader(s, (*leaderState).getAblation)},
 

@@ -16,8 +16,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kobaltline/twin/internal/base/lastseen"
 	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/cluster/signin"
 	"github.com/kobaltline/twin/internal/push/supervisor"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/store/blobstore"
@@ -53,6 +56,8 @@ type Config struct {
 	// AuditInterval is the idle time before each audit of a saved verdict; zero disables audits.
 	AuditInterval time.Duration
 	Webhook       Webhook
+	// ClientSecret authenticates the cluster to the policy's first identity provider. It is empty for a public client.
+	ClientSecret string
 }
 
 // Server holds what the request handlers share.
@@ -66,6 +71,8 @@ type Server struct {
 	topologies       *topologyCache
 	rateLimits       rateLimits
 	signInCodes      signInCodes
+	providers        *signin.Providers
+	exchangeLimiter  *rate.Limiter
 	seenWorkers      lastseen.Table
 	metrics          *metrics
 	peerClient       *http.Client
@@ -105,6 +112,7 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 	background.Go(func() { s.followRecordings(ctx) })
 	background.Go(func() { s.followLeadership(ctx) })
 	background.Go(func() { s.followWorkerAddresses(ctx) })
+	background.Go(func() { s.followProviders(ctx) })
 	s.logger.Info("server started", "address", config.Address, "peers", config.Peers)
 
 	select {
@@ -135,6 +143,7 @@ func openServer(config Config, draining <-chan struct{}) (s *Server, err error) 
 	config.QueueCapacity = cmp.Or(config.QueueCapacity, DefaultQueueCapacity)
 	s = &Server{
 		config: config, logger: config.Logger, draining: draining,
+		providers: signin.NewProviders(config.DataDirectory, config.ClientSecret), exchangeLimiter: newExchangeLimiter(),
 		peerClient: newPeerClient(config.Identity), forwardTransport: client.NewTransport(config.Identity.ClientTLS(pki.RoleServer)),
 	}
 	var topologies atomic.Pointer[topologyCache]

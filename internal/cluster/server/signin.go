@@ -1,10 +1,9 @@
 package server
 
 import (
-	"bytes"
+	"context"
 	"crypto/rand"
 	"fmt"
-	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -14,12 +13,14 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/signin"
+	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
 const (
 	signInCodeLifetime     = 10 * time.Minute
 	maxSignInCodesPerToken = 100
-	maxSignInBodyBytes     = 1024
+	maxSignInBodyBytes     = 16 << 10
 )
 
 // signInCodes holds the unused codes of one server, in memory only. Its zero value is ready to use.
@@ -39,7 +40,7 @@ func (c *signInCodes) issueCode(now time.Time, token api.Token) (api.SignInCode,
 	maps.DeleteFunc(c.grants, func(_ string, grant signInGrant) bool { return now.After(grant.expiresAt) })
 	unusedCount := 0
 	for _, grant := range c.grants {
-		if grant.token.ID == token.ID {
+		if grant.token.ID == token.ID && grant.token.Name == token.Name {
 			unusedCount++
 		}
 	}
@@ -68,7 +69,9 @@ func (c *signInCodes) redeemCode(now time.Time, code string) (api.Token, error) 
 // createSignInCode returns a code that stands for the caller's own token.
 func (s *Server) createSignInCode(r *http.Request) (api.SignInCode, error) {
 	token := describeToken(getCaller(r))
-	_, token.Token, _ = strings.Cut(r.Header.Get("Authorization"), " ")
+	if token.Token = readBearerToken(r); token.Token == "" {
+		return api.SignInCode{}, api.Errorf(api.CodeForbidden, "a sign-in link needs a bearer token, because it would reveal that of a cookie")
+	}
 	code, err := s.signInCodes.issueCode(time.Now(), token)
 	if err != nil {
 		return code, err
@@ -90,33 +93,78 @@ func (s *Server) parseSignInCode(publicCode string) (issuerAddress, code string)
 	return s.config.Peers[index], code
 }
 
-// serveSignIn exchanges a code for its token. The route is public, so it has tighter limits than other bodies.
+// limitPublicRequest gives a route without authentication tighter limits than other bodies have.
+func limitPublicRequest(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength < 0 || r.ContentLength > maxSignInBodyBytes {
+			writeError(w, api.Errorf(api.CodeTooLarge, "the request needs a Content-Length of at most %d bytes", maxSignInBodyBytes))
+			return
+		}
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(readHeaderTimeout))
+		next.ServeHTTP(w, r)
+	})
+}
+
+func readBearerToken(r *http.Request) string {
+	if scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return secret
+	}
+	return ""
+}
+
+// readCredential returns the bearer token of a request's header, or else that of its cookie.
+func readCredential(r *http.Request) string {
+	if key := signin.ReadCookieKey(r); key != "" && readBearerToken(r) == "" {
+		return key.LoadSecret(r)
+	}
+	return readBearerToken(r)
+}
+
+// serveSignIn exchanges a code or an authorization for a token. A browser gets that in a cookie.
 func (s *Server) serveSignIn(w http.ResponseWriter, r *http.Request) {
-	if r.ContentLength < 0 || r.ContentLength > maxSignInBodyBytes {
-		writeError(w, api.Errorf(api.CodeTooLarge, "the request needs a Content-Length of at most %d bytes", maxSignInBodyBytes))
-		return
-	}
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(readHeaderTimeout))
-	var request api.SignInCode
-	body, err := readBody(r, maxSignInBodyBytes)
-	if err == nil {
-		err = decodeStrictJSON(body, &request)
-	}
-	if err != nil {
-		writeError(w, err)
-		return
-	}
-	issuerAddress, code := s.parseSignInCode(request.Code)
-	if issuerAddress == s.config.Address {
-		token, err := s.signInCodes.redeemCode(time.Now(), code)
-		writeResult(w, token, err)
-		return
-	}
+	request, err := decodeBody[api.SignInRequest](r)
+	var token api.Token
+	switch issuerAddress, code := s.parseSignInCode(request.Code); {
+	case err != nil:
+	case request.Authorization != nil:
+		token, err = s.finishAuthorization(r.Context(), *request.Authorization)
+	case request.Token != "":
+		var caller ledger.Token
+		caller, _, err = s.authenticateSecret(r.Context(), request.Token, identityAccess)
+		token = describeToken(caller)
+		token.Token = request.Token
+	case issuerAddress == s.config.Address:
+		token, err = s.signInCodes.redeemCode(time.Now(), code)
 	// Behind a load balancer, the browser may reach any server.
-	r.Body = io.NopCloser(bytes.NewReader(body))
-	if s.forwardRequest(w, r, issuerAddress) != nil {
-		writeError(w, api.Errorf(api.CodeUnavailable, "the server that issued the sign-in link does not answer; `twin console` prints another"))
+	case s.forwardRequest(w, r, issuerAddress) == nil:
+		return
+	default:
+		err = api.Errorf(api.CodeUnavailable, "the server that issued the sign-in link does not answer; `twin console` prints another")
 	}
+	if key := signin.ReadCookieKey(r); key != "" && err == nil {
+		key.StoreSecret(w, token.Token)
+		token.Token = ""
+	}
+	writeResult(w, token, err)
+}
+
+// serveSignOut deletes the cookie, and revokes the token of a sign-in at a provider. Any other token may have further users.
+func (s *Server) serveSignOut(w http.ResponseWriter, r *http.Request) {
+	if key := signin.ReadCookieKey(r); key != "" {
+		key.DeleteSecret(w)
+	}
+	var token ledger.Token
+	err := s.ledger.ReadUnrecovered(func(view *ledger.View) error {
+		token, _ = view.AuthenticateToken(readCredential(r))
+		return nil
+	})
+	if token.Issuer != "" {
+		err = s.callLedger(r.Context(), func(ctx context.Context) error {
+			_, err := s.ledger.RevokeTokens(ctx, "", token.ID, token.Name)
+			return err
+		})
+	}
+	writeResult(w, struct{}{}, err)
 }
 
 func getIdentity(r *http.Request) (api.Token, error) { return describeToken(getCaller(r)), nil }

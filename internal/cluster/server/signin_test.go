@@ -12,7 +12,7 @@ func TestSignInCodeWorksOnceUntilItExpires(t *testing.T) {
 	var codes signInCodes
 	now, token := time.Now(), api.Token{ID: "1", Token: "secret"}
 	used, expired := testsupport.RequireValue(codes.issueCode(now, token)), testsupport.RequireValue(codes.issueCode(now, token))
-	if redeemed, err := codes.redeemCode(now, used.Code); err != nil || redeemed != token {
+	if redeemed, err := codes.redeemCode(now, used.Code); err != nil || redeemed.Token != token.Token {
 		t.Fatalf("token %+v, error %v", redeemed, err)
 	}
 	for code, delay := range map[string]time.Duration{used.Code: 0, "": 0, expired.Code: signInCodeLifetime + time.Second} {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
@@ -42,6 +43,8 @@ type submission struct {
 	isSealed bool
 	// canFit is true for a user's change, once every server can apply a fit.
 	canFit bool
+	// teams holds the submitter's.
+	teams []string
 }
 
 func (l *leaderState) submitRehearsal(r *http.Request) (rehearsalDocument, error) {
@@ -54,6 +57,12 @@ func (l *leaderState) submitRehearsal(r *http.Request) (rehearsalDocument, error
 	}
 	if err := checkMayUpgradeControllers(getCaller(r), &request); err != nil {
 		return rehearsalDocument{}, err
+	}
+	if request.Priority == api.PriorityUrgent {
+		rules, err := l.readRules()
+		if err = cmp.Or(err, rules.CheckUrgent(convertCaller(getCaller(r)))); err != nil {
+			return rehearsalDocument{}, err
+		}
 	}
 	id := getKeyDigest(r)[:rehearsalIDLength]
 	if err := l.acceptNormalizedRehearsal(r.Context(), id, getCaller(r).Name, submission{RehearsalRequest: request}); err != nil {
@@ -94,12 +103,16 @@ func (l *leaderState) acceptNormalizedRehearsal(ctx context.Context, id, submitt
 	if isRetry {
 		return l.loadRehearsal(id)
 	}
+	if caller, _ := ctx.Value(callerKey{}).(ledger.Token); caller.Name == submitter {
+		request.teams = caller.Teams
+	}
+	share := access.Caller{Name: submitter, Teams: request.teams}.GetShare()
 	// Admission precedes validation, so that a refusal costs almost nothing.
-	err = readScheduler(l, func(s *scheduler.Scheduler) error { return s.Reserve(submitter, request.Priority) })
+	err = readScheduler(l, func(s *scheduler.Scheduler) error { return s.Reserve(share, request.Priority) })
 	if err != nil {
 		return err
 	}
-	defer l.updateScheduler(func(time.Time) { l.scheduler.Release(submitter, request.Priority) })
+	defer l.updateScheduler(func(time.Time) { l.scheduler.Release(share, request.Priority) })
 	target, err = l.selectRehearsedSnapshot(ctx, request.Snapshot, target)
 	if err != nil {
 		return err
@@ -201,6 +214,7 @@ func (s *Server) buildRehearsal(ctx context.Context, request submission, target 
 	stored := storedRequest{
 		Version: storedRequestVersion, Digest: requestDigest, IsFitting: request.canFit && fitting.CanAlterVerdict(request.Change, spec.ModeStaged),
 		ChangeName: request.Change.Name, IsWide: !rehearsal.IsNarrow(&cached.topology.Fleet, request.Change),
+		Author: request.Change.Author, PullRequest: request.Change.PullRequest, Teams: request.teams,
 		HostCount: target.HostCount, BaseID: target.BaseID, CustomScenarios: map[string]storedScenario{},
 		Priority: request.Priority, TimeoutSeconds: request.TimeoutSeconds, Options: request.RunOptions,
 	}

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -9,13 +11,17 @@ import (
 	"unicode"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
 const maxTokenNameBytes = 128
 
 func describeToken(token ledger.Token) api.Token {
-	return api.Token{ID: token.ID, Name: token.Name, Role: api.Role(token.Role), CreatedAt: token.CreatedAt, ExpiresAt: token.ExpiresAt}
+	return api.Token{
+		ID: token.ID, Name: token.Name, Role: api.Role(token.Role), CreatedAt: token.CreatedAt, ExpiresAt: token.ExpiresAt,
+		Teams: token.Teams, CreatedBy: token.CreatedBy, Issuer: token.Issuer,
+	}
 }
 
 func describeTokens(tokens []ledger.Token) api.TokenList {
@@ -26,25 +32,46 @@ func describeTokens(tokens []ledger.Token) api.TokenList {
 	return list
 }
 
+func checkCallerName(name string) error {
+	if name == "" || len(name) > maxTokenNameBytes || strings.ContainsFunc(name, unicode.IsControl) {
+		return api.Errorf(api.CodeInvalidInput, "token name %.200q must have 1 to %d bytes and no control character", name, maxTokenNameBytes)
+	}
+	if ledger.IsInternalActor(name) {
+		return api.Errorf(api.CodeInvalidInput, "token name %q is reserved", name)
+	}
+	return nil
+}
+
+func (s *Server) checkTeamsExist(teams []string) error {
+	if len(teams) == 0 {
+		return nil
+	}
+	rules, err := s.readRules()
+	for _, team := range teams {
+		if _, found := rules.Teams[team]; !found && err == nil {
+			return api.Errorf(api.CodeInvalidInput, "the policy has no team %.200q%s", team, spec.SuggestName(team, slices.Sorted(maps.Keys(rules.Teams))))
+		}
+	}
+	return err
+}
+
 func (s *Server) createToken(r *http.Request) (document api.Token, err error) {
 	request, err := decodeBody[api.TokenRequest](r)
 	if err != nil {
 		return document, err
 	}
-	if request.Name == "" || len(request.Name) > maxTokenNameBytes || strings.ContainsFunc(request.Name, unicode.IsControl) {
-		return document, api.Errorf(api.CodeInvalidInput, "token name %.200q must have 1 to %d bytes and no control character", request.Name, maxTokenNameBytes)
-	}
-	if ledger.IsInternalActor(request.Name) {
-		return document, api.Errorf(api.CodeInvalidInput, "token name %q is reserved", request.Name)
+	if err := cmp.Or(checkCallerName(request.Name), s.checkTeamsExist(request.Teams)); err != nil {
+		return document, err
 	}
 	if request.Validity < 0 {
 		return document, api.Errorf(api.CodeInvalidInput, "validity %v must not be negative", request.Validity)
 	}
 	if !request.Role.IsValid() {
-		return document, api.Errorf(api.CodeInvalidInput, "role %.80q must be viewer, proposer or operator", request.Role)
+		return document, api.Errorf(api.CodeInvalidInput, "role %.80q must be viewer, proposer, operator or importer", request.Role)
 	}
+	origin := ledger.TokenOrigin{Teams: slices.Compact(slices.Sorted(slices.Values(request.Teams))), CreatedBy: getCaller(r).Name}
 	err = s.callLedger(r.Context(), func(ctx context.Context) error {
-		token, secret, err := s.ledger.CreateToken(ctx, getRequestID(r), request.Name, string(request.Role), request.Validity.Standard())
+		token, secret, err := s.ledger.CreateToken(ctx, getRequestID(r), request.Name, string(request.Role), request.Validity.Standard(), origin)
 		document = describeToken(token)
 		document.Token = secret
 		return err
@@ -67,7 +94,7 @@ func (s *Server) listTokens(r *http.Request) (list api.TokenList, err error) {
 
 func (s *Server) revokeTokens(r *http.Request) (list api.TokenList, err error) {
 	err = s.callLedger(r.Context(), func(ctx context.Context) error {
-		revoked, err := s.ledger.RevokeTokens(ctx, getRequestID(r), r.PathValue("id"))
+		revoked, err := s.ledger.RevokeTokens(ctx, getRequestID(r), r.PathValue("id"), getCaller(r).Name)
 		list = describeTokens(revoked)
 		return err
 	})

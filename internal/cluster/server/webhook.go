@@ -65,17 +65,17 @@ func (l *leaderState) runWebhook() {
 
 func (l *leaderState) deliverNextMessage() (isIdle bool, err error) {
 	var cursor ledger.NotificationCursor
-	var message *api.WebhookMessage
+	var messages []*api.WebhookMessage
 	err = l.ledger.ReadLocal(func(view *ledger.View) (err error) {
 		saved, isSaved := view.GetNotificationCursor()
 		cursor = saved
-		message, err = l.takeNextMessage(view, &cursor)
+		messages, err = l.takeNextMessages(view, &cursor)
 		// The migration of an older ledger adds past events, which are no news.
 		isIdle = isSaved && cursor == saved || !view.HasCurrentConfig()
 		return err
 	})
-	if err == nil && message != nil {
-		err = l.postMessage(message)
+	for index := 0; index < len(messages) && err == nil; index++ {
+		err = l.postMessage(messages[index])
 	}
 	if err != nil || isIdle {
 		return isIdle, err
@@ -83,9 +83,9 @@ func (l *leaderState) deliverNextMessage() (isIdle bool, err error) {
 	return false, l.callLedger(l.term, func(ctx context.Context) error { return l.ledger.SaveNotificationCursor(ctx, cursor) })
 }
 
-// takeNextMessage prefers the history, so that a halt does not wait behind a burst of rehearsals.
+// takeNextMessages prefers the history, so that a halt does not wait behind a burst of rehearsals.
 // It skips the rehearsals of stages.
-func (l *leaderState) takeNextMessage(view *ledger.View, cursor *ledger.NotificationCursor) (*api.WebhookMessage, error) {
+func (l *leaderState) takeNextMessages(view *ledger.View, cursor *ledger.NotificationCursor) ([]*api.WebhookMessage, error) {
 	if stored, found := view.TakeNextEvent(cursor); found {
 		event := convertEvent(stored)
 		text := fmt.Sprintf("%s by %s", event.Action, event.Actor)
@@ -94,7 +94,7 @@ func (l *leaderState) takeNextMessage(view *ledger.View, cursor *ledger.Notifica
 		} else if event.Rehearsal != "" {
 			text = fmt.Sprintf("rehearsal %s: %s", event.Rehearsal, text)
 		}
-		return &api.WebhookMessage{ID: view.FormatEventID(stored), Event: event.Action, Time: event.Time, Text: text, History: &event}, nil
+		return []*api.WebhookMessage{{ID: view.FormatEventID(stored), Event: event.Action, Time: event.Time, Text: text, History: &event}}, nil
 	}
 	stored, found := view.TakeNextFinished(cursor)
 	if !found || stored.Submitter == gateSubmitter {
@@ -108,11 +108,18 @@ func (l *leaderState) takeNextMessage(view *ledger.View, cursor *ledger.Notifica
 	if err != nil {
 		return nil, err
 	}
-	return &api.WebhookMessage{
+	messages := []*api.WebhookMessage{{
 		ID: "rehearsal-" + record.ID, Event: api.EventRehearsalFinished, Time: record.FinishedAt,
 		Text:      fmt.Sprintf("rehearsal %s by %s: %s", record.ID, record.Submitter, record.Status),
 		Rehearsal: new(record.buildSummary(view, scheduler.Progress{}, policy.required)),
-	}, nil
+	}}
+	pending, err := findPendingApproval(view, record, policy)
+	if pending != nil {
+		messages = append(messages, &api.WebhookMessage{
+			ID: "approval-" + record.ID, Event: api.EventApprovalNeeded, Time: record.FinishedAt, Text: formatApprovalText(pending), Approval: pending,
+		})
+	}
+	return messages, err
 }
 
 // postMessage drops a message that the receiver rejects as such, because it would block all later ones.

@@ -9,6 +9,8 @@ import (
 // Change is a configuration change and its rollout plan.
 type Change struct {
 	Name string
+	// Author and PullRequest, a URL, say where the change comes from.
+	Author, PullRequest string
 	// Services holds the targets of all edits: names, or GroupAll.
 	Services ServiceSet
 	// Edits is read with GetEdit. Where two have a key for one host, the narrower one holds. A change
@@ -117,7 +119,7 @@ func (c *Change) MapEdits(convert func(Edit) Edit) *Change {
 	return &mapped
 }
 
-// Digest returns the SHA-256 of every field but Name and Previous, in canonical form.
+// Digest returns the SHA-256 of every field but Name, Author, PullRequest and Previous, in canonical form.
 func (c *Change) Digest() string {
 	digest := c.computeContentDigest()
 	if c.redaction != nil && c.redaction.contentDigest == digest {
@@ -151,8 +153,10 @@ func (c *Change) computeContentDigest() string {
 // The digest depends on the order of these fields.
 func (c Change) MarshalJSON() ([]byte, error) {
 	document := struct {
-		Name     string      `json:"name,omitempty"`
-		Services *ServiceSet `json:"services,omitempty"`
+		Name        string      `json:"name,omitempty"`
+		Author      string      `json:"author,omitempty"`
+		PullRequest string      `json:"pull_request,omitempty"`
+		Services    *ServiceSet `json:"services,omitempty"`
 		Edit
 		Edits            []ScopedEdit                         `json:"edits,omitempty"`
 		Order            map[string][]string                  `json:"order,omitempty"`
@@ -165,7 +169,7 @@ func (c Change) MarshalJSON() ([]byte, error) {
 		Rollout          []Stage                              `json:"rollout,omitempty"`
 		Previous         map[string]Settings                  `json:"previous,omitempty"`
 	}{
-		Name: c.Name, Order: c.Order, IsFromFile: c.IsFromFile, Controllers: c.Controllers,
+		Name: c.Name, Author: c.Author, PullRequest: c.PullRequest, Order: c.Order, IsFromFile: c.IsFromFile, Controllers: c.Controllers,
 		Envelope: c.Envelope, ServiceEnvelopes: c.ServiceEnvelopes, Fitted: c.Fitted, Accept: c.Accept, Rollout: c.Rollout, Previous: c.Previous,
 	}
 	switch edits := c.listExplicitEdits(); {

@@ -100,9 +100,11 @@ func (d *decoder) readChangeFields(node *yaml.Node) Change {
 		"rollout": func(name string, node *yaml.Node) {
 			change.Rollout = readList(d, name, node, maxStageCount, d.readStage)
 		},
-		"order":     func(name string, node *yaml.Node) { change.Order = d.readOrder(name, node) },
-		"from_file": bindScalar(d, &change.IsFromFile, parseBoolean),
-		"previous":  func(name string, node *yaml.Node) { change.Previous = d.readPreviousValues(name, node) },
+		"order":        func(name string, node *yaml.Node) { change.Order = d.readOrder(name, node) },
+		"author":       bindScalar(d, &change.Author, parseName),
+		"pull_request": bindScalar(d, &change.PullRequest, parseHTTPURL),
+		"from_file":    bindScalar(d, &change.IsFromFile, parseBoolean),
+		"previous":     func(name string, node *yaml.Node) { change.Previous = d.readPreviousValues(name, node) },
 	}
 	maps.Copy(readers, editFields)
 	present := d.readFields("the change", node, readers)

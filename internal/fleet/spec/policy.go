@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/url"
 	"path"
-	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v4"
@@ -21,6 +20,7 @@ type Policy struct {
 	Envelope          Envelope   `json:"envelope"`
 	Signals           *Signals   `json:"signals,omitempty"`
 	Scenarios         []Scenario `json:"scenarios,omitempty"` // empty: the built-in scenarios
+	Access
 }
 
 // Signals names the PromQL queries that live stages read. ErrorRate and RequestsPerSecond return series of hosts.
@@ -38,10 +38,7 @@ type Signals struct {
 
 // RequiresSeries reports whether the stages of service need series of its requests. s may be nil.
 func (s *Signals) RequiresSeries(service string) bool {
-	return s != nil && s.ErrorRate+s.RequestsPerSecond != "" && !slices.ContainsFunc(s.ExemptServices, func(pattern string) bool {
-		isMatch, _ := path.Match(pattern, service) // parseServicePattern has checked the syntax.
-		return isMatch || pattern == service
-	})
+	return s != nil && s.ErrorRate+s.RequestsPerSecond != "" && !MatchesService(s.ExemptServices, service)
 }
 
 // NewDefaultPolicy returns the policy of a cluster on which none was applied.
@@ -80,6 +77,9 @@ func (d *decoder) readPolicy(node *yaml.Node) Policy {
 		"envelope":            d.bindEnvelope(&policy.Envelope),
 		"signals":             func(name string, node *yaml.Node) { policy.Signals = d.readSignals(name, node) },
 		"scenarios":           d.bindScenarios(&policy.Scenarios),
+		"teams":               func(name string, node *yaml.Node) { policy.Teams = d.readTeams(name, node) },
+		"urgent":              bindList(d, &policy.Urgent, parseName),
+		"sign_in":             func(name string, node *yaml.Node) { policy.SignIn = d.readSignIn(name, node) },
 	})
 	return policy
 }

@@ -32,10 +32,12 @@ func BuildSchemas() map[string]Schema {
 			"max_snapshot_age": longDurationSchema, "scenarios": scenarios, "min_bake": longDurationSchema, "envelope": envelopeSchema,
 			"signals": newObjectSchema(Schema{
 				"prometheus": nameSchema, "error_rate": nameSchema, "requests_per_second": nameSchema, "host_label": nameSchema,
+				"desired_hosts": nameSchema, "exempt_services": newListSchema(nameSchema),
 			}, "prometheus"),
 		}),
 		"fleet": newFleetSchema(),
 	}
+	maps.Copy(schemas["policy"]["properties"].(Schema), newAccessSchemas())
 	for name, schema := range schemas {
 		schema["$schema"], schema["title"] = "http://json-schema.org/draft-07/schema#", "twin "+name
 		schema["definitions"] = Schema{"settings": newSettingsSchema()}
@@ -55,7 +57,7 @@ func newChangeSchema() Schema {
 		"set": settingsReference, "multiply": newMapSchema(ratioSchema), "unset": names,
 	}
 	properties := Schema{
-		"name": nameSchema, "from_file": booleanSchema, "edits": newListSchema(newObjectSchema(edit, "services")),
+		"name": nameSchema, "author": nameSchema, "pull_request": nameSchema, "from_file": booleanSchema, "edits": newListSchema(newObjectSchema(edit, "services")),
 		"controllers": newControllersSchema(), "envelope": envelopeSchema, "previous": newMapSchema(settingsReference),
 		"service_envelopes": newMapSchema(envelopeSchema), "fitted": newListSchema(newEnumSchema(fittedNames...)),
 		"accept": newListSchema(newObjectSchema(Schema{

@@ -186,7 +186,7 @@ func TestRetriedPolicyDoesNotReplaceNewerOne(t *testing.T) {
 	changed, unsubscribe := f.Subscribe(ledger.TablePolicy)
 	defer unsubscribe()
 	for _, document := range []string{`{"max_stage_hosts":1}`, `{"max_stage_hosts":2}`, `{"max_stage_hosts":1}`} {
-		_, err := f.SetPolicy(ctx, "request"+document, json.RawMessage(document), "operator")
+		_, err := f.SetPolicy(ctx, "request"+document, json.RawMessage(document), "operator", "")
 		testsupport.RequireNoError(t, err)
 	}
 	testsupport.WaitUntil(t, "the subscriber is notified", func() bool { return len(changed) > 0 })
@@ -208,7 +208,7 @@ func TestTokenLifecycle(t *testing.T) {
 		})
 	}
 	createToken := func() string {
-		_, secret, err := f.CreateToken(ctx, "request", "ci", ledger.RoleProposer, 0)
+		_, secret, err := f.CreateToken(ctx, "request", "ci", ledger.RoleProposer, 0, ledger.TokenOrigin{})
 		testsupport.RequireNoError(t, err)
 		return secret
 	}
@@ -216,17 +216,17 @@ func TestTokenLifecycle(t *testing.T) {
 	requireRole(secret, ledger.RoleProposer)
 	requireRole(retriedSecret, ledger.RoleProposer)
 	requireRole("unknown", "")
-	if revoked, err := f.RevokeTokens(ctx, "", "ci"); err != nil || len(revoked) != 1 {
+	if revoked, err := f.RevokeTokens(ctx, "", "ci", "operator"); err != nil || len(revoked) != 1 {
 		t.Fatalf("RevokeTokens = %+v, %v; expected one token", revoked, err)
 	}
 	for _, revokedSecret := range []string{secret, retriedSecret, createToken()} {
 		requireRole(revokedSecret, "")
 	}
 	// A request ID of ledger version 2 does not cover the name.
-	testsupport.RequireValue(f.RevokeTokens(ctx, "reused", "ci"))
-	_, err := f.RevokeTokens(ctx, "reused", "other")
+	testsupport.RequireValue(f.RevokeTokens(ctx, "reused", "ci", "operator"))
+	_, err := f.RevokeTokens(ctx, "reused", "other", "operator")
 	testsupport.RequireError(t, err, ledger.ErrConflict)
-	_, err = f.RevokeTokens(ctx, "", "operator")
+	_, err = f.RevokeTokens(ctx, "", "operator", "operator")
 	testsupport.RequireError(t, err, ledger.ErrConflict)
 	requireRole(ledgertest.OperatorSecret, ledger.RoleOperator) // The refusal discarded its writes.
 
@@ -240,7 +240,7 @@ func TestTokenLifecycle(t *testing.T) {
 func TestTokenRetryFindsTheTokenOfAnOlderRelease(t *testing.T) {
 	f, ctx := newFixture(t)
 	createToken := func(requestID string, validity time.Duration) string {
-		token, _, err := f.CreateToken(ctx, requestID, "pipeline", ledger.RoleViewer, validity)
+		token, _, err := f.CreateToken(ctx, requestID, "pipeline", ledger.RoleViewer, validity, ledger.TokenOrigin{})
 		testsupport.RequireNoError(t, err)
 		return token.ID
 	}

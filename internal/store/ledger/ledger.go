@@ -139,6 +139,11 @@ func (l *Ledger) ProbeDisk() { l.node.ProbeDisk() }
 // PeerHandler serves the other replicas under PeerPathPrefix. The caller authenticates them.
 func (l *Ledger) PeerHandler() http.Handler { return l.node.Handler() }
 
+// TransferLeadership makes the peer at address lead instead of this replica.
+func (l *Ledger) TransferLeadership(ctx context.Context, address string) error {
+	return l.node.TransferLeadership(ctx, address)
+}
+
 // GetStatus returns the state of this replica without blocking.
 func (l *Ledger) GetStatus() ReplicaStatus { return l.node.GetStatus() }
 

@@ -38,22 +38,27 @@ type setPolicyInput struct {
 	Policy
 	// Rules is nil in an entry of version1.
 	Rules *PolicyRules `json:"rules,omitempty"`
+	// Difference is empty before version4.
+	Difference string `json:"difference,omitempty"`
 }
 
 var setPolicyCommand = defineCommand("set_policy", version2, applySetPolicy)
 
-// SetPolicy replaces the policy with document. It refuses an invalid one with ErrInvalid.
-func (l *Ledger) SetPolicy(ctx context.Context, requestID string, document json.RawMessage, appliedBy string) (Policy, error) {
+// SetPolicy replaces the policy with document. It refuses an invalid one with ErrInvalid. The history shows difference.
+func (l *Ledger) SetPolicy(ctx context.Context, requestID string, document json.RawMessage, appliedBy, difference string) (Policy, error) {
 	input, err := newSetPolicyInput(document, appliedBy)
 	if err != nil {
 		return Policy{}, newRefusal(ErrInvalid, "the policy is invalid: %v", err)
+	}
+	if l.hasVersion4() {
+		input.Difference = difference
 	}
 	return setPolicyCommand.execute(ctx, l, requestID, input)
 }
 
 func newSetPolicyInput(document json.RawMessage, appliedBy string) (setPolicyInput, error) {
 	rules, err := computePolicyRules(document)
-	return setPolicyInput{Policy{Document: document, AppliedBy: appliedBy}, &rules}, err
+	return setPolicyInput{Policy: Policy{Document: document, AppliedBy: appliedBy}, Rules: &rules}, err
 }
 
 // computePolicyRules returns the default rules for a nil document.
@@ -84,7 +89,11 @@ func applySetPolicy(tx *transaction, input setPolicyInput) (Policy, error) {
 	if input.Rules != nil {
 		tx.putRecord(TablePolicy, policyRulesKey, input.Rules)
 	}
-	tx.recordEvent(Event{Kind: EventPolicyChanged, Actor: policy.AppliedBy, Detail: fmt.Sprint("revision ", policy.Revision)})
+	detail := fmt.Sprint("revision ", policy.Revision)
+	if input.Difference != "" {
+		detail += ": " + input.Difference
+	}
+	tx.recordEvent(Event{Kind: EventPolicyChanged, Actor: policy.AppliedBy, Detail: detail})
 	return policy, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +19,15 @@ const (
 	RoleViewer   = "viewer"
 	RoleProposer = "proposer"
 	RoleOperator = "operator"
+)
+
+// RoleImporter only stores recordings. It needs version4.
+const RoleImporter = "importer"
+
+// Kinds of the events of tokens.
+const (
+	EventTokenCreated EventKind = "token_created"
+	EventTokenRevoked EventKind = "token_revoked"
 )
 
 const tokenIDLength = 16
@@ -46,6 +56,29 @@ type Token struct {
 	Revoked   bool      `json:"revoked"`
 	// ExpiresAt is zero for a token that is valid until it is revoked.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	TokenOrigin
+	// Hash is set only for the token of a sign-in, which is deleted after it has expired.
+	Hash string `json:"hash,omitempty"`
+}
+
+// TokenOrigin holds the fields of a token that version4 added.
+type TokenOrigin struct {
+	Teams     []string `json:"teams,omitempty"`
+	CreatedBy string   `json:"created_by,omitempty"`
+	// Issuer is the identity provider of a sign-in. Such a token has the role and the teams that the current policy gives to Groups.
+	Issuer string   `json:"issuer,omitempty"`
+	Groups []string `json:"groups,omitempty"`
+}
+
+func (t Token) describe() string {
+	text := fmt.Sprintf("token %s of %q with the role %s", t.ID, t.Name, t.Role)
+	if len(t.Teams) > 0 {
+		text += " in the teams " + strings.Join(t.Teams, ", ")
+	}
+	if !t.ExpiresAt.IsZero() {
+		text += ", valid until " + t.ExpiresAt.Format(time.RFC3339)
+	}
+	return text
 }
 
 // IsExpired reports whether the token's validity has ended at now.
@@ -57,11 +90,19 @@ type createTokenInput struct {
 	Role     string        `json:"role"`
 	Hash     string        `json:"hash"`
 	Validity time.Duration `json:"validity,omitempty"`
+	TokenOrigin
+}
+
+type revocation struct {
+	IDOrName  string `json:"id_or_name"`
+	RevokedBy string `json:"revoked_by"`
 }
 
 var (
 	createTokenCommand  = defineCommand("create_token", version1, applyCreateToken)
 	revokeTokensCommand = defineCommand("revoke_tokens", version1, applyRevokeTokens)
+	// recordRevocationCommand is revokeTokensCommand with events in the history.
+	recordRevocationCommand = defineCommand("record_revocation", version4, applyRevocation)
 )
 
 // NewTokenSecret returns a secret with at least 128 random bits.
@@ -75,7 +116,7 @@ func hashSecret(secret string) string {
 // CreateToken creates a token and returns its secret. The secret of a lost reply cannot be read
 // back, so a retry with the same requestID returns another secret for the same token.
 // With a validity of zero, the token does not expire.
-func (l *Ledger) CreateToken(ctx context.Context, requestID, name, role string, validity time.Duration) (token Token, secret string, err error) {
+func (l *Ledger) CreateToken(ctx context.Context, requestID, name, role string, validity time.Duration, origin TokenOrigin) (token Token, secret string, err error) {
 	secret = NewTokenSecret()
 	// The ID covers the name and the role, but in older releases not the validity.
 	_, keyDigest, found := strings.Cut(requestID, requestIDSeparator)
@@ -85,8 +126,11 @@ func (l *Ledger) CreateToken(ctx context.Context, requestID, name, role string, 
 	computeID := func(requestID string) string {
 		return hashSecret(requestID + keySeparator + name + keySeparator + role)[:tokenIDLength]
 	}
-	id := computeID(keyDigest)
+	id, needsVersion4 := computeID(keyDigest), role == RoleImporter || len(origin.Teams) > 0 || origin.Issuer != ""
 	err = l.ReadUnrecovered(func(view *View) error {
+		if !needsVersion4 && !view.HasVersion4() {
+			origin = TokenOrigin{}
+		}
 		first, found := getRecord[Token](view, TableTokens, id)
 		if found && (first.ExpiresAt.IsZero() != (validity == 0) || validity != 0 && first.ExpiresAt.Sub(first.CreatedAt) != validity) {
 			id = computeID(requestID)
@@ -97,10 +141,12 @@ func (l *Ledger) CreateToken(ctx context.Context, requestID, name, role string, 
 		return Token{}, "", err
 	}
 	create := createTokenCommand
-	if validity != 0 {
+	if needsVersion4 {
+		create.version = version4
+	} else if validity != 0 {
 		create.version = version2
 	}
-	input := createTokenInput{ID: id, Name: name, Role: role, Hash: hashSecret(secret), Validity: validity}
+	input := createTokenInput{ID: id, Name: name, Role: role, Hash: hashSecret(secret), Validity: validity, TokenOrigin: origin}
 	token, err = create.executeIdempotent(ctx, l, input)
 	if err != nil {
 		return Token{}, "", err
@@ -112,14 +158,20 @@ func applyCreateToken(tx *transaction, input createTokenInput) (Token, error) {
 	if err := checkIdentifiers("token name", input.Name); err != nil {
 		return Token{}, err
 	}
-	if roles := []string{RoleViewer, RoleProposer, RoleOperator}; !slices.Contains(roles, input.Role) {
+	if roles := []string{RoleViewer, RoleProposer, RoleOperator}; !slices.Contains(roles, input.Role) && (input.Role != RoleImporter || !tx.HasVersion4()) {
 		return Token{}, newRefusal(ErrInvalid, "token role %q must be one of %q", input.Role, roles)
 	}
 	token, found := getRecord[Token](tx.View, TableTokens, input.ID)
 	if !found {
-		token = Token{ID: input.ID, Name: input.Name, Role: input.Role, CreatedAt: tx.now}
+		token = Token{ID: input.ID, Name: input.Name, Role: input.Role, CreatedAt: tx.now, TokenOrigin: input.TokenOrigin}
 		if input.Validity != 0 {
 			token.ExpiresAt = tx.now.Add(input.Validity)
+		}
+		if token.Issuer != "" {
+			token.Hash = input.Hash
+			tx.deleteExpiredSignIns()
+		} else if token.CreatedBy != "" {
+			tx.recordEvent(Event{Kind: EventTokenCreated, Actor: token.CreatedBy, Detail: token.describe()})
 		}
 		tx.putRecord(TableTokens, token.ID, token)
 	}
@@ -127,15 +179,49 @@ func applyCreateToken(tx *transaction, input createTokenInput) (Token, error) {
 	return token, nil
 }
 
+// deleteExpiredSignIns keeps each for a week, so that its user learns that it has expired.
+func (tx *transaction) deleteExpiredSignIns() {
+	for _, token := range tx.ListTokens() {
+		if token.Issuer != "" && token.IsExpired(tx.now.Add(-7*24*time.Hour)) {
+			tx.batch.Delete(TableTokens, token.ID)
+			tx.batch.Delete(tableTokenHashes, token.Hash)
+		}
+	}
+}
+
 // RevokeTokens revokes and returns every token whose ID or name is idOrName. It refuses with
 // ErrNotFound if there is none, and with ErrConflict if no operator token without an expiry would remain.
-func (l *Ledger) RevokeTokens(ctx context.Context, requestID, idOrName string) ([]Token, error) {
-	revoked, err := revokeTokensCommand.execute(ctx, l, requestID, idOrName)
+func (l *Ledger) RevokeTokens(ctx context.Context, requestID, idOrName, revokedBy string) (revoked []Token, err error) {
+	if l.hasVersion4() {
+		revoked, err = recordRevocationCommand.execute(ctx, l, requestID, revocation{idOrName, revokedBy})
+	} else {
+		revoked, err = revokeTokensCommand.execute(ctx, l, requestID, idOrName)
+	}
 	// An outcome from before version3 is stored under its key alone, and may be that of another revocation.
 	if slices.ContainsFunc(revoked, func(token Token) bool { return token.ID != idOrName && token.Name != idOrName }) {
 		return nil, newRefusal(ErrConflict, "the request's key was already used to revoke another token than %q", idOrName)
 	}
 	return revoked, err
+}
+
+// hasVersion4 is View.HasVersion4 for a proposer.
+func (l *Ledger) hasVersion4() (isUpgraded bool) {
+	// The read fails only once the replica is closed, and so does the proposal.
+	_ = l.ReadUnrecovered(func(view *View) error {
+		isUpgraded = view.HasVersion4()
+		return nil
+	})
+	return isUpgraded
+}
+
+func applyRevocation(tx *transaction, input revocation) ([]Token, error) {
+	for _, token := range tx.ListTokens() {
+		isSignOut := token.Issuer != "" && token.Name == input.RevokedBy
+		if (token.ID == input.IDOrName || token.Name == input.IDOrName) && !token.Revoked && !isSignOut {
+			tx.recordEvent(Event{Kind: EventTokenRevoked, Actor: input.RevokedBy, Detail: token.describe()})
+		}
+	}
+	return applyRevokeTokens(tx, input.IDOrName)
 }
 
 func applyRevokeTokens(tx *transaction, idOrName string) ([]Token, error) {

@@ -104,14 +104,14 @@ func TestNewCommandsWaitUntilEveryReplicaSupportsThem(t *testing.T) {
 		testsupport.RequireValue(applyAddSnapshot(tx, addSnapshotInput{Snapshot: Snapshot{ID: "recording"}}))
 	})
 	first, second, older := c.startCurrentRelease(0), c.startCurrentRelease(1), c.startOlderRelease(2, version1)
-	_, err := first.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator")
+	_, err := first.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator", "")
 	testsupport.RequireError(t, err, ErrUpgradePending)
 	token := createTokenInput{ID: "token", Name: "alice", Role: RoleOperator, Hash: hashSecret("secret")}
 	testsupport.RequireValue(createTokenCommand.execute(c.ctx, first, "", token))
 	testsupport.AssertEqual(t, "version with an older replica", c.readVersion(older), version1)
 
 	testsupport.RequireNoError(t, older.Close())
-	_, err = second.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator")
+	_, err = second.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator", "")
 	testsupport.RequireError(t, err, ErrUpgradePending)
 
 	third := c.startCurrentRelease(2)
@@ -121,7 +121,7 @@ func TestNewCommandsWaitUntilEveryReplicaSupportsThem(t *testing.T) {
 		testsupport.AssertEqual(t, "latest recording", latest.ID, "recording")
 		testsupport.AssertEqual(t, "max_stage_hosts", view.getPolicyRules().MaxStageHosts, 7)
 	})
-	testsupport.RequireValue(second.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator"))
+	testsupport.RequireValue(second.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator", ""))
 
 	// After a downgrade, the replica stops even at a command that it knows.
 	testsupport.AssertEqual(t, "version", c.readVersion(third), supportedVersion)
@@ -138,7 +138,7 @@ func TestVersion3CommandsWorkUntilTheLastReplicaSupportsVersion4(t *testing.T) {
 	})
 	first, _, older := c.startCurrentRelease(0), c.startCurrentRelease(1), c.startOlderRelease(2, version3)
 	testsupport.RequireError(t, first.upgradeState(c.ctx, version4), ErrUpgradePending)
-	testsupport.RequireValue(first.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator"))
+	testsupport.RequireValue(first.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator", ""))
 	testsupport.AssertEqual(t, "version with an older replica", c.readVersion(older), version3)
 
 	testsupport.RequireNoError(t, older.Close())
@@ -155,7 +155,7 @@ func TestReplicaThatDiffersFromTheMajorityStops(t *testing.T) {
 	first, second, diverged := c.startCurrentRelease(0), c.startCurrentRelease(1), c.startCurrentRelease(2)
 	testsupport.WaitUntil(t, "the diverged replica stops", func() bool { return diverged.Err() != nil })
 	testsupport.RequireError(t, diverged.Err(), replication.ErrDiverged)
-	testsupport.RequireValue(first.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator"))
+	testsupport.RequireValue(first.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator", ""))
 	testsupport.RequireNoError(t, second.Err())
 }
 
@@ -176,6 +176,6 @@ func TestPolicyRulesDoNotDependOnTheDocument(t *testing.T) {
 	m := newStateMachine(t, "{}")
 	rules := PolicyRules{MaxStageHosts: 3, Scenarios: []ScenarioReference{{Name: "new", Digest: "digest"}}}
 	document := json.RawMessage(`{"scenarios":[{"name":"new","faults":[{"kind":"of_a_newer_release"}]}]}`)
-	m.requireError(commitCommand(m, setPolicyCommand, setPolicyInput{Policy{Document: document}, &rules}), nil)
+	m.requireError(commitCommand(m, setPolicyCommand, setPolicyInput{Policy: Policy{Document: document}, Rules: &rules}), nil)
 	testsupport.AssertEqual(t, "rules", readState(m, (*View).getPolicyRules), rules)
 }

@@ -69,6 +69,8 @@ func (s *simulation) runSchedule() {
 				m.proposeCommand()
 			case m.isActive() && choice <= 2:
 				m.startRead()
+			case m.isActive() && choice == 3 && s.round%16 == 0:
+				m.replica.handOver(s.random.IntN(len(s.machines)))
 			}
 		}
 		s.runRound()
@@ -279,5 +281,19 @@ func TestReplicasWithSlowDisksElectALeader(t *testing.T) {
 				m.paused = s.round < m.syncEndRound
 			}
 		}
+	}
+}
+
+func TestAHandoverNeedsNoElectionTimeout(t *testing.T) {
+	s := newSimulation(t, 5, 1)
+	machines := s.electLeader()
+	firstRound, term := s.round, machines[0].replica.getStatus().Term
+	machines[2].proposeCommand()
+	machines[0].replica.handOver(machines[1].index)
+	s.runUntil("the successor leads, and the command has committed", func() bool {
+		return machines[1].replica.getStatus().IsLeader() && len(machines[2].replica.requests.proposals) == 0
+	})
+	if status := machines[1].replica.getStatus(); s.round-firstRound >= minElectionTicks || status.Term != term+1 {
+		t.Errorf("the handover took %d ticks and %d terms; expected less than an election timeout, and one term", s.round-firstRound, status.Term-term)
 	}
 }

@@ -1,30 +1,26 @@
 import { useLayoutEffect, useState } from "preact/hooks";
-import { getSignOutCause, sendRequest, storeToken } from "./api/request";
+import { beginAuthorization, finishAuthorization } from "./api/authorization";
+import { getSignOutCause, signIn } from "./api/request";
+import { useResource } from "./api/resource";
 import { Message, Notice } from "./components/feedback";
 
-/** Signs in with the code of a link from `twin console`, or with a token that the user enters. */
+/** Signs in through the identity provider, with the code of a link from `twin console`, or with a token that the user enters. */
 export function SignInPage({ code }: { code?: string }) {
   const [enteredToken, setEnteredToken] = useState("");
   const [error, setError] = useState<Error | undefined>(getSignOutCause);
-  const completeSignIn = (token: string) => {
-    storeToken(token);
-    if (code !== undefined) location.replace("#/");
-  };
+  const issuer = useResource<{ issuer?: string }>("/v1/sign-in").data?.issuer;
+  const submitCredential = (body: object) => signIn(body).then(() => code !== undefined && location.replace("#/"), setError);
   useLayoutEffect(() => {
     document.title = "Sign in · twin";
-    if (code)
-      sendRequest<{ token: string }>("/v1/sign-in", { body: { code }, token: null }).then(
-        ({ token }) => completeSignIn(token),
-        setError,
-      );
+    if (code) void submitCredential({ code });
+    else finishAuthorization().catch(setError);
   }, [code]);
   const submitToken = (event: Event) => {
     event.preventDefault();
     const token = enteredToken.trim();
-    // A browser refuses to send a header with a curly quote, which would look like a network failure.
     const [invalidCharacter] = token.match(/[^\w-]/u) ?? [];
     if (invalidCharacter) setError(new Error(`A token cannot contain the character "${invalidCharacter}". Copy only the token.`));
-    else sendRequest("/v1/identity", { token }).then(() => completeSignIn(token), setError);
+    else void submitCredential({ token });
   };
   return (
     <form class="sign-in panel" onSubmit={submitToken}>
@@ -32,6 +28,11 @@ export function SignInPage({ code }: { code?: string }) {
         <img src="/assets/icon.svg" alt="" />
         Sign in to twin
       </h1>
+      {issuer && (
+        <button type="button" class="primary" onClick={() => beginAuthorization().catch(setError)}>
+          Sign in with {new URL(issuer).host}
+        </button>
+      )}
       <p>
         Run <code>twin console</code> and open the link that it prints, or enter a token.
       </p>
@@ -44,7 +45,7 @@ export function SignInPage({ code }: { code?: string }) {
         value={enteredToken}
         onInput={(event) => setEnteredToken(event.currentTarget.value)}
       />
-      <button class="primary">Sign in</button>
+      <button class={issuer ? undefined : "primary"}>Sign in</button>
       {error && (
         <Notice severity="error">
           <Message text={error.message} />

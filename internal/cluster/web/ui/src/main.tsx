@@ -1,11 +1,12 @@
 import { render } from "preact";
 import { useLayoutEffect } from "preact/hooks";
 import type { Identity } from "./api/cluster";
-import { loadToken, storeToken, TOKEN_EVENT } from "./api/request";
+import { loadCookieKey, SIGN_IN_EVENT, signOut } from "./api/request";
 import { useResource } from "./api/resource";
 import { ClusterPage } from "./cluster/ClusterPage";
 import { ActionProvider } from "./components/ActionButton";
 import { IdentityContext } from "./identity";
+import { ApprovalListPage } from "./rehearsals/ApprovalListPage";
 import { QueuePage } from "./rehearsals/QueuePage";
 import { RehearsalPage } from "./rehearsals/RehearsalPage";
 import { HaltProvider } from "./rollouts/HaltButton";
@@ -18,9 +19,17 @@ import { ServiceListPage } from "./services/ServiceListPage";
 import { ServicePage } from "./services/ServicePage";
 import { SignInPage } from "./SignInPage";
 
-const SECTION_TITLES = { rehearsals: "Rehearsals", rollouts: "Rollouts", services: "Services", scan: "Scan", cluster: "Cluster" };
+const SECTION_TITLES = {
+  rehearsals: "Rehearsals",
+  approvals: "Approvals",
+  rollouts: "Rollouts",
+  services: "Services",
+  scan: "Scan",
+  cluster: "Cluster",
+};
 
 function selectPage([section, id, scenario, service = ""]: string[]) {
+  if (section === "approvals") return <ApprovalListPage />;
   if (section === "cluster") return <ClusterPage />;
   if (section === "rollouts") return id ? <RolloutPage id={id} /> : <RolloutListPage />;
   if (section === "services") return id ? <ServicePage name={id} /> : <ServiceListPage />;
@@ -53,9 +62,9 @@ function Layout({ route }: { route: string[] }) {
         </div>
         <span class="identity">
           {identity?.name}
-          {identity?.name !== identity?.role && ` (${identity?.role})`}
+          {identity && identity.name !== identity.role && ` (${[identity.role, ...(identity.teams ?? [])].join(", ")})`}
         </span>
-        <button onClick={() => storeToken(null)}>Sign out</button>
+        <button onClick={() => signOut()}>Sign out</button>
       </nav>
       <HaltProvider>
         <main key={pageKey} tabIndex={-1}>
@@ -68,9 +77,9 @@ function Layout({ route }: { route: string[] }) {
 
 function Console() {
   const route = useRoute();
-  const token = useWindowValue(loadToken, TOKEN_EVENT, "storage");
+  const cookieKey = useWindowValue(loadCookieKey, SIGN_IN_EVENT, "storage");
   if (route[0] === "sign-in") return <SignInPage code={route[1] ?? ""} />;
-  return token ? <Layout key={token} route={route} /> : <SignInPage />;
+  return cookieKey ? <Layout key={cookieKey} route={route} /> : <SignInPage />;
 }
 
 render(<Console />, document.getElementById("console")!);

@@ -7,6 +7,7 @@ export type Role = "viewer" | "proposer" | "operator";
 export interface Identity {
   name: string;
   role: Role;
+  teams?: string[];
 }
 
 export interface Status extends HostDifferences {

@@ -8,6 +8,8 @@ export interface RehearsalSummary {
   snapshot: string;
   status: "queued" | "running" | "incomplete" | "pass" | "fail";
   submitter: string;
+  author?: string;
+  pull_request?: string;
   priority: string;
   submitted_at: string;
   scenario_count: number;
@@ -50,7 +52,14 @@ export interface Admission {
   approval_scope?: string[];
   superseded?: RolloutSummary[];
   active_rollout?: RolloutSummary;
+  ownership?: { awaited_teams?: string[]; approved_by?: string[]; approval_refusal?: string; start_refusal?: string };
   state: string;
+}
+
+export interface PendingApproval {
+  rehearsal: RehearsalSummary;
+  awaited_teams: string[];
+  scope?: string[];
 }
 
 export interface Rehearsal extends RehearsalSummary {

@@ -1,9 +1,12 @@
 import { parseDocument } from "./json";
 
-const TOKEN_KEY = "twin-token";
+const STORAGE_KEY = "twin-cookie-key";
 
-/** The name of the window event that follows a change of the stored token in this tab. */
-export const TOKEN_EVENT = "twin-token-change";
+// Release 0.4.0 kept the token itself here.
+localStorage.removeItem("twin-token");
+
+/** The name of the window event that follows a sign-in or a sign-out in this tab. */
+export const SIGN_IN_EVENT = "twin-sign-in";
 
 /** An error with one of the HTTP API's codes. */
 export class ApiError extends Error {
@@ -24,16 +27,28 @@ let signOutCause: ApiError | undefined;
 /** Returns the server's rejection of the stored token, if that is why the user is signed out. */
 export const getSignOutCause = () => signOutCause;
 
-export function loadToken(): string | null {
-  return localStorage.getItem(TOKEN_KEY);
+/** Returns the key of the cookie that holds the token, or null while signed out. Neither works without the other. */
+export const loadCookieKey = () => localStorage.getItem(STORAGE_KEY);
+
+function storeCookieKey(key: string | null, cause?: ApiError): void {
+  signOutCause = cause;
+  if (key === null) localStorage.removeItem(STORAGE_KEY);
+  else localStorage.setItem(STORAGE_KEY, key);
+  dispatchEvent(new Event(SIGN_IN_EVENT));
 }
 
-/** Stores the token, or signs out if it is null. Unlike a cookie, local storage is private to the server's port. */
-export function storeToken(token: string | null, cause?: ApiError): void {
-  signOutCause = cause;
-  if (token === null) localStorage.removeItem(TOKEN_KEY);
-  else localStorage.setItem(TOKEN_KEY, token);
-  dispatchEvent(new Event(TOKEN_EVENT));
+/** Signs out at once, also if no server answers. */
+export function signOut(cause?: ApiError): void {
+  if (loadCookieKey()) sendRequest("/v1/sign-out", { body: {} }).catch(() => {});
+  storeCookieKey(null, cause);
+}
+
+/** Exchanges the body of POST /v1/sign-in for a cookie. */
+export async function signIn(body: object): Promise<void> {
+  const cookieKey = crypto.randomUUID();
+  await sendRequest("/v1/sign-in", { body, cookieKey });
+  signOut();
+  storeCookieKey(cookieKey);
 }
 
 /** A template tag that percent-encodes the substitutions of a URL. */
@@ -47,19 +62,19 @@ interface RequestOptions {
   /** Requests with the same ID act once. */
   requestId?: string;
   signal?: AbortSignal;
-  token?: string | null;
+  cookieKey?: string | null;
 }
 
 /** Sends one API request. Every failure is an ApiError. If the server rejects the stored token, the user is signed out. */
 export async function sendRequest<Document>(
   path: string,
-  { body, requestId, signal, token = loadToken() }: RequestOptions = {},
+  { body, requestId, signal, cookieKey = loadCookieKey() }: RequestOptions = {},
 ): Promise<Document> {
   let response, document;
   try {
     const headers = {
       "Content-Type": "application/json",
-      ...(token && { Authorization: `Bearer ${token}` }),
+      ...(cookieKey && { "Twin-Cookie-Key": cookieKey }),
       ...(requestId && { "Idempotency-Key": requestId }),
     };
     response = await fetch(path, { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal });
@@ -69,6 +84,6 @@ export async function sendRequest<Document>(
   }
   if (response.ok) return document;
   const error = new ApiError(document.error?.code ?? "unavailable", document.error?.message ?? `HTTP status ${response.status}`);
-  if (response.status === 401 && token !== null && token === loadToken()) storeToken(null, error);
+  if (response.status === 401 && cookieKey !== null && cookieKey === loadCookieKey()) signOut(error);
   throw error;
 }

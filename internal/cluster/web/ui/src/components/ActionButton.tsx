@@ -1,14 +1,13 @@
 import { type ComponentChildren, createContext } from "preact";
 import { useContext, useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
-import type { Role } from "../api/cluster";
 import { type ApiError, sendRequest } from "../api/request";
 import { refreshResources } from "../api/resource";
-import { IdentityContext, useHasRole } from "../identity";
+import { IdentityContext, type RequiredRole, useHasRole } from "../identity";
 import { Message, Notice } from "./feedback";
 
 interface Action<Document = any> {
   label: string;
-  requiredRole: Role;
+  requiredRole: RequiredRole;
   path: string;
   body?: object;
   isPrimary?: boolean;
@@ -130,9 +129,10 @@ export function ActionProvider({ children }: { children: ComponentChildren }) {
 }
 
 /** Says why the button before it is disabled. */
-export function RoleHint({ requiredRole }: { requiredRole: Role }) {
+export function RoleHint({ requiredRole }: { requiredRole: RequiredRole }) {
   const [identity, hasRole] = [useContext(IdentityContext), useHasRole(requiredRole)];
-  return identity && !hasRole ? <span class="secondary">needs the {requiredRole} role</span> : null;
+  const text = requiredRole === "owner" ? "needs the operator role or the service's team" : `needs the ${requiredRole} role`;
+  return identity && !hasRole ? <span class="secondary">{text}</span> : null;
 }
 
 /** A button that sends one POST request. While it does, it keeps the focus and ignores clicks. */

@@ -63,6 +63,8 @@ function RehearsalDetails({ rehearsal, input }: RehearsalDocuments) {
       <p class="secondary">
         Rehearsal <code>{rehearsal.id}</code> on snapshot <code>{formatDigest(rehearsal.snapshot)}</code>, submitted by{" "}
         {rehearsal.submitter} on {formatTimestamp(rehearsal.submitted_at)} with {rehearsal.priority} priority.
+        {rehearsal.author && ` Its author is ${rehearsal.author}.`}{" "}
+        {rehearsal.pull_request && <a href={rehearsal.pull_request}>Pull request</a>}
       </p>
     </>
   );

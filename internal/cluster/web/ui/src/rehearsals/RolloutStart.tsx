@@ -23,14 +23,14 @@ function ApproveButton({ rehearsal, edits, admission }: AdmissionProps) {
   return (
     <ActionButton
       label="Approve"
-      requiredRole="operator"
+      requiredRole="owner"
       isPrimary
       path={encodeUrl`/v1/rehearsals/${rehearsal.id}/approve?expected_state=${admission.state}`}
     >
       <p>This allows one start of {formatChangeName(rehearsal)}. The history keeps your name and your reason.</p>
       <Lines lines={edits} />
       <h3>What you approve</h3>
-      <Lines lines={admission.approval_scope ?? []} />
+      <Lines lines={admission.approval_scope ?? ["This change to your team's services"]} />
       <input name="reason" aria-label="Reason" placeholder="Reason" required />
     </ActionButton>
   );
@@ -70,12 +70,16 @@ function ActiveRollout({ rollout }: { rollout: RolloutSummary }) {
 
 function AdmissionDetails(props: AdmissionProps) {
   const { refusal, approval, needs_approval: needsApproval, superseded = [], active_rollout: activeRollout } = props.admission;
+  const { awaited_teams: awaitedTeams, approved_by: approvers, ...ownership } = props.admission.ownership ?? {};
+  const [mayApprove, mayStart] = [!ownership.approval_refusal, !ownership.start_refusal];
   if (activeRollout) return <ActiveRollout rollout={activeRollout} />;
   return (
     <>
-      {refusal ? (
+      {awaitedTeams && <Notice severity="warning">This change waits for the approval of: {awaitedTeams.join(", ")}.</Notice>}
+      {approvers && !approval && <p>Approved by {approvers.join(", ")}.</p>}
+      {refusal || !mayStart ? (
         <Notice severity="warning">
-          A rollout cannot start now: <Message text={refusal} />
+          A rollout cannot start now: <Message text={ownership.start_refusal ?? refusal ?? ""} />
         </Notice>
       ) : (
         <Notice severity="success">
@@ -88,8 +92,8 @@ function AdmissionDetails(props: AdmissionProps) {
         </p>
       )}
       <div class="toolbar">
-        {needsApproval && <ApproveButton {...props} />}
-        {(!refusal || (superseded.length > 0 && !needsApproval)) && <StartButton {...props} />}
+        {(needsApproval || awaitedTeams) && mayApprove && <ApproveButton {...props} />}
+        {mayStart && (!refusal || (superseded.length > 0 && !needsApproval)) && <StartButton {...props} />}
         {superseded.map(({ id }) => (
           <a href={getRolloutUrl(id)}>Open rollout {id}</a>
         ))}

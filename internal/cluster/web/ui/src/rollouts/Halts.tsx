@@ -28,7 +28,7 @@ function ResumeButton({ halt, rollouts }: { halt: Halt; rollouts: RolloutSummary
   return (
     <ActionButton
       label={halt.rollout ? "Resume" : "Resume all"}
-      requiredRole="operator"
+      requiredRole={halt.rollout ? "owner" : "operator"}
       path={rollout?.halts.some(({ id }) => id === halt.id) ? getActionPath(rollout, "resume") : path}
       body={{ halts: [halt.id] }}
     >

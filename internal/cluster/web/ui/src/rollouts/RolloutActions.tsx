@@ -10,7 +10,7 @@ export function RolloutActions({ rollout }: { rollout: Rollout }) {
   return (
     <>
       {rollout.phase === "catch-up failed" && rollout.halts.length === 0 && (
-        <ActionButton label="Resume catch-up" requiredRole="operator" path={getActionPath(rollout, "resume")}>
+        <ActionButton label="Resume catch-up" requiredRole="owner" path={getActionPath(rollout, "resume")}>
           <p>This gives the rollout's values to further hosts, although the catch-up has failed.</p>
           <p>
             It waits for <Message text={rollout.waiting_for ?? ""} />
@@ -20,7 +20,7 @@ export function RolloutActions({ rollout }: { rollout: Rollout }) {
       {rollout.status !== "reverted" && !(rollout.status === "running" && isReversing) && (
         <ActionButton
           label="Revert"
-          requiredRole="operator"
+          requiredRole="owner"
           path={getActionPath(rollout, "revert")}
           body={{ halts: rollout.halts.map(({ id }) => id) }}
         >
@@ -34,7 +34,7 @@ export function RolloutActions({ rollout }: { rollout: Rollout }) {
       {isActive(rollout) && (
         <ActionButton
           label={isReversing ? "Abort rollback" : "Abort"}
-          requiredRole="operator"
+          requiredRole="owner"
           path={getActionPath(rollout, "abort")}
         >
           {isReversing ? (
