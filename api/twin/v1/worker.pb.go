@@ -28,7 +28,7 @@ const (
 	TaskKind_TASK_KIND_UNSPECIFIED TaskKind = 0
 	// Compute the verdict of one (snapshot, change, scenario).
 	TaskKind_TASK_KIND_EVALUATE TaskKind = 1
-	// Store a control log: that of Assignment.run or, without one, the scenario's first.
+	// Store a control log: that of Assignment.run or, without one, that of the scenario's Reuse.replicate.
 	TaskKind_TASK_KIND_CONTROL TaskKind = 2
 	// Compute a saved verdict again without reuse, for comparison.
 	TaskKind_TASK_KIND_AUDIT TaskKind = 3
@@ -889,6 +889,8 @@ type Assignment struct {
 	Starved bool `protobuf:"varint,18,opt,name=starved,proto3" json:"starved,omitempty"`
 	// The time of the latest determinism alarm, or 0. The task uses no run that started before its worker knew of that alarm.
 	AlarmUnixNano int64 `protobuf:"varint,19,opt,name=alarm_unix_nano,json=alarmUnixNano,proto3" json:"alarm_unix_nano,omitempty"`
+	// Unless the worker has stored the first pair, the task ends with TaskResult.spread set to reuse.
+	Lookup        bool `protobuf:"varint,20,opt,name=lookup,proto3" json:"lookup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1056,6 +1058,13 @@ func (x *Assignment) GetAlarmUnixNano() int64 {
 	return 0
 }
 
+func (x *Assignment) GetLookup() bool {
+	if x != nil {
+		return x.Lookup
+	}
+	return false
+}
+
 // Reuse says how the first pair of a task uses a control run that other tasks share.
 type Reuse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1064,7 +1073,9 @@ type Reuse struct {
 	// The candidate starts from the control's log, on a worker that has it. Otherwise it needs only the result.
 	Differential bool `protobuf:"varint,2,opt,name=differential,proto3" json:"differential,omitempty"`
 	// The pair's control differs too much from the fault-free one to start from its log.
-	FullControl   bool `protobuf:"varint,3,opt,name=full_control,json=fullControl,proto3" json:"full_control,omitempty"`
+	FullControl bool `protobuf:"varint,3,opt,name=full_control,json=fullControl,proto3" json:"full_control,omitempty"`
+	// If it is not 0, control_key minus this names replicate 0 of the same control. The holders of that are preferred.
+	Replicate     uint32 `protobuf:"varint,4,opt,name=replicate,proto3" json:"replicate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1118,6 +1129,13 @@ func (x *Reuse) GetFullControl() bool {
 		return x.FullControl
 	}
 	return false
+}
+
+func (x *Reuse) GetReplicate() uint32 {
+	if x != nil {
+		return x.Replicate
+	}
+	return 0
 }
 
 // ChunkSources is a worker's position in the mesh that distributes snapshots.
@@ -2010,7 +2028,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"snapshotId\x12#\n" +
 	"\rchange_digest\x18\x04 \x01(\tR\fchangeDigest\x12'\n" +
 	"\x0fscenario_digest\x18\x05 \x01(\tR\x0escenarioDigest\x12!\n" +
-	"\frehearsal_id\x18\x06 \x01(\tR\vrehearsalId\"\x86\x05\n" +
+	"\frehearsal_id\x18\x06 \x01(\tR\vrehearsalId\"\x9e\x05\n" +
 	"\n" +
 	"Assignment\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.twin.v1.TaskIdentityR\x04task\x12\x1f\n" +
@@ -2035,12 +2053,14 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x05short\x18\x10 \x01(\bR\x05short\x12\x1b\n" +
 	"\tsaves_cpu\x18\x11 \x01(\bR\bsavesCpu\x12\x18\n" +
 	"\astarved\x18\x12 \x01(\bR\astarved\x12&\n" +
-	"\x0falarm_unix_nano\x18\x13 \x01(\x03R\ralarmUnixNano\"o\n" +
+	"\x0falarm_unix_nano\x18\x13 \x01(\x03R\ralarmUnixNano\x12\x16\n" +
+	"\x06lookup\x18\x14 \x01(\bR\x06lookup\"\x8d\x01\n" +
 	"\x05Reuse\x12\x1f\n" +
 	"\vcontrol_key\x18\x01 \x01(\x06R\n" +
 	"controlKey\x12\"\n" +
 	"\fdifferential\x18\x02 \x01(\bR\fdifferential\x12!\n" +
-	"\ffull_control\x18\x03 \x01(\bR\vfullControl\"v\n" +
+	"\ffull_control\x18\x03 \x01(\bR\vfullControl\x12\x1c\n" +
+	"\treplicate\x18\x04 \x01(\rR\treplicate\"v\n" +
 	"\fChunkSources\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12#\n" +
 	"\rmachine_index\x18\x02 \x01(\rR\fmachineIndex\x12#\n" +

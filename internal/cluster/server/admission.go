@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 
@@ -116,10 +115,6 @@ func (a *startAttempt) checkControllerZones(state *plan.State, fleet *spec.Fleet
 	return nil
 }
 
-func (l *leaderState) getAdmission(r *http.Request) (*api.Admission, error) {
-	return l.describeAdmission(r.Context(), r.PathValue("id"))
-}
-
 // describeAdmission returns what the gate would say to a start now, before it rehearses anything again. It changes nothing.
 func (l *leaderState) describeAdmission(ctx context.Context, rehearsalID string) (*api.Admission, error) {
 	admission := &api.Admission{}
@@ -162,12 +157,13 @@ func addActiveRollout(reader *document.Reader, rehearsalID string, admission *ap
 // fillAdmission returns the refusal of checkAdmission, and adds to admission what an operator can do about it.
 func (a *startAttempt) fillAdmission(reader *document.Reader, admission *api.Admission) (err error) {
 	view, refusal := reader.View, a.checkAdmission(reader)
-	if admission.ApprovalScope, err = a.listApprovalScope(reader); err != nil {
+	if err := a.addApprovalScope(reader, admission); err != nil {
 		return err
 	}
 	if err := a.checkSavedFailures(view); err != nil {
 		return err
 	}
+	admission.ApprovalKey = a.details.ApprovalKey
 	for _, lock := range a.locks {
 		summary, err := reader.SummarizeRollout(lock.Rollout)
 		if err != nil {

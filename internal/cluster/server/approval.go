@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/push/document"
 	"github.com/kobaltline/twin/internal/rehearsal/report"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
@@ -85,14 +86,16 @@ func (a *startAttempt) checkApproval(view *ledger.View, drift map[string]string)
 	return api.Errorf(api.CodeGateRefused, "%s; the start needs an operator's approval: %s", strings.Join(reasons, "; "), command)
 }
 
-// listApprovalScope returns every harm, unverified key, drift and lack of evidence that an approval would allow.
+// addApprovalScope lists every harm, unverified key, drift and lack of evidence that an approval would allow, and their services.
 // The lines hold no elapsed time, because Admission.State is their digest.
-func (a *startAttempt) listApprovalScope(reader *document.Reader) (lines []string, err error) {
+func (a *startAttempt) addApprovalScope(reader *document.Reader, admission *api.Admission) error {
 	policy, err := a.readPolicy(reader.View)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	verdicts, unverified, err := a.readEvidence(reader.View, policy.required)
+	services := slices.Concat(access.ListRiskedServices(a.change, unverified), a.details.UnmonitoredServices, slices.Collect(maps.Keys(a.drift)))
+	var lines []string
 	addLines := func(prefix string, texts ...string) {
 		for _, text := range texts {
 			lines = append(lines, prefix+text)
@@ -115,8 +118,11 @@ func (a *startAttempt) listApprovalScope(reader *document.Reader) (lines []strin
 	if latest, _ := reader.View.GetLatestRecording(); time.Since(latest.RecordingEnd) > policy.MaxSnapshotAge.Standard() {
 		lines = append(lines, fmt.Sprintf("A start although the recording is stale: it ended at %s, and max_snapshot_age is %v",
 			latest.RecordingEnd.Format(time.RFC3339), policy.MaxSnapshotAge))
+		services = append(services, access.ListChangedServices(a.change)...)
 	}
-	return lines, err
+	slices.Sort(services)
+	admission.ApprovalScope, admission.ApprovalServices = lines, slices.Compact(services)
+	return err
 }
 
 // hasPassed reports whether the change has a passing verdict of each required scenario on the snapshot of the start.

@@ -166,11 +166,8 @@ func (v *View) checkEvidence(decision *Decision) error {
 }
 
 func (v *View) isHaltable(rolloutID string) bool {
-	if !v.HasPushRecords() {
-		return v.OpenLegacy().IsHaltable(rolloutID)
-	}
 	_, found := v.reader.Get(tableHaltableRollouts, rolloutID)
-	return found
+	return found || !v.HasPushRecords() && v.OpenLegacy().IsHaltable(rolloutID)
 }
 
 func (tx *transaction) updateHalts(decision *Decision) error {

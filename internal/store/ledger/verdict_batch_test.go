@@ -46,7 +46,7 @@ func TestBatchNeverOverwritesAndRefusesReportsSeparately(t *testing.T) {
 		m := newStateMachine(t, "{}")
 		if isAccepted {
 			m.requireError(commitCommand(m, acceptRehearsalCommand, Rehearsal{
-				ID: "rehearsal", Submitter: "alice", Change: "change", Snapshot: "recording", Scenarios: []ScenarioReference{{"a", "earlier"}, {"b", "new"}},
+				ID: "rehearsal", Submitter: "alice", Change: "change", Snapshot: "recording", Scenarios: []ScenarioReference{{Name: "a", Digest: "earlier"}, {Name: "b", Digest: "new"}},
 			}), nil)
 		}
 		m.saveVerdicts(newReport("earlier", "first"))

@@ -68,18 +68,6 @@ func (v Value) removeMember(parent, key string) Value {
 	return encodeMembers(members)
 }
 
-// ListLeaves returns v, which is the value of key, as the dotted keys with which fleet.yaml would state it.
-func (v Value) ListLeaves(key string) map[string]Value {
-	members, leaves := v.decodeMembers(), map[string]Value{}
-	if len(members) == 0 && v != "" {
-		leaves[key] = v
-	}
-	for name, value := range members {
-		maps.Copy(leaves, Value(value).ListLeaves(key+"."+name))
-	}
-	return leaves
-}
-
 // selectPart returns the normalized part of value that belongs to key: all but the members that have states of
 // their own. The parts of a host's keys are disjoint, so a write of one key does not change the state of another.
 func (h *HostConfig) selectPart(key string, value Value) Value {
