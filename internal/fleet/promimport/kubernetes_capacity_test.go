@@ -33,7 +33,7 @@ func TestPushedTargetFollowsTheAssumedCapacityOfLaterImports(t *testing.T) {
 	}
 	change := testsupport.RequireValue(manifest.DiffFiles(writeManifest("80"), writeManifest("40"), "", nil))
 	edits := testsupport.RequireValue(mix.ResolveEdits(&importFleet(0.5, 80).Fleet, nil, change))
-	pushed := mix.ListEdits(edits.GroupServices()[0].Settings)
+	pushed := listPushedEdits(edits)
 	// The pod requests one core, and its capacity is twice its use.
 	for usedCores, expected := range map[float64]spec.Ratio{0.5: 400_000, 2: 100_000} {
 		resolved := testsupport.RequireValue(importFleet(usedCores, 40).Config.Resolve("web", spec.Inferred{}, pushed...))
@@ -42,7 +42,7 @@ func TestPushedTargetFollowsTheAssumedCapacityOfLaterImports(t *testing.T) {
 	t.Run("change without assumed_cpu_cores", func(t *testing.T) {
 		edit := spec.Edit{Set: spec.Settings{"autoscaler.target_cpu": "0.4"}}
 		edits := testsupport.RequireValue(mix.ResolveEdits(&importFleet(0.5, 80).Fleet, nil, spec.NewChange(change.Services, edit)))
-		resolved := testsupport.RequireValue(importFleet(2, 40).Config.Resolve("web", spec.Inferred{}, mix.ListEdits(edits.GroupServices()[0].Settings)...))
+		resolved := testsupport.RequireValue(importFleet(2, 40).Config.Resolve("web", spec.Inferred{}, listPushedEdits(edits)...))
 		testsupport.AssertEqual(t, "target", resolved.Autoscaler.TargetCPU, 100_000)
 	})
 }
@@ -199,4 +199,17 @@ func TestRemovedNodeAndSystemPodsLeaveATaintedPoolItsSpares(t *testing.T) {
 		return values
 	})
 	testsupport.AssertEqual(t, "spare count", len(testsupport.RequireValue(runImport(t, url, func(o *Options) { o.Preset = PresetKubernetes })).Snapshot.Spares), 2)
+}
+
+// listPushedEdits returns the values that a rollout of edits gives to its only service.
+func listPushedEdits(edits mix.Edits) []spec.Edit {
+	pushed := spec.Edit{Set: spec.Settings{}}
+	for _, edit := range edits {
+		if edit.Value == "" {
+			pushed.Unset = append(pushed.Unset, edit.Key)
+		} else {
+			pushed.Set[edit.Key] = edit.Value.Decode()
+		}
+	}
+	return []spec.Edit{pushed}
 }

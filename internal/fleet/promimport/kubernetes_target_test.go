@@ -50,7 +50,7 @@ func TestPushedResourcesLeaveTheTargetOfALaterImport(t *testing.T) {
 		pushChange := func(change *spec.Change) {
 			before := testsupport.RequireValue(test.before.DeriveMix(snapshot.Mix{Pushes: []snapshot.Push{{Service: "web", Edit: committed}}}))
 			edits := testsupport.RequireValue(mix.ResolveEdits(&before.Fleet, mix.Inferred{"web": {TargetCPU: spec.One / 2, MinHosts: 1, MaxHosts: 2}}, change))
-			for _, edit := range mix.ListEdits(edits.GroupServices()[0].Settings) {
+			for _, edit := range listPushedEdits(edits) {
 				committed = committed.Override(edit)
 			}
 		}
