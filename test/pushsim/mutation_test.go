@@ -40,7 +40,7 @@ func (m mutation) requireCase(name string) mutation {
 var mutations = []mutation{
 	newMutation("rollback-keeps-unfinished-rollouts", "plan/write.go", "write.Target, write.IsReverse = committed, true", "write.IsReverse = true"),
 	newMutation("steps-omit-the-committed-mix", "plan/mix.go", "if step.Kind != StepCatchUp {", "if step.Kind == StepStart || step.Kind == StepRevert {"),
-	newMutation("stages-omit-the-live-mix", "plan/mix.go", "step.Kind != StepStart && step.Kind != StepRevert", "step.Kind == StepCatchUp"),
+	newMutation("stages-omit-the-live-mix", "plan/mix.go", "if step.Kind != StepStart {", "if step.Kind == StepCatchUp {"),
 	newMutation("reverts-need-no-verdicts", "plan/end.go", "d.computeContext(rollout, targets) == rollout.EndContext", "true"),
 	newMutation("permits-are-not-planned-again", "plan/write.go", "if write == nil || write.Scope != planned.Scope || write.Generation != planned.Generation || write.IsReverse != planned.IsReverse ||\n"+
 		"\t\t!slices.Equal(write.Changes, planned.Changes) || !slices.Equal(write.Sources, planned.Sources) {", "if write == nil {"),

@@ -27,18 +27,41 @@ type revertRehearsal struct {
 	ids    []string
 }
 
-// rehearseRevert repeats its rehearsal without each faulty controller that the revert helps to remove. Such a controller yields no
+// rehearseRevert gets the verdicts of a revert on each of its mixes. Its rollbacks wait for no further verdict, so it then reads
+// the mixes once more, which needs new verdicts only if a host has meanwhile reported another modelled value.
+func (l *leaderState) rehearseRevert(ctx context.Context, rehearsal *gate.Rehearsal) (evidence []plan.Rehearsed, err error) {
+	mixes := rehearsal.Mixes
+	_, err = l.rehearseRevertMixes(ctx, rehearsal.Recording, mixes)
+	if err == nil {
+		err = l.push.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) (err error) {
+			if open, _ := mirror.State.GetRollout(rehearsal.Step.Rollout); open != nil {
+				mixes, err = mirror.State.ListRequiredMixes(rehearsal.Step)
+			}
+			return err
+		})
+	}
+	if err == nil {
+		evidence, err = l.rehearseRevertMixes(ctx, rehearsal.Recording, mixes)
+	}
+	_, hasFailed := errors.AsType[stepFailure](err)
+	if _, isInvalid := errors.AsType[*spec.InputError](err); hasFailed || isInvalid {
+		err = stepFailure{fmt.Errorf("later changes may depend on rollout %s, so its revert was rehearsed: %w", rehearsal.Step.Rollout, err)}
+	}
+	return evidence, err
+}
+
+// rehearseRevertMixes repeats a rehearsal without each faulty controller that the revert helps to remove. Such a controller yields no
 // verdict, so the gate would stay closed. The restored controller substitutes for it, or else the one of fleet.yaml, which can be edited.
-func (l *leaderState) rehearseRevert(ctx context.Context, rehearsal *gate.Rehearsal) ([]plan.Rehearsed, error) {
-	required, substitutes := &rehearsal.Mixes[0], mix.Substitutes{}
-	for {
-		r, err := l.prepareRevert(ctx, rehearsal.Recording, required, substitutes)
+func (l *leaderState) rehearseRevertMixes(ctx context.Context, recordingID string, mixes []plan.Mix) (evidence []plan.Rehearsed, err error) {
+	substitutes := mix.Substitutes{}
+	for mixes = mix.AddSharedMix(mixes); len(mixes) > 0; {
+		r, err := l.prepareRevert(ctx, recordingID, &mixes[0], substitutes)
 		if err == nil {
 			r.ids, err = l.runGateRehearsal(ctx, r.gateRehearsal)
 		}
 		var added mix.Substitutes
 		if err == nil {
-			added, err = l.selectSubstitutes(ctx, &r, required, substitutes)
+			added, err = l.selectSubstitutes(ctx, &r, &mixes[0], substitutes)
 		}
 		if maps.Copy(substitutes, added); err == nil && len(added) > 0 {
 			continue
@@ -46,16 +69,16 @@ func (l *leaderState) rehearseRevert(ctx context.Context, rehearsal *gate.Rehear
 		if err == nil {
 			err = l.readLedger(ctx, func(view *ledger.View) error { return l.checkRevertVerdicts(view, &r) })
 		}
-		_, hasFailed := errors.AsType[stepFailure](err)
-		if _, isInvalid := errors.AsType[*spec.InputError](err); hasFailed || isInvalid {
-			err = stepFailure{fmt.Errorf("later changes may depend on rollout %s, so its revert was rehearsed: %w", required.Rollout.ID, err)}
-		}
 		if err != nil {
 			l.cancelGateRehearsals(r.ids)
 			return nil, err
 		}
-		return []plan.Rehearsed{{Change: r.change.Digest(), Snapshot: r.snapshotID}}, nil
+		if rehearsed := (plan.Rehearsed{Change: r.change.Digest(), Snapshot: r.snapshotID}); !slices.Contains(evidence, rehearsed) {
+			evidence = append(evidence, rehearsed)
+		}
+		mixes = mixes[1:]
 	}
+	return evidence, nil
 }
 
 // checkRevertVerdicts also refuses a revert whose rehearsal was incomplete, because its operator waits for an answer.

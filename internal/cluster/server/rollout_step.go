@@ -81,8 +81,12 @@ func (l *leaderState) rehearseStage(ctx context.Context, rehearsal *gate.Rehears
 		return nil, err
 	}
 	var needed []gateRehearsal
-	for index := range rehearsal.Mixes {
-		required := &rehearsal.Mixes[index]
+	mixes := rehearsal.Mixes
+	if rehearsal.Step.Kind == plan.StepCommit {
+		mixes = mix.AddSharedMix(mixes)
+	}
+	for index := range mixes {
+		required := &mixes[index]
 		pinned, err := l.pinMix(ctx, rehearsal.Recording, func(recording *snapshot.Snapshot) (snapshot.Mix, error) {
 			if !required.IsLive || rehearsal.Step.Kind == plan.StepCommit {
 				if control, isOfStart := mix.FindStartControl(recording, required); isOfStart {

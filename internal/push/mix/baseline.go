@@ -13,26 +13,32 @@ import (
 )
 
 // addReferences gives the service's reference configs to the first of pushes.
-func (s *service) addReferences(pushes []snapshot.Push, options *controlOptions) []snapshot.Push {
+func (s *service) addReferences(pushes []snapshot.Push) []snapshot.Push {
 	references := s.Record.SelectReferences()
 	baseline, fix := s.resolveBaseline(references.Baseline), s.listFixPushes(references.LatestFix)
 	if len(pushes) == 0 && len(baseline)+len(fix) > 0 {
 		pushes = []snapshot.Push{{Service: s.name, AppliedUnixMilli: alwaysApplied}}
 	}
-	if len(pushes) == 0 {
-		return nil
-	}
-	first := &pushes[0]
-	if first.Baseline, first.LatestFix = baseline.toEdit(), fix; !options.marksConcurrent {
-		return pushes
-	}
-	first.IsConcurrent = s.Record.ModelNumber > options.rollout.Sequence
-	for _, running := range s.Running {
-		if running.Rollout.ID != options.rollout.ID && len(running.Holders) > 0 && slices.ContainsFunc(running.Paths, s.recording.IsModelled) {
-			first.IsConcurrent, first.IsAccepted = true, first.IsAccepted || slices.Contains(running.Rollout.AcceptedServices, s.name)
-		}
+	if len(pushes) > 0 {
+		pushes[0].Baseline, pushes[0].LatestFix = baseline.toEdit(), fix
 	}
 	return pushes
+}
+
+// markConcurrent says in push whether the service has modelled values that the start of rollout was not rehearsed with, and whether an `accept` covers some.
+func (s *service) markConcurrent(push *snapshot.Push, rollout *plan.Rollout, hasHostValues bool) {
+	push.IsConcurrent = s.Record.ModelNumber > rollout.Sequence || hasHostValues && slices.ContainsFunc(s.Revision.ListScopes(), func(scope revision.Scope) bool {
+		return slices.ContainsFunc(s.Revision.SelectConfig(scope), func(setting revision.Setting) bool {
+			isAborted := setting.Source.Rollout != "" && setting.Source != s.Revision.SelectConfig(revision.Scope{Zone: scope.Zone}).FindSource(setting.Path)
+			return isAborted && s.recording.IsModelled(setting.Path)
+		})
+	})
+	push.IsAccepted = hasHostValues && slices.ContainsFunc(s.Record.AcceptedAborts, s.Record.HasOverride)
+	for _, running := range s.Running {
+		if running.Rollout.ID != rollout.ID && len(running.Holders) > 0 && slices.ContainsFunc(running.Paths, s.recording.IsModelled) {
+			push.IsConcurrent, push.IsAccepted = true, push.IsAccepted || slices.Contains(running.Rollout.AcceptedServices, s.name)
+		}
+	}
 }
 
 // isRestated reports whether a person has given key another value in fleet.yaml than it had before its pushes, and at reference, which may be nil.

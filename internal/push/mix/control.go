@@ -15,9 +15,27 @@ import (
 // alwaysApplied is the snapshot.Push.AppliedUnixMilli of values that hosts have had throughout the recording.
 const alwaysApplied = 1
 
-// BuildCommitted returns the mix that gives config to the control runs on recording, which pins no pushes.
+// BuildCommitted returns the mix that gives config to the control runs of people's rehearsals on recording, which pins no pushes.
 func BuildCommitted(recording *snapshot.Fleet, config plan.FleetConfig) (snapshot.Mix, error) {
-	return newBuilder(recording).buildControl(config, controlOptions{})
+	return newBuilder(recording).buildControl(removeOverrides(config), controlOptions{})
+}
+
+// removeOverrides returns a committed config without the values of single hosts.
+func removeOverrides(config plan.FleetConfig) plan.FleetConfig {
+	shared := make(plan.FleetConfig, len(config))
+	for name, service := range config {
+		service.Revision = service.Revision.RetainHosts(func(revision.Scope) bool { return false })
+		shared[name] = service
+	}
+	return shared
+}
+
+// AddSharedMix returns the required mixes of a commit or a revert, followed by the committed one without the values of single hosts.
+// A host loses those with its disk, and a new host never gets them, so nothing may pass only thanks to them.
+func AddSharedMix(required []plan.Mix) []plan.Mix {
+	shared := required[len(required)-1]
+	shared.Control, shared.Candidate = removeOverrides(shared.Control), removeOverrides(shared.Candidate)
+	return append(slices.Clip(required), shared)
 }
 
 // controlOptions says what the control of a step leaves out and adds.
@@ -93,7 +111,7 @@ func (s *service) listSharedPushes(zones []string, resolveZone func(zone string)
 func (s *service) listPushes(options *controlOptions) []snapshot.Push {
 	pushes := s.listSharedPushes(s.listZones(s.Revision.ListScopes()), func(zone string) assignments { return s.resolveConfig(s.getSharedConfig(zone)) })
 	var recorded []snapshot.Push
-	isConstant, isModelled := true, slices.ContainsFunc(s.Revision.Paths, s.recording.IsModelled)
+	isConstant, isModelled := true, slices.ContainsFunc(s.Revision.Paths, s.recording.IsModelled) || len(s.Unmanaged) > 0
 	if isModelled {
 		recorded, isConstant = s.listRecordedPushes()
 	}
@@ -101,7 +119,11 @@ func (s *service) listPushes(options *controlOptions) []snapshot.Push {
 		pushes[index].AppliedUnixMilli = alwaysApplied
 	}
 	if isModelled {
-		pushes = s.addReferences(append(pushes, s.listHostPushes(options)...), options)
+		hostPushes := s.listHostPushes(options)
+		pushes = s.addReferences(append(pushes, hostPushes...))
+		if options.marksConcurrent && len(pushes) > 0 {
+			s.markConcurrent(&pushes[0], options.rollout, len(hostPushes) > 0)
+		}
 	}
 	return slices.Concat(pushes, recorded, s.listMeasurements(options))
 }

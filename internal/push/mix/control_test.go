@@ -42,7 +42,9 @@ func TestACapturedValueIsRehearsedOnlyIfItSaysMoreThanFleetYAML(t *testing.T) {
 	f.startOnFiles("services: [api], set: {threads: 8, hostname: new, drain_time: 1m, injected_cpu_request: 1}", "threads: 16, hostname: own")
 	testsupport.AssertEqual(t, "snapshot after the capture of known and of opaque values", f.pinCommitted().ID, f.pinMix(BuildCommitted(&f.recording.Fleet, nil)).ID)
 	f.startOnFiles("services: [api], set: {max_retries: 1}", "max_retries: 7", "max_retries: 5")
-	testsupport.AssertEqual(t, "modelled values", describeValues(f.pinCommitted(), nil, "max_retries"), "[7 5 5 5 5]")
+	testsupport.AssertEqual(t, "modelled values", describeValues(f.pinCommitted(), nil, "max_retries"), "[5 5 5 5 5]")
+	_, committed := f.pinStage(f.startRollout("services: [api], set: {flag: 1}"), "api-0000")
+	testsupport.AssertEqual(t, "those of a stage", describeValues(committed, nil, "max_retries"), "[7 5 5 5 5]")
 }
 
 func TestAValueThatTheModelRejectsIsLeftOut(t *testing.T) {
@@ -94,7 +96,8 @@ func TestPlatformIsChangedFromTheFirstStage(t *testing.T) {
 	testsupport.AssertEqual(t, "value in its own candidate", edit.Set[key], "2h")
 
 	f.abortRollout(slow)
-	testsupport.AssertEqual(t, "value after its abort", testsupport.RequireValue(ResolveValues(&f.pinCommitted().Fleet, nil, "", ""))[key].Value, "2h")
+	_, committed = f.pinStage(other, "api-0001")
+	testsupport.AssertEqual(t, "value after its abort", testsupport.RequireValue(ResolveValues(&committed.Fleet, nil, "", ""))[key].Value, "2h")
 }
 
 func TestAStageHasWhatTheHostsHold(t *testing.T) {

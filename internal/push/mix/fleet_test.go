@@ -44,7 +44,7 @@ func newSmallFleet(t testing.TB) *testFleet {
 }
 
 // setSample moves the clock to just before a sample.
-func (f *testFleet) setSample(sample int) { f.now = f.recording.SampleTime(sample).Add(-time.Second) }
+func (f *testFleet) setSample(sample int) { f.now = f.recording.SampleTime(sample).Add(-2 * time.Second) }
 
 func parseChange(fields string) *spec.Change {
 	return new(testsupport.RequireValue(spec.ParseChange("change", []byte("{"+fields+"}"))))
@@ -209,7 +209,7 @@ func (f *testFleet) pinRevert(id string) (*snapshot.Snapshot, *spec.Change, *pla
 	queued.Status = plan.StatusRevertQueued
 	f.state.SetRollout(id, &queued, f.ended[id].targets)
 	defer f.state.SetRollout(id, nil, nil)
-	required := &testsupport.RequireValue(f.state.ListRequiredMixes(&plan.Step{Kind: plan.StepRevert, Rollout: id}))[0]
+	required := &testsupport.RequireValue(f.state.ListRequiredMixes(&plan.Step{Kind: plan.StepRevert, Rollout: id}))[1]
 	difference, err := BuildRevert(&f.recording.Fleet, required, nil)
 	pinned := f.pinMix(difference.Mix, err)
 	testsupport.RequireNoError(f.t, pinned.NewChangeValidator().ValidateChange(difference.Change))

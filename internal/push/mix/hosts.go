@@ -86,10 +86,11 @@ func (s *service) getHostConfig(host *plan.Host, omittedRollout string) revision
 	if values, isDifferent := s.Hosts[host.Name]; isDifferent {
 		config = replaceValues(config, values, func(revision.Path) bool { return true })
 	}
+	config = config.CaptureLeaves(s.Unmanaged[host.Name])
 	// No controller reads a key of the whole service from the file of a host that is behind, or that has a value of its own.
 	zoneConfig, drifted := s.Revision.SelectConfig(revision.Scope{Zone: host.Zone}), revision.Values(host.Drift).ListPaths()
 	isShared := func(path revision.Path) bool {
-		isDecided := config.FindSource(path).Rollout != "" || drifted.Has(path) || s.Record.Adopted.Covers(path)
+		isDecided := config.FindSource(path).Rollout != "" || drifted.Has(path) || s.Record.Adopted.Covers(path) || s.Unmanaged[host.Name].GetValue(path) != ""
 		return s.controller != nil && isLiveControllerPath(path) || spec.IsServiceKey(string(path)) && !isDecided ||
 			s.Imported.GetValue(path) != "" && config.GetValue(path) == zoneConfig.GetValue(path)
 	}
@@ -104,8 +105,10 @@ func (s *service) listDistinctHosts() (hosts []*plan.Host) {
 	for _, scope := range s.Revision.ListScopes() {
 		isListed[scope.Host] = false
 	}
-	for name := range s.Hosts {
-		isListed[name] = false
+	for _, byHost := range []map[string]revision.Values{s.Hosts, s.Unmanaged} {
+		for name := range byHost {
+			isListed[name] = false
+		}
 	}
 	for _, slot := range s.slots {
 		if _, isDistinct := isListed[slot.Name]; isDistinct && slot.IsMember(s.fleet.SampleCount-1) {

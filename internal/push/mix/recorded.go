@@ -114,7 +114,9 @@ func (s *service) listRecordedHostPushes(changed revision.Paths) (pushes []snaps
 			continue
 		}
 		isRead := func(path revision.Path) bool {
-			return s.Revision.Paths.Covers(path) && host.ReportedPaths.Covers(path) && s.recording.IsModelled(path) &&
+			// A host gets no value of a path before it has reported its own.
+			isKnown := host.ReportedPaths.Covers(path) || host.Incarnation != 0 && s.Record.Committed.SelectConfig(host.GetScope()).FindSource(path).Rollout != ""
+			return s.Revision.Paths.Covers(path) && isKnown && s.recording.IsModelled(path) &&
 				!spec.IsServiceKey(string(path)) && (s.controller == nil || !isLiveControllerPath(path))
 		}
 		for _, during := range s.listPeriods(s.Record.Timeline, host.Timeline) {

@@ -57,7 +57,7 @@ func (s *State) extendTimeline(timeline Timeline, transition Transition) Timelin
 		return timeline
 	}
 	// Two servers that answer the copies of one request must store equal records.
-	if transition.At = transition.At.Truncate(time.Second).UTC(); transition.At.Before(timeline.getLastTime()) {
+	if transition.At = transition.At.Add(time.Second - 1).Truncate(time.Second).UTC(); transition.At.Before(timeline.getLastTime()) {
 		transition.At = timeline.getLastTime()
 	}
 	return append(slices.DeleteFunc(slices.Clone(timeline), func(old Transition) bool { return s.isExpired(old.At) }), transition)
