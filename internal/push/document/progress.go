@@ -46,7 +46,11 @@ func (r *Reader) addProgress(document *api.Rollout, record *plan.Rollout, edits 
 		steps := record.Plan[min(stepIndex, len(record.Plan)-1):]
 		document.ComingStages = listComingStages(steps, r.View.GetPolicyRules(), serviceSizes, document.TargetHostCount, document.UpdatedHostCount)
 	}
-	addHealth(&document.RolloutProgress, record.Checks)
+	if checks := r.Mirror.State.GetProgress().CatchUps[record.ID].Checks; len(checks) > 0 && !record.Status.IsOpen() {
+		addHealth(&document.RolloutProgress, checks)
+	} else {
+		addHealth(&document.RolloutProgress, record.Checks)
+	}
 }
 
 func addHealth(progress *api.RolloutProgress, results []plan.Check) {

@@ -146,7 +146,7 @@ func (r *Reader) describeWait(record *plan.Rollout) string {
 	case plan.StatusForward, plan.StatusReversing:
 		return record.WaitingFor
 	}
-	return ""
+	return r.Mirror.State.GetProgress().CatchUps[record.ID].WaitingFor
 }
 
 // DescribeLockWait returns the WaitingFor of a queued rollout.

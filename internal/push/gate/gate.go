@@ -92,6 +92,9 @@ type Gate struct {
 	// sealedAt holds the time at which this gate first saw each sealed stage.
 	sealedAt map[string]time.Duration
 
+	// followedRecording is the last one whose names of zones the records had.
+	followedRecording string
+
 	queue           []*entry
 	lastRehearsalID uint64
 	// hasOvertaken holds the services whose last turn was out of order.
@@ -169,6 +172,13 @@ func (g *Gate) planDecision() *plan.Decision {
 	if !g.isLeader {
 		return decision
 	}
+	// No host may lose the values of a renamed zone.
+	if id := g.state.GetRecordingID(); id != g.followedRecording {
+		if decision.FollowZones(); !decision.IsEmpty() {
+			return decision
+		}
+		g.followedRecording = id
+	}
 	stages := g.state.ListStages()
 	if g.advanceStages(decision, stages); !decision.IsEmpty() || decision.StartRollback() {
 		return decision
@@ -181,7 +191,7 @@ func (g *Gate) planDecision() *plan.Decision {
 		return decided
 	}
 	interval := min(max((g.clock-g.electedAt)/8, minCheckpointInterval), g.config.Timeouts.Checkpoint)
-	if g.describeRollouts(decision, interval); !decision.IsEmpty() || len(stages) > 0 && g.clock-g.state.GetProgress().Clock >= interval {
+	if hasNewStatus := g.describeRollouts(decision, interval); hasNewStatus || len(stages) > 0 && g.clock-g.state.GetProgress().Clock >= interval {
 		return decision
 	}
 	return nil

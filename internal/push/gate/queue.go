@@ -53,7 +53,9 @@ type entry struct {
 	isIsolated bool
 	// obstacle says why the last attempt had no result.
 	obstacle string
-	pusher   pusherProgress
+	// obstructedSources are those of the catch-up that has had the obstacle.
+	obstructedSources []plan.Source
+	pusher            pusherProgress
 }
 
 type rehearsal struct {
@@ -214,9 +216,10 @@ func (g *Gate) concludeRehearsal(e *entry) *plan.Decision {
 		decision.RejectStep(e.step, done.recording, result.Failure, result.IsFinal)
 		return decision
 	case result.Failure != "":
+		e.setObstacle(result.Failure)
 		g.isolateCatchUps(e)
 	case len(result.Evidence) == 0:
-		e.obstacle = result.Obstacle
+		e.setObstacle(result.Obstacle)
 		g.deferEntry(e)
 	case !isCurrent && e.repeatCount < maxRepeatCount:
 		e.repeatCount++
@@ -238,6 +241,12 @@ func (g *Gate) concludeRehearsal(e *entry) *plan.Decision {
 		g.requeueEntry(e)
 	}
 	return nil
+}
+
+func (e *entry) setObstacle(obstacle string) {
+	if e.obstacle = obstacle; e.step.Kind == plan.StepCatchUp && obstacle != "" {
+		e.obstructedSources = e.step.Writes[0].Sources
+	}
 }
 
 // requeueEntry gives up the turn and the reservation of e, so that it delays no other entry twice.

@@ -2,6 +2,8 @@ package gate
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -9,9 +11,10 @@ import (
 )
 
 // describeRollouts stores what each open rollout waits for, and after checkInterval also the results of its health checks.
-func (g *Gate) describeRollouts(decision *plan.Decision, checkInterval time.Duration) {
+// It reports whether the decision has changed.
+func (g *Gate) describeRollouts(decision *plan.Decision, checkInterval time.Duration) (isChanged bool) {
 	if g.clock-g.describedAt < minCheckpointInterval {
-		return
+		return false
 	}
 	entries, getUsage, areChecksDue := map[string]*entry{}, g.deferUsage(), g.clock-g.checkedAt >= checkInterval
 	if g.describedAt = g.clock; areChecksDue {
@@ -28,6 +31,31 @@ func (g *Gate) describeRollouts(decision *plan.Decision, checkInterval time.Dura
 		}
 		decision.SetStatus(rollout, waitingFor, health.Checks)
 	}
+	return g.describeCatchUps(decision, areChecksDue) || !decision.IsEmpty()
+}
+
+// describeCatchUps stores the status of the catch-ups, and reports whether that has changed.
+func (g *Gate) describeCatchUps(decision *plan.Decision, areChecksDue bool) bool {
+	stored, statuses := decision.Progress.CatchUps, map[string]plan.CatchUpStatus{}
+	for _, stage := range g.state.ListStages() {
+		for _, source := range stage.Writes[0].Sources {
+			if checks := g.state.GetChecks(stage); stage.Rollout == "" && len(checks) > 0 {
+				if !areChecksDue && stored[source.Rollout].Checks != nil {
+					checks = stored[source.Rollout].Checks
+				}
+				statuses[source.Rollout] = plan.CatchUpStatus{Checks: checks}
+			}
+		}
+	}
+	for _, e := range g.queue {
+		for _, source := range e.obstructedSources {
+			statuses[source.Rollout] = plan.CatchUpStatus{WaitingFor: "the rehearsal of its catch-up: " + e.obstacle, Checks: statuses[source.Rollout].Checks}
+		}
+	}
+	decision.Progress.CatchUps = statuses
+	return !maps.EqualFunc(stored, statuses, func(a, b plan.CatchUpStatus) bool {
+		return a.WaitingFor == b.WaitingFor && slices.Equal(a.Checks, b.Checks)
+	})
 }
 
 // describeWait takes a nil e for a rollout without a claim.

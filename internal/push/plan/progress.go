@@ -59,6 +59,9 @@ type CatchUp struct {
 	Failures                   []Failure
 }
 
+// GetChecks returns the results of the leader's last judgement of an open stage.
+func (s *State) GetChecks(stage *Stage) []Check { return s.healths[stage.ID].Checks }
+
 // ListCatchUps returns the unfinished catch-ups by the ID of their rollout. It reads no presence, so every server has the same result.
 func (s *State) ListCatchUps() map[string]*CatchUp {
 	catchUps := map[string]*CatchUp{}
