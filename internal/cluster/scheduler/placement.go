@@ -83,8 +83,14 @@ func (p *placement) placeTask(t *task, needsIdleCore bool) bool {
 	if needsIdleCore && t.probability < 1 && !p.maySpeculate(t.probability) {
 		return false
 	}
+	if p.placeLookup(t) {
+		return true
+	}
 	if t.owner.promoted != nil && !needsIdleCore {
 		return p.assignTask(t, p.selectWorkerToShare(t))
+	}
+	if isPlaced, mustWait := p.placeBesideFirstControl(t, needsIdleCore); isPlaced || mustWait {
+		return isPlaced
 	}
 	if t.isDifferential() {
 		if holder := p.selectHolder(t, needsIdleCore); holder != nil {
@@ -305,7 +311,7 @@ func (p *placement) findLocalTask(t *task, w *worker) *task {
 		}
 		isLocal := w.controls[other.control]
 		if other.isControl() {
-			isLocal = other.control.findHolder() == nil
+			isLocal = other.control.findHolder() == nil && other.firstControlID == ""
 		}
 		if isLocal && p.mayExecute(other, w) {
 			return other

@@ -79,18 +79,6 @@ func (s *Server) describeRolloutEdits(view *ledger.View, rehearsalID string, sto
 	return described
 }
 
-// listRolloutServices returns the sorted services that a rollout edits. The empty name is the platform.
-func listRolloutServices(view *ledger.View, id string) (services []string, err error) {
-	if _, err := records.ReadRollout(view, id); err != nil {
-		return nil, err
-	}
-	edits, err := records.ListEdits(view, id)
-	for _, edit := range edits {
-		services = append(services, edit.Service)
-	}
-	return services, err
-}
-
 func (s *Server) getRollout(r *http.Request) (api.Rollout, error) {
 	return s.describeRollout(r.Context(), r.PathValue("id"), r.URL.Query().Get("hosts") == "true")
 }

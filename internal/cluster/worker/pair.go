@@ -60,11 +60,17 @@ func (t *task) newRunRequest(kind twinv1.TaskKind, run model.RunSpec, pair *rehe
 		Probability: pair.Probability, PredictedCosts: convertCosts(pair.PredictedCosts),
 	}
 	// Runs with the default options are shared between tasks.
-	scope := t.Assignment.GetTask().GetId()
-	if !t.executor.NoReuse && t.executor.Options.AllowsLogs() {
+	scope, content := t.Assignment.GetTask().GetId(), encoded
+	if t.executor.ReusesRuns() {
 		scope, request.Reuse = t.fleet.Snapshot.ID, t.describeReuse(run, pair.FullRuns)
 	}
-	digest := sha256.Sum256(append(fmt.Appendln(nil, kind, scope, t.Assignment.GetAlarmUnixNano()), encoded...))
+	// Any change and snapshot may share a pair. An invalid one has no ID, and its execution reports the error.
+	if t.executor.ReusesRuns() && kind == twinv1.TaskKind_TASK_KIND_PAIR {
+		if id, err := verdict.ComputePairID(t.fleet.Prepared, run); err == nil {
+			scope, content = "", id[:]
+		}
+	}
+	digest := sha256.Sum256(append(fmt.Appendln(nil, kind, scope, t.Assignment.GetAlarmUnixNano()), content...))
 	request.Id = hex.EncodeToString(digest[:16])
 	return request
 }
@@ -86,7 +92,8 @@ func decompressRun(run []byte) ([]byte, error) {
 
 // describeReuse tells the leader where the pair of run should execute.
 func (t *task) describeReuse(run model.RunSpec, full rehearsal.FullRuns) *twinv1.Reuse {
-	return &twinv1.Reuse{ControlKey: t.computeControlKey(full.SelectSharedControl(run)), Differential: !full.Candidate, FullControl: full.Control}
+	key, replicate := t.computeControlKey(full.SelectSharedControl(run))
+	return &twinv1.Reuse{ControlKey: key, Replicate: uint32(replicate), Differential: !full.Candidate, FullControl: full.Control}
 }
 
 func convertCosts(costs rehearsal.PairCosts) *twinv1.RunCosts {

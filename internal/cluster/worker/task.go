@@ -34,7 +34,9 @@ type task struct {
 	scenario *spec.Scenario
 	// sharedControl is the run that the assignment's control key names.
 	sharedControl rehearsal.RunID
-	isDivided     atomic.Bool
+	// sharedCandidate is the scenario's first run if that key names its control, and otherwise nil.
+	sharedCandidate *model.RunSpec
+	isDivided       atomic.Bool
 
 	mutex sync.Mutex
 	// controlHolder is that of the latest assignment. cancelFetch, unless it is nil, ends the call to it.
@@ -153,6 +155,9 @@ func decodeDocument(encoded []byte, target any) error {
 func (t *task) evaluateScenario(ctx context.Context) (*twinv1.TaskResult, error) {
 	if _, err := t.planSharedControl(); err != nil {
 		return nil, err
+	}
+	if t.Assignment.GetLookup() && !t.executor.HasFirstPair(t.fleet, t.change, t.scenario) {
+		return &twinv1.TaskResult{Spread: t.Assignment.GetReuse()}, nil
 	}
 	outcome, err := t.executor.Evaluate(ctx, t.fleet, t.change, t.scenario)
 	if err != nil {

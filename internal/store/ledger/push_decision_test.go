@@ -33,7 +33,7 @@ func (m *stateMachine) saveEvidence(change, result string) *Evidence {
 	for _, scenario := range readState(m, (*View).GetPolicyRules).Scenarios {
 		m.saveVerdicts(VerdictReport{Verdict: Verdict{Key: VerdictKey{change, "recording", scenario.Digest}, Result: result, Canonical: []byte(result)}})
 	}
-	return &Evidence{Rehearsed: []Rehearsed{{change, "recording"}}, BuiltIn: BuiltInScenarios{Rollback: ScenarioReference{"rollback", "rollback"}}}
+	return &Evidence{Rehearsed: []Rehearsed{{change, "recording"}}, BuiltIn: BuiltInScenarios{Rollback: ScenarioReference{Name: "rollback", Digest: "rollback"}}}
 }
 
 func (m *stateMachine) saveHalt(id, rolloutID string) (isCleared bool) {

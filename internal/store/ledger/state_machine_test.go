@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	testBuiltIn = BuiltInScenarios{Required: []ScenarioReference{{"no-fault", "1"}}, Rollback: ScenarioReference{"rollback", "2"}}
+	testBuiltIn = BuiltInScenarios{Required: []ScenarioReference{{Name: "no-fault", Digest: "1"}}, Rollback: ScenarioReference{Name: "rollback", Digest: "2"}}
 )
 
 // stateMachine applies commands to an in-memory store, without replication.

@@ -63,7 +63,7 @@ func computeTestDigest(parts ...any) string {
 
 var getYearScenarios = sync.OnceValue(func() (builtIn BuiltInScenarios) {
 	for scenario := range scenarioCount {
-		builtIn.Rollback = ScenarioReference{fmt.Sprint("scenario-", scenario), computeTestDigest(scenario)}
+		builtIn.Rollback = ScenarioReference{Name: fmt.Sprint("scenario-", scenario), Digest: computeTestDigest(scenario)}
 		builtIn.Required = append(builtIn.Required, builtIn.Rollback)
 	}
 	return builtIn
