@@ -44,7 +44,9 @@ func newSmallFleet(t testing.TB) *testFleet {
 }
 
 // setSample moves the clock to just before a sample.
-func (f *testFleet) setSample(sample int) { f.now = f.recording.SampleTime(sample).Add(-2 * time.Second) }
+func (f *testFleet) setSample(sample int) {
+	f.now = f.recording.SampleTime(sample).Add(-2 * time.Second)
+}
 
 func parseChange(fields string) *spec.Change {
 	return new(testsupport.RequireValue(spec.ParseChange("change", []byte("{"+fields+"}"))))
