@@ -61,8 +61,8 @@ type leader struct {
 func newLeader() *leader {
 	l := &leader{
 		Policy: new(spec.NewDefaultPolicy()), Recording: &rollout.Recording{}, Pusher: pusher.Controller{}, state: plan.NewState(),
-		Limits:       &evidence.Limits{Services: map[string]evidence.ServiceLimits{}, AutoRollback: true},
-		closedStages: map[string][]*plan.Stage{}, reports: map[string]*plan.Report{},
+		Limits:  &evidence.Limits{Services: map[string]evidence.ServiceLimits{}, AutoRollback: true},
+		Rollout: &plan.Rollout{}, closedStages: map[string][]*plan.Stage{}, reports: map[string]*plan.Report{},
 	}
 	l.replaceLeader()
 	return l

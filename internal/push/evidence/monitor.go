@@ -27,7 +27,10 @@ func (m *Monitor) IsAwaitingAnswers() bool { return len(m.surveys.sentAt) > 0 }
 // survey is nil, or must be sent to its hosts.
 func (m *Monitor) JudgeStage(o *Observation) (result plan.Health, survey *twinv1.Invitation) {
 	if m.tracker.byName == nil {
-		m.surveys.lastSentAt, m.surveys.answeredAt = o.Stage.StartClock, o.Stage.StartClock
+		// A new leader surveys a baking stage at once.
+		if m.surveys.answeredAt = o.Stage.StartClock; o.Stage.Phase == plan.PhaseApplying {
+			m.surveys.lastSentAt = o.Clock
+		}
 	}
 	m.tracker.updateHosts(o)
 	m.surveys.collectAnswers(o.Clock, m.tracker.watched)
