@@ -52,7 +52,7 @@ func TestSupersededValueStaysUntilALaterRolloutCoversItsHost(t *testing.T) {
 	first, canary := c.pushCanary("set: {threads: 32, mode: slow}")
 	second := c.rehearseChange("services: [api], multiply: {threads: 0.5}", fastPlan).ID
 	c.assertRefusal(first+" owns key threads", "rollout", "start", second)
-	c.waitForStatus(c.startRollout(second, "--supersede"), api.RolloutComplete)
+	superseding := c.waitForStatus(c.startRollout(second, "--supersede"), api.RolloutComplete).ID
 	c.waitForStatus(first, api.RolloutAborted)
 	c.waitForValue("threads", "8", listHosts("api")...)
 	expected := []api.ConfigOverride{{Service: "api", Key: "mode", Value: new(spec.Value("slow")), Hosts: []string{canary}, Rollout: first}}
@@ -62,6 +62,8 @@ func TestSupersededValueStaysUntilALaterRolloutCoversItsHost(t *testing.T) {
 	c.revertRollout(first)
 	c.waitForValue("mode", "", canary)
 	testsupport.AssertEqual(t, "threads of the canary", c.readValue(canary, "threads"), "8")
+	c.revertRollout(superseding)
+	c.waitForValue("threads", "16", listHosts("api")...)
 }
 
 func (c *testCluster) waitForDriftCount(expected int) {

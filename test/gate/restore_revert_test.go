@@ -44,9 +44,9 @@ func TestRevertAfterARestoreReachesAHostThatReturnsAfterItsEnd(t *testing.T) {
 }
 
 func TestRevertAfterARestoreIsRefusedIfALostRolloutDependsOnIt(t *testing.T) {
-	for name, test := range map[string]struct{ earlier, lost, expectedMessage string }{
-		"shared key": {"set: {mode: fast, threads: 12}", "set: {mode: faster}", "changed key mode on host"},
-		"other key":  {"set: {first_load: 1}", "set: {second_load: 1000}", "its revert was rehearsed"},
+	for name, test := range map[string]struct{ earlier, lost, expectedMessage, expectedAfterAdoption string }{
+		"shared key": {"set: {mode: fast, threads: 12}", "set: {mode: faster}", "changed key mode on host", "was adopted since"},
+		"other key":  {"set: {first_load: 1}", "set: {second_load: 1000}", "changed key second_load on host", "its revert was rehearsed"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, localcluster.Options{}, "api")
@@ -57,6 +57,8 @@ func TestRevertAfterARestoreIsRefusedIfALostRolloutDependsOnIt(t *testing.T) {
 			c.restoreBackup(backup)
 			c.waitForDriftCount(hostsPerService)
 			c.assertRefusal(test.expectedMessage, "rollout", "revert", id)
+			c.runCommand("config", "adopt", "api")
+			c.assertRefusal(test.expectedAfterAdoption, "rollout", "revert", id)
 		})
 	}
 }

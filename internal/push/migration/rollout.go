@@ -77,7 +77,7 @@ func (c *converter) convertRollout(old *oldRollout) {
 		target, change := service.convertTarget(old, edit)
 		service.addPast(old, &target, change)
 		if converted.Status == plan.StatusComplete || converted.Status == plan.StatusAborted {
-			service.record.AddLayout(target.Paths, converted.Layout)
+			service.record.AddLayout(target.Paths, converted.Layout, old.EndedAt)
 		}
 		converted.UnknownPaths, targets = converted.UnknownPaths.Add(service.listUnknownPaths(old, edit)...), append(targets, target)
 	}

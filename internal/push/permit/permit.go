@@ -88,11 +88,15 @@ func (g *Grant) resolveHalts(view *ledger.View, request Request) (halts []heldHa
 func newReport(request Request) *plan.Report {
 	report := &plan.Report{
 		Identity: request.Identity, Instance: request.GetInstance(), RequestID: request.GetId(), Challenge: request.GetChallenge(), DiskID: request.GetDiskId(),
-		Values: map[revision.Path]string{}, Error: request.GetError(), IsUnavailable: request.GetUnavailable(), IsUnhealthy: request.GetUnhealthy(),
+		Values: map[revision.Path]string{}, Replaced: map[revision.Path]string{},
+		Error: request.GetError(), IsUnavailable: request.GetUnavailable(), IsUnhealthy: request.GetUnhealthy(),
 	}
 	for _, key := range slices.Sorted(maps.Keys(request.GetHeld())) {
 		held := request.GetHeld()[key]
 		report.Values[revision.Path(key)], report.HasWritten = held.GetValue(), report.HasWritten || held.Written != nil
+		if held.Written != nil && held.GetWritten() == held.GetValue() {
+			report.Replaced[revision.Path(key)] = held.GetOriginal()
+		}
 		if held.GetSecret() {
 			report.Secrets = append(report.Secrets, revision.Path(key))
 		}

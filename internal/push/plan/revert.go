@@ -1,0 +1,60 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/push/revision"
+)
+
+// selectRemainingPaths returns the targets of an aborted rollout without the paths in which later ones have replaced all its values.
+// Before stays whole, for OmitReverted.
+func (s *State) selectRemainingPaths(rolloutID string, targets []Target) []Target {
+	targets = slices.Clone(targets)
+	for index := range targets {
+		target, committed := &targets[index], s.GetService(targets[index].Service).Committed
+		var owned revision.Paths
+		for _, scope := range committed.ListScopes() {
+			owned = owned.Add(listOwnedPaths(committed.SelectConfig(scope), rolloutID)...)
+		}
+		target.Paths = target.Paths.Select(owned.Overlaps)
+		target.After = target.After.SelectPaths(target.Paths)
+		target.Edits = slices.DeleteFunc(slices.Clone(target.Edits), func(edit Edit) bool { return !target.Paths.Covers(edit.Path) })
+	}
+	return targets
+}
+
+// ListReplacedRollouts returns the sorted IDs of the rollouts that have a value in Before.
+func (t *Target) ListReplacedRollouts() (ids []string) {
+	for _, scope := range t.Before.ListScopes() {
+		for _, setting := range t.Before.SelectConfig(scope) {
+			if id := setting.Source.Rollout; id != "" && !slices.Contains(ids, id) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// OmitReverted takes the values of an aborted rollout that was reverted meanwhile out of Before, so that no revert brings them back.
+// reverted is that rollout's target in the same service.
+func (t *Target) OmitReverted(rolloutID string, reverted *Target) {
+	t.Before = t.Before.MapConfigs(func(scope revision.Scope, config revision.Config) revision.Config {
+		return config.CopyPaths(reverted.Before.SelectConfig(scope), listOwnedPaths(config, rolloutID))
+	}, reverted.Before.ListScopes()...)
+}
+
+// checkLostValues refuses the revert of an ended rollout while a host has a value of one that a restore has lost, which may depend on it.
+// A value that the revert restores is no obstacle.
+func (s *State) checkLostValues(target *Target) error {
+	for _, host := range s.findService(target.Service).hosts {
+		lost := host.LostPaths.Select(s.getView(host).listDriftedPaths().Has).Add(revision.Values(host.Unexplained).ListPaths()...)
+		for _, path := range lost {
+			if !target.Paths.Covers(path) || host.Observed.GetValue(path) != target.Before.SelectConfig(host.GetScope()).GetValue(path) {
+				return newRefusal("a rollout after the restored backup has since changed key %s on host %s; "+
+					"adopt that value first, or push the old values with a change", path, host.Name)
+			}
+		}
+	}
+	return nil
+}
