@@ -176,6 +176,7 @@ func (f *testFleet) recordDecision(decision *plan.Decision) string {
 	if decision.Charge != nil {
 		stage := decision.Charge.Stage
 		for _, write := range stage.Writes {
+			delete(f.lastRequests, write.Host)
 			member := rollout.Member{Name: write.Host, Service: write.Service, Zone: write.Zone}
 			f.Records[write.Host] = hostRecord{Member: member, Stage: stage.Indexes[rolloutID], IsListed: true, IsUpdated: f.Records[write.Host].IsUpdated}
 		}

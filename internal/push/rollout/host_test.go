@@ -65,6 +65,10 @@ func TestHostThatWasUnhealthyDoesNotFailTheRollout(t *testing.T) {
 		h := NewHost(&twinv1.HostState{}, "instance")
 		h.CommitApply(h.ReceiveReply(0, requestPermit(h, &twinv1.PermitStage{Rollout: "a"})), wasHealthy)
 		h.FinishApply(false)
+		if request, _ := h.PollRequest(0); request != nil {
+			t.Errorf("request %v precedes the read that follows a write", request)
+		}
+		h.ObserveValues(h.state.GetGeneration(), nil, nil, nil)
 		if request, _ := h.PollRequest(0); request.GetUnhealthy() != wasHealthy {
 			t.Errorf("healthy before = %t: request = %v", wasHealthy, request)
 		}

@@ -5,75 +5,54 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/push/evidence"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/revision"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
-// fakeInfluenceView has one service, api. The ID of each rollout is the edit of its change.
-type fakeInfluenceView struct {
-	config  rollout.ServiceConfig
-	records map[string]map[string]rollout.HostRecord
+// newStageOfHost returns a stage in the service api. The ID of its rollout is the edit of that rollout's change.
+func newStageOfHost(rolloutID, host string, listedSeconds int64, isReverse bool) *plan.Stage {
+	source := plan.Source{Source: revision.Source{Rollout: rolloutID}, IsReverse: isReverse}
+	write := plan.Write{Scope: revision.Scope{Host: host}, Service: "api", Sources: []plan.Source{source}}
+	return &plan.Stage{Rollout: rolloutID, Writes: []plan.Write{write}, StartedAt: time.Unix(listedSeconds, 0)}
 }
 
-func (v fakeInfluenceView) GetServiceConfig(string) rollout.ServiceConfig { return v.config }
-
-func (v fakeInfluenceView) ListRolloutHosts(id string) map[string]rollout.HostRecord {
-	return v.records[id]
-}
-
-func (v fakeInfluenceView) ListRollouts(int) (rollouts []rollout.Rollout) {
-	for id := range v.records {
-		rollouts = append(rollouts, rollout.Rollout{Definition: rollout.Definition{ID: id, Services: []string{"api"}}})
+// computeCorrections returns those of a stage of the rollout "cpu_cost: 0.5" at 1,100 s, which has started at 1,000 s.
+func computeCorrections(t *testing.T, replaced map[string]replacedValues, others ...*plan.Stage) map[string]evidence.CPUCorrection {
+	topology, policy := snapshottest.New(t, snapshottest.Fleet{Services: []snapshottest.Service{{Name: "api", HostCount: 4, CPU: 0.1}}}), spec.NewDefaultPolicy()
+	s := &Supervisor{limits: testsupport.RequireValue(lru.New[limitsKey, *evidence.Limits](1))}
+	s.LoadRehearsal = func(_ context.Context, id string) (*Rehearsal, error) {
+		change, err := spec.ParseChange("", []byte("{services: [api], set: {"+id+"}}"))
+		return newRehearsal(topology.Config.PinEnvelope(&change, policy.Envelope), topology), err
 	}
-	return rollouts
-}
-
-func newConfirmedRecords(listedSeconds int64, isReverse bool, hosts ...string) map[string]rollout.HostRecord {
-	records := map[string]rollout.HostRecord{}
-	for _, name := range hosts {
-		records[name] = rollout.HostRecord{
-			Member: rollout.Member{Name: name, Service: "api"}, Status: rollout.HostConfirmed, IsReverse: isReverse, ListedAt: time.Unix(listedSeconds, 0),
-		}
+	own := newStageOfHost("cpu_cost: 0.5", "costly", 1000, false)
+	for index, stage := range append(others, own) {
+		stage.ID = plan.FormatStageID(uint64(index))
+		s.writes.addStages([]*plan.Stage{stage, stage})
 	}
-	return records
-}
-
-// computeCorrections returns those of the rollout "cpu_cost: 0.5" at 1,100 s. It has listed hosts at 1,000 s.
-func (v fakeInfluenceView) computeCorrections(t *testing.T, hosts ...string) map[string]rollout.CPUCorrection {
-	topology := snapshottest.New(t, snapshottest.Fleet{Services: []snapshottest.Service{{Name: "api", HostCount: 4, CPU: 0.1}}})
-	corrector := cpuCorrector{loadRehearsal: func(_ context.Context, r *rollout.Rollout) (*spec.Change, *snapshot.Snapshot, error) {
-		change, err := spec.ParseChange("", []byte("{services: [api], set: {"+r.ID+"}}"))
-		return topology.Config.PinEnvelope(&change, spec.NewDefaultPolicy().Envelope), topology, err
-	}}
-	current := &rollout.Observation{
-		Rollout: &rollout.Rollout{Definition: rollout.Definition{ID: "cpu_cost: 0.5"}, ForwardStageCount: 1},
-		Policy:  new(spec.NewDefaultPolicy()), Records: newConfirmedRecords(1000, false, hosts...),
-	}
-	return testsupport.RequireValue(corrector.computeCorrections(t.Context(), current, readCPUInfluences(v, current, time.Unix(1100, 0))))
+	return testsupport.RequireValue(s.computeCPUCorrections(t.Context(), own, replaced, &policy, time.Unix(1100, 0)))
 }
 
 func TestPastCPUIsCorrectedForTheValuesOfAnAbortedRollout(t *testing.T) {
-	newLayer := func(id string, value rollout.Value, sequence uint64, hosts map[string]int64) rollout.Layer {
-		return rollout.Layer{Rollout: id, Settings: []rollout.Setting{{Key: "cpu_cost", Value: value, Sequence: sequence}}, Hosts: hosts}
+	stage := &plan.Stage{Rollout: "r"}
+	for host, value := range map[string]revision.Value{"a": "0.5", "b": "4", "c": ""} {
+		changes := []revision.Change{{Path: "cpu_cost", From: value, To: "0.25"}}
+		stage.Writes = append(stage.Writes, plan.Write{Scope: revision.Scope{Host: host}, Service: "api", Changes: changes})
 	}
-	view := fakeInfluenceView{config: rollout.ServiceConfig{Layers: []rollout.Layer{
-		newLayer("first", "4", 1, map[string]int64{"a": 1, "b": 1}), newLayer("second", "0.5", 2, map[string]int64{"a": 1}),
-		newLayer("cpu_cost: 0.5", "0.5", 3, map[string]int64{"a": 1, "b": 1, "c": 1}),
-	}}}
-	testsupport.AssertEqual(t, "corrections", view.computeCorrections(t, "a", "b", "c"),
-		map[string]rollout.CPUCorrection{"a": {Factor: 2 * spec.One}, "b": {Factor: spec.One}})
+	testsupport.AssertEqual(t, "corrections", computeCorrections(t, listReplacedValues(plan.NewState(), stage)),
+		map[string]evidence.CPUCorrection{"a": {Factor: 2 * spec.One}, "b": {Factor: spec.One}})
 }
 
 func TestPastCPUIsCorrectedForConcurrentRolloutsWithAnEffect(t *testing.T) {
-	view := fakeInfluenceView{records: map[string]map[string]rollout.HostRecord{
-		"cpu_cost: 3": newConfirmedRecords(1000, false, "costly"), "cpu_cost: 4": newConfirmedRecords(850, false, "earlier"),
-		"cpu_cost: 0.25": newConfirmedRecords(1050, true, "reverted"), "cpu_cost: 0.75": newConfirmedRecords(1050, false, "saving"),
-		"version: v2": newConfirmedRecords(1000, false, "opaque"), "cpu_cost: 7": newConfirmedRecords(950, false, "half included"),
-	}}
-	testsupport.AssertEqual(t, "corrections", view.computeCorrections(t, "costly"), map[string]rollout.CPUCorrection{
+	corrections := computeCorrections(t, nil,
+		newStageOfHost("cpu_cost: 3", "costly", 1000, false), newStageOfHost("cpu_cost: 4", "earlier", 850, false),
+		newStageOfHost("cpu_cost: 0.25", "reverted", 1050, true), newStageOfHost("cpu_cost: 0.75", "saving", 1050, false),
+		newStageOfHost("version: v2", "opaque", 1000, false), newStageOfHost("cpu_cost: 7", "half included", 950, false))
+	testsupport.AssertEqual(t, "corrections", corrections, map[string]evidence.CPUCorrection{
 		"half included": {Factor: 7 * spec.One / 4, IsUpperBound: true},
 		"costly":        {Factor: 3 * spec.One, IsUpperBound: true}, "reverted": {Factor: 4 * spec.One, IsUpperBound: true}, "saving": {Factor: spec.One, IsUpperBound: true},
 	})

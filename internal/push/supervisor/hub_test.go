@@ -3,18 +3,28 @@ package supervisor
 import (
 	"log/slog"
 	"testing"
+	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/ledgertest"
 )
 
-func TestHostsAreNotReconciledBeforeARecordingIsLoaded(t *testing.T) {
-	server, ctx := ledgertest.Start(t, 1).Servers[0], ledgertest.NewContext(t)
+// newTestHub returns the hub of a ledger with a recording and a first decision.
+func newTestHub(t *testing.T) *Hub {
+	server := ledgertest.Start(t, 1).Servers[0]
 	server.AddSnapshot(t, "recording", "chunk")
-	hub, loaded := NewHub(server.Ledger, slog.New(slog.DiscardHandler)), &rollout.Recording{}
+	mirror := records.NewMirror(0)
+	first := testsupport.RequireValue(mirror.EncodeDecision(mirror.State.BeginDecision(time.Now()), ledger.BuiltInScenarios{}))
+	testsupport.RequireNoError(t, server.Ledger.CommitDecision(ledgertest.NewContext(t), "", first))
+	return NewHub(server.Ledger, records.NewStore(server.Ledger, ledger.BuiltInScenarios{}, 0), slog.New(slog.DiscardHandler))
+}
+
+func TestHostsAreNotAnsweredBeforeARecordingIsLoaded(t *testing.T) {
+	hub, ctx, loaded := newTestHub(t), ledgertest.NewContext(t), &rollout.Recording{}
 	hub.GetRecording = func() *rollout.Recording { return loaded }
 	grantPermit := func() error {
 		request := &twinv1.PermitRequest{Host: "api-0", Service: "api", Instance: "instance", Halts: []*twinv1.Halt{{Id: "incident"}}}
@@ -28,16 +38,20 @@ func TestHostsAreNotReconciledBeforeARecordingIsLoaded(t *testing.T) {
 }
 
 func TestHostsAreServedIfTheRecordingIsLost(t *testing.T) {
-	server, ctx := ledgertest.Start(t, 1).Servers[0], ledgertest.NewContext(t)
-	server.AddSnapshot(t, "recording", "chunk")
-	hub := NewHub(server.Ledger, slog.New(slog.DiscardHandler))
+	hub := newTestHub(t)
 	hub.GetRecording = func() *rollout.Recording { return &rollout.Recording{} }
 	hub.IsRecordingLost.Store(true)
-	drifted := rollout.HostConfig{Member: rollout.Member{Name: "api-1", Service: "api"}, Revision: 1, Keys: map[string]rollout.KeyState{"threads": {HasDrifted: true}}}
-	testsupport.RequireValue(server.Ledger.UpdateHosts(ctx, []rollout.HostUpdate{{Config: drifted}}))
-	response := testsupport.RequireValue(hub.grantPermits(ctx, &twinv1.GrantPermitsRequest{Requests: []*twinv1.PermitRequest{
-		{Id: 1, Host: "api-0", Service: "api", Instance: "first"}, {Id: 2, Host: "api-1", Service: "api", Instance: "second"},
-	}}))
-	testsupport.AssertEqual(t, "request ID in the reply to api-0", response.Replies[0].GetRequestId(), 1)
-	testsupport.AssertEqual(t, "request ID in the void reply to the drifted host", response.Replies[1].GetRequestId(), 0)
+	batch := &twinv1.GrantPermitsRequest{Requests: []*twinv1.PermitRequest{{Id: 1, Host: "api-0", Service: "api", Instance: "first"}}}
+	response := testsupport.RequireValue(hub.grantPermits(ledgertest.NewContext(t), batch))
+	testsupport.AssertEqual(t, "request ID in the reply", response.Replies[0].GetRequestId(), 1)
+}
+
+func TestReplyIsVoidUnlessTheLedgerAcceptsItsReport(t *testing.T) {
+	hub := newTestHub(t)
+	hub.GetRecording = func() *rollout.Recording { return &rollout.Recording{ID: "recording"} }
+	batch := &twinv1.GrantPermitsRequest{Requests: []*twinv1.PermitRequest{
+		{Id: 1, Host: "api-0", Service: "api", Instance: "first"}, {Id: 2, Host: "api-0", Service: "api", Instance: "clone"},
+	}}
+	replies := testsupport.RequireValue(hub.grantPermits(ledgertest.NewContext(t), batch)).GetReplies()
+	testsupport.AssertEqual(t, "request IDs in the replies", []uint64{replies[0].GetRequestId(), replies[1].GetRequestId()}, []uint64{1, 0})
 }

@@ -31,23 +31,27 @@ func TestNewLeaderContinuesFromTheCommittedLifecycles(t *testing.T) {
 			return nil
 		}))
 	}
-	observe := func(recorder *lifecycleRecorder, agents *rollout.Agents) (lifecycles rollout.Lifecycles) {
-		read(func(view *ledger.View) { lifecycles = recorder.observeAgents(view, agents, "recording") })
-		return lifecycles
+	newRecorder := func() (recorder *lifecycleRecorder) {
+		read(func(view *ledger.View) { recorder = newLifecycleRecorder(view, nil) })
+		return recorder
+	}
+	observe := func(recorder *lifecycleRecorder, agents *rollout.Agents) rollout.Lifecycles {
+		recorder.observeAgents(agents, "recording")
+		return recorder.getView().lifecycles
 	}
 	// The first leader's clock is an hour ahead.
 	ahead := ledger.HostLifecycle{Service: "web", Host: "w", ObservedAt: time.Now().Add(time.Hour).UnixMilli()}
 	ahead.StoppedAt = ahead.ObservedAt
 	testsupport.RequireNoError(t, replica.RecordLifecycles(t.Context(), []ledger.HostLifecycle{ahead}))
 
-	var first, second lifecycleRecorder
+	first := newRecorder()
 	term, endTerm := context.WithCancel(t.Context())
 	defer endTerm()
-	go first.commitChanges(term, NewHub(replica, slog.New(slog.DiscardHandler)))
-	start := observe(&first, newAgentsWithDisks(map[string]string{"stopped": "1", "hung": "2", "reimaged": "3", "rebooted": "4", "upgraded": ""})).Clock
+	go first.commitChanges(term, NewHub(replica, nil, slog.New(slog.DiscardHandler)))
+	start := observe(first, newAgentsWithDisks(map[string]string{"stopped": "1", "hung": "2", "reimaged": "3", "rebooted": "4", "upgraded": ""})).Clock
 	remaining := newAgentsWithDisks(map[string]string{"joined": "5"})
 	remaining.IsStopped = map[string]bool{"stopped": true}
-	end := observe(&first, remaining).Clock
+	end := observe(first, remaining).Clock
 	testsupport.WaitUntil(t, "the lifecycles are committed", func() bool {
 		var records []ledger.HostLifecycle
 		read(func(view *ledger.View) { records = slices.Collect(view.ScanLifecycles()) })
@@ -57,7 +61,7 @@ func TestNewLeaderContinuesFromTheCommittedLifecycles(t *testing.T) {
 	delayed := ledger.HostLifecycle{Service: "api", Host: "stopped", ObservedAt: start}
 	testsupport.RequireNoError(t, replica.RecordLifecycles(t.Context(), []ledger.HostLifecycle{delayed}))
 
-	lifecycles := observe(&second, newAgentsWithDisks(map[string]string{"joined": "5", "reimaged": "6", "rebooted": "4", "upgraded": "7"}))
+	lifecycles := observe(newRecorder(), newAgentsWithDisks(map[string]string{"joined": "5", "reimaged": "6", "rebooted": "4", "upgraded": "7"}))
 	actual := map[string][4]bool{}
 	for host, lifecycle := range lifecycles.ByService["api"] {
 		actual[host] = [4]bool{lifecycle.JoinedAt > start, lifecycle.HasLeftSince(start), lifecycle.IsStopped(), lifecycle.ReimagedAt > end}

@@ -12,7 +12,9 @@ import (
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/evidence"
 	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/test/testsupport"
 )
@@ -30,16 +32,22 @@ func TestEndedErrorSpikeLeavesTheBaseline(t *testing.T) {
 			"canary":  {IsKnown: true, Before: test.before, After: 300},
 			"control": {IsKnown: true, Before: test.controlBefore, After: test.controlAfter},
 		}
-		lowerBaselines(rates, agents, map[string]rollout.HostRecord{"canary": {Status: rollout.HostConfirmed}})
+		lowerBaselines(rates, agents, map[string]bool{"canary": true})
 		testsupport.AssertEqual(t, name, rates["canary"].Before, test.expected)
 	}
 }
 
-func loadErrorRates(t *testing.T, observation *rollout.Observation) map[string]health.Reading {
-	d := newDriver(nil, observation)
-	d.signalWindow.Store(&timedSignalWindow{rollout.SignalWindow{Now: 60_000, Bake: spec.Minute}, time.Now()})
-	d.loadSignals(t.Context())
-	return d.signals.Load().ErrorRates
+// newObservation returns that of a stage of listedHost, at the end of its bake.
+func newObservation(prometheusURL, listedHost string) *evidence.Observation {
+	return &evidence.Observation{
+		StageState: plan.StageState{Stage: &plan.Stage{Phase: plan.PhaseBaking, Bake: time.Minute}, Listings: []plan.Listing{{Host: listedHost}}},
+		Clock:      time.Minute, Agents: rollout.NewAgents(2), Recording: &rollout.Recording{},
+		Policy: &spec.Policy{Signals: &spec.Signals{Prometheus: prometheusURL, ErrorRate: "errors"}},
+	}
+}
+
+func loadErrorRates(t *testing.T, observation *evidence.Observation) map[string]health.Reading {
+	return readSignals(t.Context(), observation, time.Now(), time.Unix(1000, 0)).ErrorRates
 }
 
 func TestSignalsIncludeListedAndRecordedHostsWithoutAConnection(t *testing.T) {
@@ -49,11 +57,7 @@ func TestSignalsIncludeListedAndRecordedHostsWithoutAConnection(t *testing.T) {
 			"connected", "listed", "recorded", "unknown")
 	}))
 	defer prometheus.Close()
-	observation := &rollout.Observation{
-		Rollout: &rollout.Rollout{Definition: rollout.Definition{Stages: []spec.Stage{{}}}}, Agents: rollout.NewAgents(1), Recording: &rollout.Recording{},
-		Policy:  &spec.Policy{Signals: &spec.Signals{Prometheus: prometheus.URL, ErrorRate: "errors"}},
-		Records: map[string]rollout.HostRecord{"listed": {Status: rollout.HostConfirmed}},
-	}
+	observation := newObservation(prometheus.URL, "listed")
 	observation.Agents.AddAgent(&twinv1.HostPresence{Host: "connected", Service: "api"})
 	observation.Recording.AddMember(rollout.Member{Name: "recorded", Service: "web"})
 	testsupport.AssertEqual(t, "hosts", slices.Sorted(maps.Keys(loadErrorRates(t, observation))), []string{"connected", "listed", "recorded"})
@@ -74,12 +78,7 @@ func loadRatesAfterSpike(t *testing.T, secondRate float64, instanceReplacements 
 		fmt.Fprintf(w, `{"status": "success", "data": {"resultType": "vector", "result": [%s]}}`, strings.Join(series, ","))
 	}))
 	defer prometheus.Close()
-	observation := &rollout.Observation{
-		Rollout: &rollout.Rollout{Definition: rollout.Definition{Stages: []spec.Stage{{}}}}, Agents: rollout.NewAgents(2), Recording: &rollout.Recording{},
-		Policy:  &spec.Policy{Signals: &spec.Signals{Prometheus: prometheus.URL, ErrorRate: "errors"}},
-		Records: map[string]rollout.HostRecord{"canary": {Status: rollout.HostConfirmed}},
-	}
-	observation.Rollout.StartedAt = time.Unix(1000, 0)
+	observation := newObservation(prometheus.URL, "canary")
 	observation.Agents.AddAgent(&twinv1.HostPresence{Host: "canary", Service: "api"})
 	observation.Agents.AddAgent(&twinv1.HostPresence{Host: "control", Service: "api"})
 	return loadErrorRates(t, observation)

@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"log/slog"
 	"testing"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -12,9 +11,7 @@ import (
 )
 
 func TestServerIgnoresAHaltThatNoClientSent(t *testing.T) {
-	server := ledgertest.Start(t, 1).Servers[0]
-	server.AddSnapshot(t, "recording", "chunk")
-	hub := NewHub(server.Ledger, slog.New(slog.DiscardHandler))
+	hub := newTestHub(t)
 	hub.GetRecording = func() *rollout.Recording { return &rollout.Recording{ID: "recording"} }
 	request := &twinv1.PermitRequest{Host: "api-0", Service: "api", Instance: "instance", Halts: []*twinv1.Halt{{Id: "invented"}}}
 	testsupport.RequireValue(hub.grantPermits(ledgertest.NewContext(t), &twinv1.GrantPermitsRequest{Requests: []*twinv1.PermitRequest{request}}))

@@ -5,18 +5,25 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/push/evidence"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
+
+// newRehearsal returns that of a change to the service api.
+func newRehearsal(change *spec.Change, topology *snapshot.Snapshot) *Rehearsal {
+	details := records.Details{Pusher: controller.PusherSettings{MaxErrorRate: controller.One}}
+	return &Rehearsal{Details: details, Change: change, Edits: []records.ServiceEdits{{Service: "api"}}, Topology: topology}
+}
 
 func TestLimitsAreWhatWasRehearsed(t *testing.T) {
 	topology, policy := snapshottest.New(t, snapshottest.Fleet{
 		Services:   []snapshottest.Service{{Name: "api", HostCount: 4, CPU: 0.4}},
 		ConfigYAML: "defaults: {startup_time: 20s, reload: restart}\nkeys: {banner: {inert: true}}",
 	}), new(spec.NewDefaultPolicy())
-	r := &rollout.Rollout{Definition: rollout.Definition{Services: []string{"api"}, Pusher: controller.PusherSettings{MaxErrorRate: controller.One}}}
 	for edit, expected := range map[string]string{
 		"set: {version: v2}":                                "errors 0.1, CPU 1.2, startup 1.25 of 20s, restart 25s",
 		"set: {version: v2}, envelope: {cpu_cost: 1.5}":     "errors 0.1, CPU 1.5, startup 1.25 of 20s, restart 25s",
@@ -26,7 +33,7 @@ func TestLimitsAreWhatWasRehearsed(t *testing.T) {
 	} {
 		change := testsupport.RequireValue(spec.ParseChange("change.yaml", []byte("{services: [api], "+edit+"}")))
 		pinned := topology.Config.PinEnvelope(&change, policy.Envelope)
-		limits := testsupport.RequireValue(computeLimits(r, pinned, topology, policy)).Services["api"]
+		limits := testsupport.RequireValue(computeLimits(newRehearsal(pinned, topology), policy)).Services["api"]
 		actual := fmt.Sprintf("errors %v, CPU %v, startup %v of %v, restart %v",
 			limits.MaxErrorRate, limits.Envelope.CPUCost, limits.Envelope.StartupTime, limits.StartupTime, limits.RestartTime)
 		testsupport.AssertEqual(t, edit, actual, expected)
@@ -34,27 +41,37 @@ func TestLimitsAreWhatWasRehearsed(t *testing.T) {
 }
 
 func TestCatchUpKeepsItsEnvelopeAfterItsSnapshotIsDeleted(t *testing.T) {
-	r := &rollout.Rollout{Definition: rollout.Definition{Services: []string{"api"}}, Outcome: rollout.OutcomeComplete}
 	change, policy := &spec.Change{}, new(spec.NewDefaultPolicy())
 	change.Envelope.CPUCost = 2 * spec.One
-	limits := testsupport.RequireValue(computeLimits(r, change, nil, policy)).Services["api"]
+	limits := testsupport.RequireValue(computeLimits(newRehearsal(change, nil), policy)).Services["api"]
 	testsupport.AssertEqual(t, "envelope", limits.Envelope, spec.Envelope{CPUCost: 2 * spec.One, StartupTime: policy.Envelope.StartupTime})
 }
 
 func TestMergedLimitsIncludeTheEffectOfEachMember(t *testing.T) {
 	const tenth = spec.One / 10
-	newLimits := func(factor spec.Ratio) *rollout.Limits {
-		var limits rollout.ServiceLimits
+	newLimits := func(factor spec.Ratio) *evidence.Limits {
+		var limits evidence.ServiceLimits
 		limits.Envelope = spec.Envelope{CPUCost: factor * tenth, StartupTime: factor * tenth}
-		return &rollout.Limits{Services: map[string]rollout.ServiceLimits{"api": limits}}
+		return &evidence.Limits{Services: map[string]evidence.ServiceLimits{"api": limits}}
 	}
 	// Factors are in tenths, and the tolerance is 1.2.
 	for _, test := range []struct {
 		own, other, expected spec.Ratio
 		isReversing          bool
 	}{{12, 12, 12, false}, {12, 24, 24, false}, {24, 24, 48, false}, {24, 6, 24, false}, {12, 0, 0, false}, {12, 6, 24, true}, {12, 24, 12, true}} {
-		merged, member := newLimits(test.own), &rollout.Rollout{Definition: rollout.Definition{Services: []string{"api", "web"}}, IsReversing: test.isReversing}
-		mergeLimits(merged, newLimits(test.other), member, newLimits(12).Services["api"].Envelope)
+		merged, tolerance := &evidence.Limits{Services: map[string]evidence.ServiceLimits{}}, newLimits(12).Services["api"].Envelope
+		mergeLimits(merged, newLimits(test.own), []string{"api"}, false, tolerance)
+		mergeLimits(merged, newLimits(test.other), []string{"api"}, test.isReversing, tolerance)
 		testsupport.AssertEqual(t, fmt.Sprint(test), merged.Services, newLimits(test.expected).Services)
+	}
+}
+
+func TestOnlyOpaqueKeysHaveAMeasuredCPUCost(t *testing.T) {
+	topology, policy := snapshottest.New(t, snapshottest.Fleet{Services: []snapshottest.Service{{Name: "api", HostCount: 3, CPU: 0.4}}}), new(spec.NewDefaultPolicy())
+	for edit, expected := range map[string]spec.Ratio{"version: v2": spec.One, "version: v2, cpu_cost: 2": 2 * spec.One, "cpu_cost: 2": 0} {
+		change := testsupport.RequireValue(spec.ParseChange("change.yaml", []byte("{services: [api], set: {"+edit+"}}")))
+		var limits evidence.ServiceLimits
+		testsupport.RequireNoError(t, addRehearsedEffect(&limits, "api", &Rehearsal{Change: topology.Config.PinEnvelope(&change, policy.Envelope), Topology: topology}, policy))
+		testsupport.AssertEqual(t, edit, limits.ModelledCPUCost, expected)
 	}
 }
