@@ -21,7 +21,7 @@ func TestEachPlantedBugMatchesTheSource(t *testing.T) {
 func TestDeterministicTestsDetectRarelyExposedBugs(t *testing.T) {
 	for name, detector := range map[string]struct{ packagePath, testName string }{
 		"checkpoint-drops-events": {"../../internal/sim/timewarp", "TestRandomRunsMatchTheSequentialEngine"},
-		"stage-ignores-policy":    {"../../internal/store/ledger", "TestStageNeedsAVerdictForAScenarioThatThePolicyGained"},
+		"stage-ignores-policy":    {"../../internal/store/ledger", "TestForwardStageNeedsAPassingVerdictOfEveryScenario"},
 	} {
 		index := slices.IndexFunc(PlantedBugs, func(bug PlantedBug) bool { return bug.Name == name })
 		overlayPath := testsupport.RequireValue(PlantedBugs[index].writeOverlay("../..", t.TempDir()))

@@ -55,6 +55,8 @@ type Config struct {
 type Output struct {
 	// Decision is nil, or must be proposed and then answered with FinishProposal.
 	Decision *plan.Decision
+	// WaitTime is how long the step of Decision has been due, and TurnTime the part since its last rehearsal began. Both are 0 without a step.
+	WaitTime, TurnTime time.Duration
 	// Each of Rehearsals must be answered with FinishRehearsal, unless a later Output lists its ID in Canceled.
 	Rehearsals  []Rehearsal
 	Canceled    []uint64

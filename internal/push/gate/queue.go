@@ -62,6 +62,7 @@ type rehearsal struct {
 	id                uint64
 	recording         string
 	interventionCount uint64
+	startedAt         time.Duration
 	// result is nil while the rehearsal runs.
 	result *Result
 }
@@ -85,7 +86,7 @@ func (g *Gate) advanceQueue() (decision *plan.Decision) {
 	for _, e := range slices.Clone(g.queue) {
 		if decision == nil && e.rehearsal != nil && e.rehearsal.result != nil {
 			if decision = g.concludeRehearsal(e); decision != nil {
-				g.proposed = e
+				g.proposed, g.output.WaitTime, g.output.TurnTime = e, g.clock-e.queuedAt, g.clock-e.rehearsal.startedAt
 			}
 		}
 		if decision == nil && e.pusher.hasReversed {
@@ -198,7 +199,7 @@ func (g *Gate) startRehearsal(index int) {
 		return
 	}
 	g.lastRehearsalID++
-	e.rehearsal = &rehearsal{id: g.lastRehearsalID, recording: g.state.GetRecordingID(), interventionCount: g.state.GetProgress().InterventionCount}
+	e.rehearsal = &rehearsal{id: g.lastRehearsalID, startedAt: g.clock, recording: g.state.GetRecordingID(), interventionCount: g.state.GetProgress().InterventionCount}
 	mixes, err := g.state.ListRequiredMixes(e.step)
 	if err != nil {
 		e.rehearsal.result = &Result{Failure: err.Error()}

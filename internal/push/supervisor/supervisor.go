@@ -183,7 +183,7 @@ func (r *gateRun) stepGate(running *sync.WaitGroup) error {
 	}
 	r.sendInvitations(output.Invitations)
 	if output.Decision != nil {
-		err = r.proposeDecision(output.Decision, command, err)
+		err = r.proposeDecision(&output, command, err)
 	}
 	// Permits and commands get at least half of the store's time.
 	time.Sleep(min(planningInterval, stepDuration))
@@ -191,14 +191,14 @@ func (r *gateRun) stepGate(running *sync.WaitGroup) error {
 }
 
 // proposeDecision commits command unless encodingError is set, and tells the gate the outcome.
-func (r *gateRun) proposeDecision(decision *plan.Decision, command ledger.Decision, encodingError error) (err error) {
+func (r *gateRun) proposeDecision(output *gate.Output, command ledger.Decision, encodingError error) (err error) {
 	if err = encodingError; err == nil {
 		err = r.Hub.ledger.CommitDecision(r.ctx, "", command)
 	}
 	switch {
 	case err == nil:
 		r.gate.FinishProposal(gate.OutcomeCommitted)
-		r.logDecision(decision)
+		r.logDecision(output)
 	case errors.Is(err, ledger.ErrNeedsVerdicts):
 		r.gate.FinishProposal(gate.OutcomeNeedsVerdicts)
 	default:
@@ -208,14 +208,15 @@ func (r *gateRun) proposeDecision(decision *plan.Decision, command ledger.Decisi
 	return err
 }
 
-func (r *gateRun) logDecision(decision *plan.Decision) {
+func (r *gateRun) logDecision(output *gate.Output) {
+	decision := output.Decision
 	if charge := decision.Charge; charge != nil {
 		stage, rolloutID := charge.Stage, charge.Stage.Rollout
 		if rolloutID == "" {
 			rolloutID = stage.Writes[0].Sources[0].Rollout
 		}
 		r.Hub.logger.Info("stage started", "rollout", rolloutID, "stage", stage.Indexes[rolloutID], "new_hosts", len(stage.Writes),
-			"reversing", stage.IsReverse, "catch_up", stage.Rollout == "" && !stage.IsReverse)
+			"reversing", stage.IsReverse, "catch_up", stage.Rollout == "" && !stage.IsReverse, "wait_seconds", output.WaitTime.Seconds(), "turn_seconds", output.TurnTime.Seconds())
 	}
 	for _, event := range decision.Events {
 		r.Hub.logger.Info("rollout advanced", "rollout", event.Rollout, "event", event.Kind, "reason", event.Detail)
