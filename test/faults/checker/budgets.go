@@ -81,13 +81,13 @@ func (c *checker) hasLostState(host string, after, before time.Time) bool {
 // activeStage is an interval in which a stage was certainly its rollout's current one.
 type activeStage struct {
 	startTime, endTime time.Time
-	hostCount          int
+	hosts              []string
 }
 
 func (c *checker) listActiveStages() (stages []activeStage) {
 	for _, pushed := range c.rollouts {
 		for index, stage := range pushed.Stages {
-			active := activeStage{startTime: stage.StartedAt, hostCount: len(stage.Hosts)}
+			active := activeStage{startTime: stage.StartedAt, hosts: stage.Hosts}
 			later := pushed.Stages[index+1:]
 			// These are the times of proposals. A stage that was proposed just before a release may follow it in the log.
 			switch {
@@ -108,17 +108,20 @@ func (c *checker) listActiveStages() (stages []activeStage) {
 	return stages
 }
 
-// checkActiveHosts sums the current stages of all rollouts at the start of each stage.
+// checkActiveHosts counts the hosts in the current stages of all rollouts at the start of each stage. A host that
+// a rollback has taken from a forward stage is in both stages, and counts once.
 func (c *checker) checkActiveHosts() {
 	stages := c.listActiveStages()
 	for _, started := range stages {
-		hostCount := 0
+		var hosts []string
 		for _, other := range stages {
 			if !other.startTime.After(started.startTime) && other.endTime.After(started.startTime) {
-				hostCount += other.hostCount
+				hosts = append(hosts, other.hosts...)
 			}
 		}
-		c.countIf(hostCount > started.hostCount, "rollout stages that overlap another rollout")
+		slices.Sort(hosts)
+		hostCount := len(slices.Compact(hosts))
+		c.countIf(hostCount > len(started.hosts), "rollout stages that overlap another rollout")
 		if limit := c.getLimits().MaxActiveHosts; hostCount > limit {
 			c.addViolation(history.CheckBudget, "at %s the current stages have %d hosts; max_active_hosts is %d", history.FormatTime(started.startTime), hostCount, limit)
 		}

@@ -105,6 +105,8 @@ func (c *checker) checkFilesAtStage(pushed api.Rollout, stage api.RolloutStage) 
 			switch {
 			case slices.ContainsFunc(held, func(held heldValue) bool { return held.value == host.values[key] }):
 				c.report.Counts["values in files that equal the rehearsed ones"]++
+			case !isStaged && key == history.UniqueKey && host.values[key] == "":
+				c.report.Counts["inert values in files that the mix omits"]++
 			case !isStaged && c.isBehind(host, key, held[0], stage.StartedAt):
 				c.report.Counts["values in files that awaited a permit"]++
 			case !isStaged && c.hasUnappliedStage(host, key, held[0], stage.StartedAt) && c.hasPassedWithValue(pushed, stage, host.name, key, held[0].value):

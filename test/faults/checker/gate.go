@@ -115,7 +115,7 @@ func (c stageChecker) checkRehearsedMix(pushed api.Rollout, stage api.RolloutSta
 	}
 }
 
-// hasValuesSince reports whether edits have the history.UniqueKey of pushed, or that of a later rollout.
+// hasValuesSince reports whether edits have the value that pushed gave history.ModelledKey, or that of a later rollout.
 func (c stageChecker) hasValuesSince(edits []spec.Edit, pushed api.Rollout, service string) bool {
 	for _, later := range c.rollouts {
 		change := c.changes[later.Change]
@@ -125,8 +125,8 @@ func (c stageChecker) hasValuesSince(edits []spec.Edit, pushed api.Rollout, serv
 		if later.ID != pushed.ID && later.Direction == api.DirectionReverse && c.hasCompleted(later) && !c.hasCompleted(pushed) {
 			return true // The completion ended the aborted rollout's values, and the revert restores the committed ones.
 		}
-		expected := change.GetEdit(service, "").Set[history.UniqueKey]
-		if slices.ContainsFunc(edits, func(edit spec.Edit) bool { return edit.Set[history.UniqueKey] == expected }) {
+		expected := getPushedValue(later, service, history.ModelledKey)
+		if slices.ContainsFunc(edits, func(edit spec.Edit) bool { return edit.Set[history.ModelledKey] == expected }) {
 			return true
 		}
 	}

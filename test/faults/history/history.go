@@ -14,7 +14,11 @@ import (
 )
 
 // UniqueKey is the config key to which each harmless change gives a value that no other change has.
+// It is inert, so the mix of a stage omits it.
 const UniqueKey = "banner_text"
+
+// ModelledKey is the config key that each harmless change multiplies by a random factor. The mix of a stage has its values.
+const ModelledKey = "cpu_cost"
 
 // History is everything that the checker knows about a run.
 type History struct {

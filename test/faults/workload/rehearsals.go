@@ -26,7 +26,7 @@ const (
 func (s *session) newHarmlessChange(services spec.ServiceSet) *spec.Change {
 	return &spec.Change{Name: s.newName(), Services: services, Edits: []spec.ScopedEdit{{Edit: spec.Edit{
 		Set:      spec.Settings{history.UniqueKey: spec.Value(s.newName())},
-		Multiply: map[string]spec.Ratio{"cpu_cost": spec.One - spec.Ratio(1+s.random.Int64N(int64(spec.One/50)))},
+		Multiply: map[string]spec.Ratio{history.ModelledKey: spec.One - spec.Ratio(1+s.random.Int64N(int64(spec.One/50)))},
 	}}}}
 }
 
