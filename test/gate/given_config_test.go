@@ -22,25 +22,34 @@ func TestRevertIsRehearsedAfterAChangeOfFleetYAML(t *testing.T) {
 	}
 }
 
-func TestFleetYAMLMayStateARevertedValueLater(t *testing.T) {
+func TestFleetYAMLDecidesARevertedKeyOnceItIsReleased(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	c.revertRollout(c.completeChange("set: {threads: 32}"))
-	c.storeRecording(fleetConfig)
+	c.assertCommitted("threads", api.ConfigValue{Value: "16", Origin: spec.OriginGiven})
 	c.storeRecording(strings.Replace(fleetConfig, "threads: 16", "threads: 32", 1))
+	c.assertCommitted("threads", api.ConfigValue{Value: "16", Origin: spec.OriginPushed})
+	testsupport.AssertEqual(t, "hosts with drift while they have the committed value", c.getStatus().DriftCount, 0)
+	c.runCommand("config", "release", "api", "threads")
 	c.assertCommitted("threads", api.ConfigValue{Value: "32", Origin: spec.OriginGiven})
+	c.waitForDriftCount(hostsPerService)
+	for _, host := range listHosts("api") {
+		c.writeHostConfig(host, `{"threads": 32}`)
+	}
+	c.waitForDriftCount(0)
 }
 
-func TestRevertRestoresNoExpiredCorrection(t *testing.T) {
+func TestAnAdoptionEndsTheOverrideOfARevertedKey(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	c.revertRollout(c.completeChange("set: {threads: 32}"))
-	later := c.completeChange("set: {threads: 64}")
-	c.storeRecording(fleetConfig)
-	c.revertRollout(later)
+	c.revertRollout(c.completeChange("set: {threads: 64}"))
 	c.storeRecording(strings.Replace(fleetConfig, "threads: 16", "threads: 32", 1))
-	c.assertCommitted("threads", api.ConfigValue{Value: "32", Origin: spec.OriginGiven})
+	c.editAllHosts(`{"threads": 32}`)
+	c.runCommand("config", "adopt", "api")
+	c.assertCommitted("threads", api.ConfigValue{Value: "32", Origin: spec.OriginPushed})
+	c.waitForDriftCount(0)
 }
 
-func TestDeletingARecordingRestoresTheCorrectionsThatItExpired(t *testing.T) {
+func TestAnAdoptedValueOutlastsEveryRecordingUntilItsRelease(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	storeThreads := func(value string) string {
 		return c.storeRecording(strings.Replace(fleetConfig, "threads: 16", "threads: "+value, 1))
@@ -68,10 +77,10 @@ func TestDeletingARecordingRestoresTheCorrectionsThatItExpired(t *testing.T) {
 	c.runCommand("snapshot", "delete", mistyped)
 	assertThreads("20")
 
-	// An export ends the adoption, also if the first recording of that export is deleted.
-	exported := storeThreads("20")
 	storeThreads("20")
-	c.runCommand("snapshot", "delete", exported)
+	c.assertCommitted("threads", api.ConfigValue{Value: "20", Origin: spec.OriginGiven})
 	storeThreads("16")
+	assertThreads("20")
+	c.runCommand("config", "release", "api", "threads")
 	c.assertCommitted("threads", api.ConfigValue{Value: "16", Origin: spec.OriginGiven})
 }

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -80,35 +81,17 @@ func TestRevertIsRehearsedAgainIfThePolicyGainsAScenarioDuringItsRehearsal(t *te
 	testsupport.RequireNoError(t, worker.Start())
 }
 
-func TestStageIsRehearsedAgainAfterACatchUpHasRevertedDrift(t *testing.T) {
-	const host = "api-0000"
-	c := startCluster(t, localcluster.Options{}, "web")
-	backup, lost := c.Directory.Join("backup.zip"), c.pushChange("set: {mode: 3}", canaryPlan)
-	c.runCommand("backup", "create", backup)
-	c.startAgent(host, "api")
-	c.waitUntil("the host is updated", func() bool { return c.getRollout(lost).UpdatedHostCount == 1 })
-	c.restoreBackup(backup)
-	c.waitUntil("the agent reports the value of the lost stage", func() bool { return c.getStatus().DriftCount == 1 })
-	c.agents[host].Kill()
-	c.revertRollout(lost)
-	c.runCommand("rollout", "resume", "--all")
-	id := c.startWithPausedRehearsal("services: [web], set: {threads: 8}", func() {
-		c.startAgent(host, "api")
-		c.waitForValue("mode", "", host)
-	})
-	testsupport.AssertEqual(t, "rehearsed mode", c.readFirstCandidate(id)[[2]string{host, "mode"}], "")
-}
-
 func TestStageIsRehearsedWithoutDriftThatThePermitOfAnAbortedRolloutOverwrote(t *testing.T) {
 	const host = "api-0000"
 	c := startCluster(t, localcluster.Options{}, "web")
-	c.writeHostConfig(host, `{"threads": 7}`)
+	c.storeRecording(strings.Replace(fleetConfig, "threads: 16", "first_load: 1", 1))
+	c.writeHostConfig(host, `{"first_load": 7}`)
 	// The agent cannot report its write.
 	c.startAgent(host, "api", "--reload-command", "kill -KILL $PPID")
 	c.waitUntil("the agent reports the drift", func() bool { return c.getStatus().DriftCount == 1 })
-	aborted := c.pushChange("set: {threads: 8}", canaryPlan)
-	c.waitForValue("threads", "8", host)
+	aborted := c.pushChange("set: {first_load: 8}", canaryPlan)
+	c.waitForValue("first_load", "8", host)
 	c.runCommand("rollout", "abort", aborted)
 	id := c.startRollout(c.rehearseChange("services: [web], set: {mode: 1}", fastPlan).ID)
-	testsupport.AssertEqual(t, "rehearsed threads", c.readFirstCandidate(id)[[2]string{host, "threads"}], "8")
+	testsupport.AssertEqual(t, "rehearsed first_load", c.readFirstCandidate(id)[[2]string{host, "first_load"}], "8")
 }

@@ -19,13 +19,16 @@ func (c *testCluster) hasRehearsedPush(isMatch func(snapshot.Push) bool) bool {
 func TestRehearsalsSeeARolloutThatEndsWithoutACommit(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	id, _ := c.pushCanary("set: {cpu_cost: 0.5}")
-	c.recordingEnd = time.Now().Add(time.Minute)
+	// The recording has a sample between the push and its revert, and ends after both.
+	sampleTime := time.Now().Add(2 * time.Second)
+	c.recordingEnd = sampleTime.Add(time.Minute)
 	recording := testsupport.RequireValue(snapshot.OpenTopology(c.Context(), c.storeRecording(fleetConfig), c.Client.FetchChunk))
 	// Until the revert, the recording has the value to its end.
 	isReverted := func(push snapshot.Push) bool {
 		return push.Set["cpu_cost"] == "0.5" && push.RemovedUnixMilli != 0 && push.RemovedUnixMilli != recording.SampleTime(recording.SampleCount).UnixMilli()
 	}
 	testsupport.AssertEqual(t, "reverted push before the revert", c.hasRehearsedPush(isReverted), false)
+	time.Sleep(time.Until(sampleTime))
 	c.revertRollout(id)
 	testsupport.AssertEqual(t, "reverted push", c.hasRehearsedPush(isReverted), true)
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,6 +29,9 @@ var (
 
 // pushedKeys are absent from the hosts at first. Each rollout gives one of them a number that no other uses.
 var pushedKeys = []string{"mode", "first_load", "second_load"}
+
+// propertyConfig gives each of pushedKeys an effect, because a mix has only the modelled values of single hosts.
+var propertyConfig = strings.Replace(fleetConfig, "mode: {inert: true}", `mode: {effects: {cpu_cost: "1.0"}}`, 1)
 
 // reload is what a host's reload command saw.
 type reload struct {
@@ -78,6 +82,7 @@ func TestEveryForwardStageHasPassingVerdictsForWhatTheHostsHold(t *testing.T) {
 				testCluster: startCluster(t, localcluster.Options{}, services...), random: rand.New(rand.NewPCG(seed, 0)),
 				stages: map[int64]stageRecord{}, counts: map[string]int{}, variants: map[[2]string]map[[2]string]string{},
 			}
+			r.storeRecording(propertyConfig)
 			for index := 0; index < *operationCount || len(r.stages) < *operationCount/6; index++ {
 				r.sendCommand(index)
 				time.Sleep(time.Duration(r.random.IntN(400)) * time.Millisecond)
@@ -109,7 +114,7 @@ func (r *randomRun) sendCommand(index int) {
 	case 11, 12, 13:
 		r.attemptCommand("rollout", "revert", id)
 	case 14, 15:
-		r.storeRecording(fleetConfig)
+		r.storeRecording(propertyConfig)
 		r.counts["snapshot create"]++
 	case 16, 17:
 		r.attemptCommand("config", "adopt", services[r.random.IntN(len(services))])
@@ -307,7 +312,7 @@ func (r *randomRun) isAwaitingRevertOfLostStage(host, key, rehearsed string, cha
 	return false
 }
 
-// coversHeldValue reports whether the verdicts of stage also hold while a host has value: key is inert, the host gets the stage
+// coversHeldValue reports whether the verdicts of stage also hold while a host has value: the host gets the stage
 // only after its catch-up, or the stage has also passed with that value.
 func (r *randomRun) coversHeldValue(stage stageRecord, host, key, value string) bool {
 	for id, candidate := range r.variants {
@@ -319,5 +324,5 @@ func (r *randomRun) coversHeldValue(stage stageRecord, host, key, value string) 
 	hasBoth := func(loaded reload) bool {
 		return string(loaded.Config[key]) == value && string(loaded.Config[stage.key]) == stage.value
 	}
-	return key == "mode" || slices.Contains(stage.Hosts, host) && !slices.ContainsFunc(r.readReloads(host), hasBoth)
+	return slices.Contains(stage.Hosts, host) && !slices.ContainsFunc(r.readReloads(host), hasBoth)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 func TestRevertIsRehearsedWithTheRestoredValuesOfSingleHosts(t *testing.T) {
@@ -58,22 +59,27 @@ func TestRevertIsRehearsedWhileAConnectedHostLacksALaterRevert(t *testing.T) {
 	c.assertRefusal("its revert was rehearsed", "rollout", "revert", relief)
 }
 
-func TestRevertIsRehearsedWithoutTheHaltedValueThatHostsHaveSkipped(t *testing.T) {
+func TestRevertOfAFixGivesNoHaltedValueToHostsThatHaveSkippedIt(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	c.completeChange("set: {first_load: 1000}")
 	absentHosts := listHosts("api")[1:]
 	for _, host := range absentHosts {
 		c.agents[host].Kill()
 	}
-	c.runCommand("halt", c.completeChange("set: {first_load: 1}"))
+	halted := c.completeChange("set: {first_load: 1}")
+	c.runCommand("halt", halted)
 	for _, host := range absentHosts {
 		c.startAgent(host, "api")
 	}
 	c.waitForAgents()
 	fix := c.completeChange("set: {first_load: 2}")
 	c.completeChange("set: {second_load: 1000}")
-	c.assertRefusal("its revert was rehearsed", "rollout", "revert", fix)
-	c.completeChange("set: {second_load: 1}")
 	c.revertRollout(fix)
-	c.waitForValue("first_load", "1000", absentHosts...)
+	c.waitForValue("first_load", "1", "api-0000")
+	// They get neither the halted value nor their earlier one, which fails beside second_load.
+	for _, host := range absentHosts {
+		testsupport.AssertEqual(t, "first_load of "+host, c.readValue(host, "first_load"), "2")
+	}
+	c.runCommand("rollout", "resume", halted)
+	c.waitForValue("first_load", "1", absentHosts...)
 }

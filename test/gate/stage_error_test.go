@@ -20,7 +20,7 @@ func TestRolloutOfARetiredServiceHaltsWithTheCause(t *testing.T) {
 	for _, host := range listHosts("api") {
 		c.startAgent(host, "api")
 	}
-	if halted := c.waitForStatus(id, api.RolloutHalted); !strings.Contains(halted.WaitingFor, `no service "web"`) {
-		t.Errorf("waiting_for = %q; expected the retired service", halted.WaitingFor)
+	if halted := c.waitForStatus(id, api.RolloutHalted); !strings.Contains(halted.WaitingFor, `no service "web"`) || !strings.Contains(halted.WaitingFor, "--supersede") {
+		t.Errorf("waiting_for = %q; expected the retired service and the remedy", halted.WaitingFor)
 	}
 }

@@ -68,10 +68,11 @@ func TestRevertDoesNotSplitAnImageWithAnUnknownOldSecret(t *testing.T) {
 			c.joinHost("api-new", `{"mode": "new", "db_password": "shared"}`)
 			c.revertRollout(id)
 			testsupport.AssertEqual(t, "own password", c.readValue("api-0000", "db_password"), `"api-0000"`)
-			c.waitForDriftCount(1)
-			c.completeChange("set: {marker: 2}")
-			c.waitForValue("marker", "2", "api-new")
-			testsupport.AssertEqual(t, "values of the image", c.readValue("api-new", "mode")+c.readValue("api-new", "db_password"), `"new""shared"`)
+			// No old password is common to the hosts, so the new one loses both values in one write.
+			c.waitForValue("db_password", "", "api-new")
+			for _, loaded := range c.readReloads("api-new") {
+				testsupport.AssertEqual(t, "the host has both values or neither", string(loaded.Config["mode"]) == `"new"`, loaded.Config["db_password"] != nil)
+			}
 		})
 	}
 }
@@ -83,7 +84,7 @@ func TestJoinUnderAHaltTakesBackNoPartOfALaterRollout(t *testing.T) {
 	later, _ := c.pushCanary("set: {mode: second, threads: 8}")
 	c.writeHostConfig("api-new", `{"mode": "second", "threads": 8}`)
 	c.startAgent("api-new", "api")
-	c.waitUntil("the new host is behind", func() bool { return c.getStatus().BehindCount == 1 })
+	c.waitUntil("the new host counts as updated", func() bool { return c.getRollout(later).UpdatedHostCount == 2 })
 	c.runCommand("rollout", "abort", later)
 	c.runCommand("rollout", "resume", halted)
 	c.waitUntil("the new host is current", func() bool { return c.getStatus().BehindCount == 0 })
@@ -190,8 +191,9 @@ func TestNewHostGetsTheOldValueOfAMemberAfterTheRevertsOfItsRemovalAndItsPush(t 
 	c.revertRollout(removal)
 	c.waitForValue("db", `{"max":7}`, slices.Collect(maps.Keys(images))...)
 	c.revertRollout(push)
-	for host, expected := range map[string]string{"api-0000": "5", "api-old": "5", "api-own": "6", "api-pushed": "5", "api-removed": "5"} {
-		testsupport.AssertEqual(t, "db of "+host, c.readValue(host, "db"), `{"max":`+expected+"}")
+	// Nothing is inferred from an image.
+	for _, host := range append(slices.Collect(maps.Keys(images)), "api-0000") {
+		testsupport.AssertEqual(t, "db of "+host, c.readValue(host, "db"), `{"max":5}`)
 	}
 }
 

@@ -158,17 +158,6 @@ func TestStageIsRehearsedWithoutTheAbortedValuesOfRetiredHosts(t *testing.T) {
 	c.assertStageDecision(c.pushChange("set: {first_load: 1000}", "rollout: [{budget: 100%, bake: 0s}]"), 0, true)
 }
 
-func TestRecheckOfAnInvalidChangeHalts(t *testing.T) {
-	c := startCluster(t, localcluster.Options{}, services...)
-	other := c.startRollout(c.rehearseChange("services: [web], set: {mode: 1}", canaryPlan).ID)
-	id, _ := c.pushCanary("set: {mode: 1}")
-	testsupport.RequireValue(c.Client.UploadSnapshot(c.Context(), snapshottest.New(c, snapshottest.Fleet{
-		ConfigYAML: fleetConfig, End: time.Now(), Services: []snapshottest.Service{{Name: "web", HostCount: hostsPerService, CPU: 0.4}},
-	})))
-	c.revertRollout(other)
-	testsupport.AssertEqual(t, "the halt has advice", strings.Contains(c.waitForStatus(id, api.RolloutHalted).WaitingFor, "--supersede"), true)
-}
-
 func TestRevertIsRehearsedAfterAChangeOfACaller(t *testing.T) {
 	c, saving := startClusterWithSaving(t)
 	calls := c.waitForStatus(c.pushCallFactor("3"), api.RolloutComplete).ID
