@@ -20,7 +20,7 @@ func TestRehearsalsSeeARolloutThatEndsWithoutACommit(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	id, _ := c.pushCanary("set: {cpu_cost: 0.5}")
 	// The recording has a sample between the push and its revert, and ends after both.
-	sampleTime := time.Now().Add(2 * time.Second)
+	sampleTime := time.Now().Add(32 * time.Second).Truncate(30 * time.Second)
 	c.recordingEnd = sampleTime.Add(time.Minute)
 	recording := testsupport.RequireValue(snapshot.OpenTopology(c.Context(), c.storeRecording(fleetConfig), c.Client.FetchChunk))
 	// Until the revert, the recording has the value to its end.

@@ -114,12 +114,13 @@ func (s *Store) CommitDecision(ctx context.Context, requestID string, decide fun
 	for {
 		var decision *plan.Decision
 		var command ledger.Decision
+		needsMigration := false
 		err := s.Read(ctx, func(view *ledger.View, mirror *Mirror) (err error) {
 			if isDecided, err := view.FindDecision(requestID); isDecided {
 				return err
 			}
-			if !view.HasPushRecords() {
-				return ledger.ErrUpgradePending
+			if needsMigration = !view.HasPushRecords(); needsMigration {
+				return nil
 			}
 			decision = mirror.State.BeginDecision(time.Now())
 			if err = decide(view, mirror, decision); err == nil {
@@ -127,6 +128,14 @@ func (s *Store) CommitDecision(ctx context.Context, requestID string, decide fun
 			}
 			return err
 		})
+		if err == nil && needsMigration {
+			// With version 4 on every server, the leader migrates within the lifetime of a permit.
+			if err := s.ledger.RequireVersion4(ctx); err != nil {
+				return nil, err
+			}
+			time.Sleep(maxRetryDelay)
+			continue
+		}
 		if err != nil || decision == nil || decision.IsEmpty() {
 			return decision, err
 		}

@@ -91,6 +91,12 @@ func (l *Ledger) RequireCommittedConfig(ctx context.Context) error {
 	return l.upgradeToVersion2(ctx)
 }
 
+// RequireVersion4 migrates the state to version4, or returns ErrUpgradePending with the server that prevents it.
+func (l *Ledger) RequireVersion4(ctx context.Context) error {
+	_, err := l.selectEntryVersion(ctx, version4)
+	return err
+}
+
 // upgradeState migrates the state to targetVersion, one version at a time, unless that has happened.
 func (l *Ledger) upgradeState(ctx context.Context, targetVersion int) error {
 	if err := l.upgradeToVersion2(ctx); err != nil || targetVersion < version3 {
