@@ -79,6 +79,11 @@ func (c *converter) convertRollout(old *oldRollout) {
 		if converted.Status == plan.StatusComplete || converted.Status == plan.StatusAborted {
 			service.record.AddLayout(target.Paths, converted.Layout)
 		}
+		for _, path := range target.Paths {
+			if old.Outcome == legacy.OutcomeReverted && service.lastRollouts[path] == old {
+				service.record.LastPushes[path] = c.decision.AddRevert(service.record.LastPushes[path], converted, change.after, path)
+			}
+		}
 		converted.UnknownPaths, targets = converted.UnknownPaths.Add(service.listUnknownPaths(old, edit)...), append(targets, target)
 	}
 	c.decision.Rollouts[old.ID], c.decision.Targets[old.ID] = converted, targets
@@ -137,15 +142,17 @@ func (s *serviceConverter) convertTarget(old *oldRollout, edit legacy.RolloutEdi
 	switch old.Outcome {
 	case legacy.OutcomeComplete:
 		s.config.UncommitSettings(edit.Settings, edit.Replaced)
-		for _, replaced := range edit.ReplacedLayers {
-			s.config.RestoreLayer(replaced)
-		}
+		s.view.OpenLegacy().RestoreReplacedLayers(&s.config, edit)
 		source.Limits = old.limits
 	case legacy.OutcomeAborted:
 		source.Limits, layer = old.limits, &legacy.Layer{}
 		if own := s.config.FindLayer(old.ID); own != nil {
 			*layer = *own
 			own.Hosts, own.Settings = nil, nil
+		}
+		// Its revert has nothing to restore in a path that no host got.
+		if len(layer.Hosts) == 0 {
+			target.Paths = target.Paths.Select(s.record.Committed.Paths.Covers)
 		}
 	}
 	change.before = s.buildRevision(s.config, target.Paths)

@@ -21,6 +21,8 @@ type serviceConverter struct {
 	// pushedValues holds the values that rollouts have given to each key.
 	pushedValues   map[string][]legacy.Value
 	reversingPaths revision.Paths
+	// lastRollouts holds the rollouts of record.LastPushes.
+	lastRollouts map[revision.Path]*oldRollout
 	// originals states the hosts' own values of all managed paths.
 	originals revision.Revision
 	// baseline is nil unless a rollout has accepted a trade-off, which the commit with the revision acceptedRevision did.
@@ -55,9 +57,9 @@ func (s *serviceConverter) addRolloutPaths(old *oldRollout, edit legacy.RolloutE
 		}
 		if _, isKnown := s.record.LastPushes[path]; !isKnown && old.HasEnded() {
 			if s.record.LastPushes == nil {
-				s.record.LastPushes = map[revision.Path]plan.LastPush{}
+				s.record.LastPushes, s.lastRollouts = map[revision.Path]plan.LastPush{}, map[revision.Path]*oldRollout{}
 			}
-			s.record.LastPushes[path] = plan.LastPush{Limits: old.limits, EndedAt: old.EndedAt}
+			s.record.LastPushes[path], s.lastRollouts[path] = plan.LastPush{Limits: old.limits, EndedAt: old.EndedAt}, old
 		}
 	}
 }
