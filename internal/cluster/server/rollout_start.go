@@ -32,15 +32,19 @@ func (l *leaderState) startRollout(r *http.Request) (api.Rollout, error) {
 	if err == nil && (previous.Rehearsal != request.Rehearsal || request.DryRun) {
 		return api.Rollout{}, api.Errorf(api.CodeConflict, "the %s was already used for rollout %s", api.RequestIDHeader, id)
 	}
+	awaitsLocks := request.Queue
 	if errors.Is(err, ledger.ErrNotFound) {
 		var a *startAttempt
-		if a, err = l.admitRequest(r, id, request); err == nil && request.DryRun {
-			return a.describeDryRun(), nil
-		} else if err == nil {
-			err = a.queueRollout(ctx)
+		if a, err = l.admitRequest(r, id, request); err != nil {
+			return api.Rollout{}, err
 		}
+		if request.DryRun {
+			return a.describeDryRun(), nil
+		}
+		err = a.queueRollout(ctx)
+		awaitsLocks = a.describeLockWait() != ""
 	}
-	if err == nil {
+	if err == nil && !awaitsLocks {
 		err = l.waitForStart(ctx, id)
 	}
 	if err != nil {
@@ -129,7 +133,7 @@ func (a *startAttempt) queueRollout(ctx context.Context) error {
 // buildRequest follows a successful checkAdmission.
 func (a *startAttempt) buildRequest() plan.Request {
 	request := a.queued
-	request.WaitsForLocks, request.Details = a.request.Queue, a.details.Encode()
+	request.WaitsForLocks, request.Details = a.describeLockWait() != "", a.details.Encode()
 	for _, lock := range a.locks {
 		if a.request.Supersede {
 			request.Supersedes = append(request.Supersedes, lock.Rollout.ID)
@@ -138,14 +142,14 @@ func (a *startAttempt) buildRequest() plan.Request {
 	return request
 }
 
-// waitForStart returns the gate's refusal of a queued start. It withdraws one that a halt stops, unless that waits for locks anyway.
+// waitForStart returns the gate's refusal of a queued start. It withdraws one that a halt stops.
 func (l *leaderState) waitForStart(ctx context.Context, id string) error {
 	var haltRefusal error
 	record, err := l.waitForRollout(ctx, id, func(view *ledger.View, record *plan.Rollout) bool {
 		haltRefusal = checkNotHalted(view, record)
-		return record.Status != plan.StatusQueued || record.WaitsForLocks || haltRefusal != nil
+		return record.Status != plan.StatusQueued || haltRefusal != nil
 	})
-	if err != nil || record.Status != plan.StatusRefused && (record.Status != plan.StatusQueued || record.WaitsForLocks) {
+	if err != nil || record.Status != plan.StatusRefused && record.Status != plan.StatusQueued {
 		return err
 	}
 	if record.Status == plan.StatusRefused {

@@ -123,11 +123,12 @@ func (a *startAttempt) resolveStart(ctx context.Context) error {
 		return err
 	}
 	// A rollout that waits for locks expects their owners to replace its old values.
-	mayHaveOtherOldValues := a.request.Queue || a.admitted != nil && a.admitted.WaitsForLocks
+	mayHaveOtherOldValues := a.admitted != nil && a.admitted.WaitsForLocks
 	if err = cmp.Or(err, a.rehearsedEdits.CheckUnchanged(&pinned.Config, a.edits, mayHaveOtherOldValues)); err != nil {
 		return api.Errorf(api.CodeGateRefused, "the config has changed since rehearsal %s: %v; rehearse the change again", a.request.Rehearsal, err)
 	}
-	if a.details.ApprovalKey = a.rehearsedEdits.ComputeApprovalKey(a.details.ChangeDigest); mayHaveOtherOldValues && a.rehearsedEdits.CheckUnchanged(&pinned.Config, a.edits, false) != nil {
+	a.details.ApprovalKey = a.rehearsedEdits.ComputeApprovalKey(a.details.ChangeDigest)
+	if mayHaveOtherOldValues && a.rehearsedEdits.CheckUnchanged(&pinned.Config, a.edits, false) != nil {
 		a.details.ApprovalKey = a.edits.ComputeApprovalKey(a.details.ChangeDigest)
 	}
 	var policy *decodedPolicy

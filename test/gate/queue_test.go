@@ -1,0 +1,67 @@
+package gate
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
+)
+
+func (c *testCluster) queueChange(edit string) string {
+	c.Helper()
+	id := c.rehearseChange("services: [api]", edit, fastPlan).ID
+	queued := clustertest.RunJSON[api.Rollout](c, c.Cluster, 0, "rollout", "start", id, "--queue")
+	testsupport.AssertEqual(c, "status and phase", []any{queued.Status, queued.Phase}, []any{api.RolloutRunning, api.PhaseQueued})
+	return queued.ID
+}
+
+func TestQueuedRolloutsStartInOrderOnTheConfigOfTheirTime(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	owner := c.pushHaltedCanary("set: {threads: 20}")
+	second, withdrawn, multiplied, last := c.queueChange("set: {threads: 24}"), c.queueChange("set: {threads: 25}"), c.queueChange("multiply: {threads: 2}"), c.queueChange("set: {threads: 28}")
+	if waitingFor := c.getRollout(second).WaitingFor; !strings.Contains(waitingFor, owner) {
+		t.Errorf("rollout %s waits for %q; expected rollout %s", second, waitingFor, owner)
+	}
+	c.assertRefusal("already has rollout "+second, "rollout", "start", c.getRollout(second).Rehearsal, "--queue")
+	c.runCommand("rollout", "abort", withdrawn)
+	c.runCommand("rollout", "resume", owner)
+	c.waitForStatus(last, api.RolloutComplete)
+
+	var loaded []string
+	for _, reload := range c.readReloads("api-0000") {
+		loaded = append(loaded, string(reload.Config["threads"]))
+	}
+	testsupport.AssertEqual(t, "loaded values", loaded, []string{"20", "24", "28"})
+	testsupport.AssertEqual(t, "edit", c.getRollout(last).Edits[0].String(), "threads of api from 24 to 28")
+	if refused := c.getRollout(multiplied); refused.Status != api.RolloutAborted || refused.Phase != api.PhaseRefused || !strings.Contains(refused.Reason, "from 24 to 48") {
+		t.Errorf("rollout %+v; expected a refusal of the product of another value", refused.RolloutSummary)
+	}
+	c.revertRollout(last)
+	c.waitForValue("threads", "24", listHosts("api")...)
+}
+
+func TestQueuedRolloutNeedsAnApprovalOfItsNewOldValues(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	owner := c.pushHaltedCanary("set: {first_load: 1}")
+	id := c.rehearseChange("services: [api], set: {first_load: 1000}", fastPlan).ID
+	c.assertRefusal("needs an operator's approval", "rollout", "start", id, "--queue")
+	c.runCommand("approve", id, "--reason", "test")
+	queued := c.startRollout(id, "--queue")
+	c.runCommand("rollout", "resume", owner)
+	if refused := c.waitForStatus(queued, api.RolloutAborted); !strings.Contains(refused.Reason, "approval") {
+		t.Errorf("rollout %+v; expected it to need an approval", refused.RolloutSummary)
+	}
+	c.waitForValue("first_load", "1", listHosts("api")...)
+}
+
+func TestQueueWithoutALockStartsAtOnce(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	id := c.rehearseChange("services: [api], set: {mode: fast}", fastPlan).ID
+	clustertest.RunJSON[api.ErrorDocument](t, c.Cluster, 2, "rollout", "start", id, "--queue", "--supersede")
+	if output := c.runCommand("rollout", "start", id, "--queue"); !strings.Contains(output, "Started rollout") {
+		t.Errorf("rollout start printed %q; expected a start", output)
+	}
+}
