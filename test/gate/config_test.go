@@ -66,6 +66,15 @@ func TestSupersededValueStaysUntilALaterRolloutCoversItsHost(t *testing.T) {
 	c.waitForValue("threads", "16", listHosts("api")...)
 }
 
+// pushHaltedCanary returns an unfinished rollout whose stage soon frees its host for other rollouts.
+func (c *testCluster) pushHaltedCanary(edit string) string {
+	c.Helper()
+	id := c.pushChange(edit, "rollout: [{budget: 1, bake: 3s}]")
+	c.waitUntil("the canary is updated", func() bool { return c.getRollout(id).UpdatedHostCount > 0 })
+	c.runCommand("halt", id)
+	return id
+}
+
 func (c *testCluster) waitForDriftCount(expected int) {
 	c.Helper()
 	c.waitUntil(fmt.Sprint(expected, " hosts have drift"), func() bool { return c.getStatus().DriftCount == expected })
@@ -190,7 +199,7 @@ func TestControllerAgentGetsOnlyCommittedValues(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	c.writeHostConfig("api-controllers", `{"autoscaler.max_hosts": 10}`)
 	c.startAgent("api-controllers", "api", "--controller")
-	canary, _ := c.pushCanary("set: {mode: slow}")
+	canary := c.pushHaltedCanary("set: {mode: slow}")
 	id := c.completeChange("set: {autoscaler.max_hosts: 20}")
 	c.waitForValue("autoscaler.max_hosts", "20", "api-controllers")
 	testsupport.AssertEqual(t, "value of rollout "+canary, c.readValue("api-controllers", "mode"), "")

@@ -64,17 +64,17 @@ func TestRevertOfACompletedRolloutIsRefusedIfALaterOneDependsOnIt(t *testing.T) 
 	c.revertRollout(unrelated)
 }
 
-func TestRevertHaltsAnUnfinishedRolloutThatThenFails(t *testing.T) {
+func TestUnfinishedRolloutThatFailsAfterARevertGetsNoFurtherHost(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
-	// The second load starts while the first is not committed, and gets its hosts once the relief is in the mix.
 	c.pushAndAbort("set: {first_load: 1000}")
 	relief := c.pushAndAbort("set: {cpu_cost: 0.4}")
-	dependent := c.pushChange("set: {second_load: 1000}", "rollout: [{budget: 2, bake: 1h}]")
-	c.waitUntil("the first stage is applied", func() bool { return c.getRollout(dependent).UpdatedHostCount == 2 })
+	dependent := c.pushHaltedCanary("set: {second_load: 1000}")
 	c.revertRollout(relief)
-	if halted := c.waitForStatus(dependent, api.RolloutHalted); !strings.Contains(halted.WaitingFor, "since the revert") {
-		t.Errorf("rollout %+v; expected it to name the revert", halted)
-	}
+	stageCount := c.getRollout(dependent).StageCount
+	c.runCommand("rollout", "resume", dependent)
+	c.waitUntil("the next stage has failed", func() bool { return strings.Contains(c.getRollout(dependent).WaitingFor, "the change fails") })
+	testsupport.AssertEqual(t, "stage count", c.getRollout(dependent).StageCount, stageCount)
+	c.waitForValue("second_load", "", listHosts("api")...)
 }
 
 func (c *testCluster) assertNextStep(rehearsalID, expected string) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 func TestRevertAfterARestoreReachesTheHostsOfLaterStages(t *testing.T) {
@@ -18,7 +19,7 @@ func TestRevertAfterARestoreReachesTheHostsOfLaterStages(t *testing.T) {
 	}
 	c.waitForStatus(id, api.RolloutComplete)
 	c.restoreBackup(backup)
-	c.waitUntil("the agents report the later values", func() bool { return c.getStatus().DriftCount == len(hosts) })
+	c.waitUntil("the agents report the later values", func() bool { return c.getRollout(id).UpdatedHostCount == len(hosts) })
 	c.runCommand("rollout", "revert", id)
 	c.runCommand("rollout", "resume", "--all")
 	c.waitForStatus(id, api.RolloutReverted)
@@ -27,7 +28,7 @@ func TestRevertAfterARestoreReachesTheHostsOfLaterStages(t *testing.T) {
 	c.waitUntil("no host has drift or is behind", func() bool { return c.getStatus().DriftCount+c.getStatus().BehindCount == 0 })
 }
 
-func TestRevertAfterARestoreReachesAHostThatReturnsAfterItsEnd(t *testing.T) {
+func TestHostThatMissesARevertAfterARestoreShowsDrift(t *testing.T) {
 	const host = "api-0000"
 	c := startCluster(t, localcluster.Options{})
 	backup, id := c.Directory.Join("backup.zip"), c.pushChange("set: {mode: fast}", canaryPlan)
@@ -40,7 +41,8 @@ func TestRevertAfterARestoreReachesAHostThatReturnsAfterItsEnd(t *testing.T) {
 	c.revertRollout(id)
 	c.runCommand("rollout", "resume", "--all")
 	c.startAgent(host, "api")
-	c.waitForValue("mode", "", host)
+	c.waitForDriftCount(1)
+	c.assertRefusal(`mode = "fast" instead of (absent)`, "rollout", "start", c.rehearseChange("services: [api], set: {threads: 8}").ID)
 }
 
 func TestRevertAfterARestoreIsRefusedIfALostRolloutDependsOnIt(t *testing.T) {
@@ -75,7 +77,7 @@ func TestRevertThatARestoreLostCanBeRepeated(t *testing.T) {
 	c.waitForDriftCount(0)
 }
 
-func TestRevertOfAPushOverALostRolloutRestoresItsValueAsDrift(t *testing.T) {
+func TestRevertOfAPushOverALostRolloutRestoresItsValue(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	hosts, backup := listHosts("api"), c.Directory.Join("backup.zip")
 	c.completeChange("set: {mode: slow}")
@@ -92,7 +94,6 @@ func TestRevertOfAPushOverALostRolloutRestoresItsValueAsDrift(t *testing.T) {
 	c.revertRollout(id)
 	c.waitForValue("threads", "16", hosts...)
 	c.waitForValue("mode", `"fast"`, hosts...)
-	c.waitForDriftCount(hostsPerService)
-	c.runCommand("config", "adopt", "api")
 	c.waitForDriftCount(0)
+	c.assertCommitted("mode", api.ConfigValue{Value: "fast", Origin: spec.OriginPushed})
 }

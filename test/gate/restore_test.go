@@ -11,8 +11,7 @@ import (
 
 func TestAgentsConfirmResumedHaltsAfterEachRestoreOfOneBackup(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
-	id, _ := c.pushCanary("set: {mode: fast}")
-	c.runCommand("halt", id)
+	id := c.pushHaltedCanary("set: {mode: fast}")
 	backup := c.Directory.Join("backup.zip")
 	c.runCommand("backup", "create", backup)
 	c.runCommand("rollout", "resume", id)

@@ -13,11 +13,11 @@ import (
 )
 
 // describeValue returns a value as the API shows it: nil if the key is absent, and never a secret.
-func (r *Reader) describeValue(service string, path revision.Path, value revision.Value) *spec.Value {
+func (r *Reader) describeValue(service string, path revision.Path, value revision.Value, editedHost string) *spec.Value {
 	switch {
 	case value == "":
 		return nil
-	case r.Recording.ID == "" || r.Mirror.State.IsSecret(service, path):
+	case r.Recording.ID == "" || r.Mirror.State.IsSecretValue(service, revision.Leaf{Path: path, Value: value}, editedHost):
 		return new(spec.RedactedValue)
 	}
 	return new(r.Recording.Config.RedactValue(string(path), value.Decode()))
@@ -33,9 +33,9 @@ func (r *Reader) groupByHost(service string, differences []plan.Difference, isDr
 		if byHost[difference.Host] == nil {
 			byHost[difference.Host] = &api.HostDifference{Host: cmp.Or(difference.Host, snapshot.ImportedFileName), Service: service, IsImported: difference.Host == ""}
 		}
-		entry := api.KeyDifference{Key: string(difference.Path), Desired: r.describeValue(service, difference.Path, difference.To)}
+		entry := api.KeyDifference{Key: string(difference.Path), Desired: r.describeValue(service, difference.Path, difference.To, "")}
 		if isDrift {
-			entry.Held = r.describeValue(service, difference.Path, difference.From)
+			entry.Held = r.describeValue(service, difference.Path, difference.From, difference.Host)
 		}
 		byHost[difference.Host].Keys = append(byHost[difference.Host].Keys, entry)
 	}
@@ -83,7 +83,7 @@ func (r *Reader) ListOverrides(service string) (overrides []api.ConfigOverride) 
 		key := identity{leaf, zone, rolloutID, host != ""}
 		if _, isListed := indexes[key]; !isListed {
 			indexes[key], overrides = len(overrides), append(overrides, api.ConfigOverride{
-				Service: service, Key: string(leaf.Path), Value: r.describeValue(service, leaf.Path, leaf.Value), Zone: zone, Rollout: rolloutID,
+				Service: service, Key: string(leaf.Path), Value: r.describeValue(service, leaf.Path, leaf.Value, ""), Zone: zone, Rollout: rolloutID,
 			})
 		}
 		if host != "" {

@@ -41,7 +41,7 @@ func (s *service) setPeriod(push snapshot.Push, during period) snapshot.Push {
 // getPastConfig returns the committed config of a zone at a sample.
 func (s *service) getPastConfig(zone string, sample int) revision.Config {
 	config := s.Record.Committed.SelectConfig(revision.Scope{Zone: zone})
-	return replaceValues(config, s.Record.Timeline.Rewind(config.ListValues(), zone, s.fleet.SampleTime(sample)), s.recording.IsModelled)
+	return replaceValues(config, s.timeline.Rewind(config.ListValues(), zone, s.fleet.SampleTime(sample)), s.recording.IsModelled)
 }
 
 // resolvePast is resolveConfig for the modelled keys of a past config. It states the unpushed value of each key that was pushed later,
@@ -75,12 +75,12 @@ func (s *service) listChangedPaths(timeline plan.Timeline) (paths revision.Paths
 // listRecordedPushes returns the pushes that the recording reflects. If isConstant is true, the current ones of all hosts and of zones precede them.
 func (s *service) listRecordedPushes() (pushes []snapshot.Push, isConstant bool) {
 	scopes := s.Record.Committed.ListScopes()
-	for _, transition := range s.Record.Timeline {
+	for _, transition := range s.timeline {
 		for zone := range transition.ZoneChanges {
 			scopes = append(scopes, revision.Scope{Zone: zone})
 		}
 	}
-	zones, periods := s.listZones(scopes), s.listPeriods(s.Record.Timeline)
+	zones, periods := s.listZones(scopes), s.listPeriods(s.timeline)
 	isConstant = !slices.ContainsFunc(periods, func(during period) bool {
 		return slices.ContainsFunc(append(zones, ""), func(zone string) bool {
 			current := s.Record.Committed.SelectConfig(revision.Scope{Zone: zone})
@@ -89,7 +89,7 @@ func (s *service) listRecordedPushes() (pushes []snapshot.Push, isConstant bool)
 	})
 	var changed revision.Paths
 	if !isConstant {
-		changed = s.listChangedPaths(s.Record.Timeline)
+		changed = s.listChangedPaths(s.timeline)
 		for _, during := range periods {
 			resolveZone := func(zone string) assignments { return s.resolvePast(s.getPastConfig(zone, during.first), changed) }
 			for _, push := range s.listSharedPushes(zones, resolveZone) {
@@ -116,10 +116,10 @@ func (s *service) listRecordedHostPushes(changed revision.Paths) (pushes []snaps
 		isRead := func(path revision.Path) bool {
 			// A host gets no value of a path before it has reported its own.
 			isKnown := host.ReportedPaths.Covers(path) || host.Incarnation != 0 && s.Record.Committed.SelectConfig(host.GetScope()).FindSource(path).Rollout != ""
-			return s.Revision.Paths.Covers(path) && isKnown && s.recording.IsModelled(path) &&
+			return s.Revision.Paths.Covers(path) && isKnown && s.recording.IsModelled(path) && !s.laterModelled.Has(path) &&
 				!spec.IsServiceKey(string(path)) && (s.controller == nil || !isLiveControllerPath(path))
 		}
-		for _, during := range s.listPeriods(s.Record.Timeline, host.Timeline) {
+		for _, during := range s.listPeriods(s.timeline, host.Timeline) {
 			key := sampledZone{s.fleet.Zones[slot.Zone].Name, during.first}
 			if caches[key] == nil {
 				shared[key], caches[key] = s.getPastConfig(key.zone, key.sample), &configCache[assignments]{}

@@ -89,10 +89,16 @@ type service struct {
 	slots []snapshot.Slot
 	// controller is the record of the agent of its live controllers, or nil.
 	controller *plan.Host
+	// timeline and laterModelled are the results of plan.Timeline.SelectModelled.
+	timeline      plan.Timeline
+	laterModelled revision.Paths
 }
 
 func (b *builder) newService(name string, config plan.ServiceConfig) *service {
 	s := &service{builder: b, ServiceConfig: config, name: name}
+	if config.Record != nil {
+		s.timeline, s.laterModelled = config.Record.Timeline.SelectModelled(&b.recording)
+	}
 	if index, isRecorded := b.fleet.FindService(name); isRecorded {
 		s.slots = b.fleet.Services[index].Slots
 	}
@@ -172,7 +178,8 @@ func (s *service) isInformative(path revision.Path, key string, value spec.Value
 // maskSecret replaces a secret value with a reference that differs for each rollout, so that a start notices a newer one.
 // The snapshot redacts the values that only fleet.yaml makes secret.
 func (s *service) maskSecret(setting revision.Setting) spec.Value {
-	if setting.Value == "" || !s.Record.Secrets.Overlaps(setting.Path) || s.fleet.Config.IsReadInPublic(string(setting.Path)) {
+	if setting.Value == "" || !s.Record.Secrets.Overlaps(setting.Path) || s.fleet.Config.IsReadInPublic(string(setting.Path)) ||
+		s.recording.IsPublicValue(s.Record, setting.Leaf) {
 		return setting.Value.Decode()
 	}
 	digest := sha256.Sum256([]byte(setting.Source.Rollout))

@@ -96,6 +96,9 @@ func newReport(request Request) *plan.Report {
 		report.Values[revision.Path(key)], report.HasWritten = held.GetValue(), report.HasWritten || held.Written != nil
 		if held.Written != nil && held.GetWritten() == held.GetValue() {
 			report.Replaced[revision.Path(key)] = held.GetOriginal()
+			if writtenAt := time.UnixMilli(held.GetWrittenUnixMs()); held.GetWrittenUnixMs() != 0 && writtenAt.After(report.WrittenAt) {
+				report.WrittenAt = writtenAt
+			}
 		}
 		if held.GetSecret() {
 			report.Secrets = append(report.Secrets, revision.Path(key))

@@ -111,12 +111,6 @@ func (s *State) ListHosts(service string) (hosts []*Host) {
 	return hosts
 }
 
-// IsSecret reports whether no document may show the value of a path of service.
-func (s *State) IsSecret(service string, path revision.Path) bool {
-	found := s.findService(service)
-	return s.isSecret(found, path) || slices.ContainsFunc(found.hosts, func(host *hostState) bool { return host.Secrets.Overlaps(path) })
-}
-
 // Lock is a path of a service that an open rollout holds or awaits.
 type Lock struct {
 	Rollout *Rollout
