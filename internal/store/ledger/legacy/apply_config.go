@@ -193,7 +193,7 @@ func (tx *Transaction) reopenRolloutLayers(r *Rollout) {
 			config.UncommitSettings(edit.Settings, edit.Replaced)
 			if tx.HasVersion3() {
 				config.RedirectCorrections(edit.Settings)
-				tx.restoreReplacedLayers(&config, edit)
+				tx.RestoreReplacedLayers(&config, edit)
 			}
 		}
 		layer := config.FindLayer(r.ID)
@@ -207,9 +207,9 @@ func (tx *Transaction) reopenRolloutLayers(r *Rollout) {
 	}
 }
 
-// restoreReplacedLayers adds edit.ReplacedLayers to config, without the hosts that now run another service or that
+// RestoreReplacedLayers adds edit.ReplacedLayers to config, without the hosts that now run another service or that
 // have left the layer's rollout.
-func (v *View) restoreReplacedLayers(config *ServiceConfig, edit RolloutEdit) {
+func (v *View) RestoreReplacedLayers(config *ServiceConfig, edit RolloutEdit) {
 	for _, layer := range edit.ReplacedLayers {
 		maps.DeleteFunc(layer.Hosts, func(name string, _ int64) bool {
 			host, isKnown := v.GetHostConfig(name)
