@@ -20,7 +20,7 @@ func TestAbortedPushOverAnOversizedValueBlocksNoOtherKey(t *testing.T) {
 	}
 	c.waitForAgents()
 	id := c.pushChange("set: {mode: fast}", "rollout: [{budget: 1, bake: 2s}]")
-	c.waitUntil("the hosts of the first stage have departed", func() bool { return c.getRollout(id).StageCount == 2 })
+	c.waitUntil("the hosts have reported their errors", func() bool { return strings.Contains(c.getRollout(id).WaitingFor, "a usable config file") })
 	c.runCommand("rollout", "abort", id)
 	c.completeChange("set: {threads: 8}")
 	c.waitForValue("threads", "8", listHosts("api")...)

@@ -71,9 +71,9 @@ func (d *Decision) RejectStep(step *Step, recordingID, message string, isFinal b
 		} else {
 			message = "cannot be rehearsed: " + message
 		}
-		halted := d.editRollout(rollout.ID)
-		halted.Failure, halted.WaitingFor = nil, fmt.Sprintf("%sstage %d %s", WaitingForOperator, rollout.StageCount, message)
-		d.GateHalts = append(d.GateHalts, Halt{ID: fmt.Sprintf("gate-%.32s-%d", rollout.ID, d.Progress.Number), Rollout: rollout.ID})
+		halted, cause := d.editRollout(rollout.ID), fmt.Sprintf("stage %d %s", rollout.StageCount, message)
+		halted.Failure, halted.WaitingFor = nil, WaitingForOperator+cause
+		d.GateHalts = append(d.GateHalts, Halt{ID: fmt.Sprintf("gate-%.32s-%d", rollout.ID, d.Progress.Number), Rollout: rollout.ID, Cause: cause})
 	}
 }
 
@@ -97,7 +97,13 @@ func (d *Decision) StartRollback() bool {
 		return false
 	}
 	builder.tryEqualWrites(candidates)
-	d.YieldedStages = yielded
+	for _, stage := range yielded {
+		if stage.YieldedAt.IsZero() && !stage.IsReleased {
+			next := *stage
+			next.YieldedAt = d.WallTime
+			d.Stages = append(d.Stages, &next)
+		}
+	}
 	d.startStage(builder)
 	return true
 }

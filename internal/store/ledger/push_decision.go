@@ -75,6 +75,8 @@ type Direction struct {
 type HaltReference struct {
 	Halt    string `json:"halt"`
 	Rollout string `json:"rollout"`
+	// Cause is the detail of a new halt's event.
+	Cause string `json:"cause,omitempty"`
 }
 
 // MarshalJSON encodes the list as compressed JSON.
@@ -190,7 +192,7 @@ func (tx *transaction) updateHalts(decision *Decision) error {
 	for _, reference := range decision.GateHalts {
 		halt, _ := tx.GetHalt(reference.Halt)
 		halt.ID, halt.Rollout, halt.CreatedBy = reference.Halt, reference.Rollout, gateActor
-		if _, err := applyHalt(tx, halt); err != nil {
+		if _, err := tx.recordHalt(halt, reference.Cause); err != nil {
 			return err
 		}
 	}

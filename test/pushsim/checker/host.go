@@ -20,6 +20,8 @@ type Host struct {
 	// written holds what twin has written and is still there, and overwritten the host's own values that twin has replaced.
 	written, overwritten Document
 	hasHeld, wasWritten  map[pathValue]bool
+	// wasReplaced holds the values that a write has replaced.
+	wasReplaced map[pathValue]bool
 	// foreignLeaves have had a value from an edit or from a rollout that a restore has lost.
 	foreignLeaves []string
 	// editTimes holds the edits that the ledger can tell from an image, and that are still in the file.
@@ -31,7 +33,8 @@ type Host struct {
 // AddHost records a host that is new to the fleet. The caller keeps its exported fields current.
 func (c *Checker) AddHost(host *Host, file Document) {
 	host.firstFile, host.isNew, host.hasHeld, host.memberships = file, true, map[pathValue]bool{}, map[string]int{}
-	c.hosts[host.Name], host.wasWritten, host.overwritten = host, map[pathValue]bool{}, Document{}
+	c.hosts[host.Name], host.overwritten = host, Document{}
+	host.wasWritten, host.wasReplaced = map[pathValue]bool{}, map[pathValue]bool{}
 	c.RecordImage(host, file)
 }
 

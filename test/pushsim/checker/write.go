@@ -51,6 +51,7 @@ func (c *Checker) CheckWrite(w Write) {
 		}
 		host.written[leaf], host.hasHeld[pathValue{leaf: leaf, value: w.File[leaf]}] = w.File[leaf], true
 		host.wasWritten[pathValue{leaf: leaf, value: w.File[leaf]}] = true
+		host.wasReplaced[pathValue{leaf: leaf, value: host.file[leaf]}] = true
 		delete(host.editTimes, leaf)
 	}
 	host.file = w.File
@@ -100,7 +101,8 @@ func (c *Checker) checkReplacedValues(w Write, changed []string) {
 		if host.file[leaf] == EmptyMapping && !isCovered(leaf, c.managed[host.Service]) {
 			continue // The mapping has got its first member.
 		}
-		isLeftover := w.File[leaf] == "" && host.wasWritten[pathValue{leaf: leaf, value: host.file[leaf]}] && len(host.memberships) > 0
+		isRestored := w.File[leaf] == "" || host.wasReplaced[pathValue{leaf: leaf, value: w.File[leaf]}]
+		isLeftover := isRestored && host.wasWritten[pathValue{leaf: leaf, value: host.file[leaf]}] && len(host.memberships) > 0
 		if !isCovered(leaf, c.managed[host.Service]) && !isLeftover && !c.wasJustReleased(host.Service, leaf) {
 			c.Failf("scope: %s got a write of %s, which twin does not manage", host.Name, leaf)
 		}
