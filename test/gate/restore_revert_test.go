@@ -94,6 +94,8 @@ func TestRevertOfAPushOverALostRolloutRestoresItsValue(t *testing.T) {
 	c.revertRollout(id)
 	c.waitForValue("threads", "16", hosts...)
 	c.waitForValue("mode", `"fast"`, hosts...)
+	c.waitForDriftCount(1) // The start has adopted the value of the connected hosts.
+	c.runCommand("config", "adopt", "api")
 	c.waitForDriftCount(0)
 	c.assertCommitted("mode", api.ConfigValue{Value: "fast", Origin: spec.OriginPushed})
 }

@@ -158,7 +158,8 @@ func (d *Decision) adoptImportedValue(name string, imported revision.Leaf) {
 			if config.GetValue(imported.Path) != previous {
 				return config
 			}
-			return config.CaptureLeaves([]revision.Leaf{imported})
+			// The pushed value's source stays, with its limits and halts. Without one, hosts would prefer their own values.
+			return config.SetPath(imported.Path, revision.Values{imported}, config.FindSource(imported.Path))
 		}))
 		service.Adopted = service.Adopted.Add(imported.Path)
 	case original.hasReverted(imported):

@@ -50,7 +50,10 @@ func (s *State) checkLostValues(target *Target) error {
 	for _, host := range s.findService(target.Service).hosts {
 		lost := host.LostPaths.Select(s.getView(host).listDriftedPaths().Has).Add(revision.Values(host.Unexplained).ListPaths()...)
 		for _, path := range lost {
-			if !target.Paths.Covers(path) || host.Observed.GetValue(path) != target.Before.SelectConfig(host.GetScope()).GetValue(path) {
+			isRestored := func(scope revision.Scope) bool {
+				return host.Observed.GetValue(path) == target.Before.SelectConfig(scope).GetValue(path)
+			}
+			if !target.Paths.Covers(path) || !isRestored(host.GetScope()) && !isRestored(revision.Scope{Zone: host.Zone}) {
 				return newRefusal("a rollout after the restored backup has since changed key %s on host %s; "+
 					"adopt that value first, or push the old values with a change", path, host.Name)
 			}
