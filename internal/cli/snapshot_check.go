@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -20,9 +21,11 @@ func newSnapshotCheckCommand() *cobra.Command {
 		Long: `Replay a stored snapshot, or a fleet directory without a cluster, with no change
 and no fault, and compare each service's utilization, host count and repairs
 with the recording. A large error usually means that the controller settings in
-fleet.yaml are not those that were running.`,
+fleet.yaml are not those that were running.
+
+Also list the missing settings and metrics for which edits need an approval.`,
 	}
-	rowCount := command.Flags().Uint("top", 10, "list this many services, the largest error first; --json lists all")
+	rowCount := command.Flags().Uint("top", 10, "list this many services and missing inputs, the worst first; --json lists all")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		source, err := openSnapshotArgument(command.Context(), arguments[0])
 		if err != nil {
@@ -36,7 +39,14 @@ fleet.yaml are not those that were running.`,
 		if err != nil {
 			return err
 		}
-		return printResult(command, fidelity, func(output io.Writer) { writeSnapshotFidelity(output, fidelity, *rowCount) })
+		document := struct {
+			*verdict.Fidelity
+			Gaps []verdict.Gap `json:"gaps"`
+		}{fidelity, verdict.ListGaps(fleet.Prepared)}
+		return printResult(command, document, func(output io.Writer) {
+			writeSnapshotFidelity(output, fidelity, *rowCount)
+			writeGaps(output, document.Gaps, *rowCount)
+		})
 	}
 	return command
 }
@@ -74,5 +84,22 @@ func writeSnapshotFidelity(output io.Writer, fidelity *verdict.Fidelity, rowCoun
 		fmt.Fprintf(output, "%s\t%.2f\t%.1f%%\t%.1f%%\t%.1f\t%.1f\t%d\t%d\n", service.Service, 100*service.UtilizationError.Float64(),
 			100*service.SimulatedUtilization.Float64(), 100*service.RecordedUtilization.Float64(),
 			service.SimulatedHosts.Float64(), service.RecordedHosts.Float64(), service.SimulatedRepairs, service.RecordedFailures)
+	}
+}
+
+func writeGaps(output io.Writer, gaps []verdict.Gap, rowCount uint) {
+	if len(gaps) == 0 {
+		fmt.Fprintln(output, "\nNo edit needs an approval for a missing setting or metric.")
+		return
+	}
+	fmt.Fprintln(output, "\nEdits need an approval for these missing inputs. Each key of each service counts once.")
+	fmt.Fprintln(output, "\nMISSING\tAPPROVALS\tSERVICES\tKEYS")
+	for _, gap := range gaps[:min(rowCount, uint(len(gaps)))] {
+		const maxKeyCount = 4
+		keys := strings.Join(gap.Keys[:min(maxKeyCount, len(gap.Keys))], ", ")
+		if len(gap.Keys) > maxKeyCount {
+			keys += fmt.Sprintf(" and %d more", len(gap.Keys)-maxKeyCount)
+		}
+		fmt.Fprintf(output, "%s %s\t%d\t%d\t%s\n", gap.Kind, gap.Name, gap.ApprovalCount, gap.ServiceCount, keys)
 	}
 }

@@ -87,7 +87,7 @@ func TestAControllersOwnSettingHasTheEvidenceOfItsBuiltInOnes(t *testing.T) {
 		{stated, "autoscaler.goal: 2", ""},
 		{"autoscaler.enabled: true", "autoscaler.goal: 1", ""},
 		{"autoscaler.enabled: true", "autoscaler.goal: 2", "platform.provision_time"},
-		{"autoscaler.enabled: false", "autoscaler.goal: 2", "the model ignores the key"},
+		{"autoscaler.enabled: false", "autoscaler.goal: 2", ""},
 		{stated, "repair.delay: 2", "no scenario exercises the key"},
 	} {
 		writeFile(t, filepath.Join(fleet, "fleet.yaml"), []byte("defaults: {"+test.defaults+`}

@@ -62,7 +62,14 @@ var keyDependencies = []keyDependency{
 		keys:     []string{"concurrency", "queue_limit", "load_shedding", "drop_expired", "repair.probe_timeout"},
 		settings: []string{"concurrency"}, telemetry: telemetryOwnLatency,
 	},
-	{keys: []string{"memory_cost", "memory_limit"}, telemetry: telemetryMemory},
+	{
+		keys: []string{"memory_cost", "memory_limit"}, telemetry: telemetryMemory,
+		// More free memory kills no process, whatever the recorded use, but it makes an autoscaler that reads memory remove hosts.
+		isExempt: func(before, after *spec.Config) bool {
+			return after.MemoryCost <= before.MemoryCost && after.MemoryLimit >= before.MemoryLimit &&
+				(!after.Autoscaler.Enabled || after.Autoscaler.Metric != spec.MetricMemory)
+		},
+	},
 	{
 		keys: []string{"autoscaler.metric"}, telemetry: telemetryMemory,
 		isExempt: func(_, after *spec.Config) bool { return after.Autoscaler.Metric != spec.MetricMemory },
@@ -87,7 +94,12 @@ var keyDependencies = []keyDependency{
 var representativeKeys = map[string]string{"autoscaler": "autoscaler.algorithm", "repair": "repair.startup_grace", "pusher": "pusher.auto_rollback"}
 
 // listDependencies returns the rows that apply to an edit of a built-in key, or of a controller's own setting.
-func listDependencies(key string, before, after *spec.Config) (rows []*keyDependency) {
+func listDependencies(key string, before, after *spec.Config) []*keyDependency {
+	return slices.DeleteFunc(listAllDependencies(key), func(row *keyDependency) bool { return row.isExempt != nil && row.isExempt(before, after) })
+}
+
+// listAllDependencies returns the rows that apply to some edit of key.
+func listAllDependencies(key string) (rows []*keyDependency) {
 	if controller, _, _ := strings.Cut(key, "."); !spec.IsBuiltInKey(key) {
 		key = representativeKeys[controller]
 	}
@@ -96,7 +108,7 @@ func listDependencies(key string, before, after *spec.Config) (rows []*keyDepend
 	}
 	for index := range keyDependencies {
 		row := &keyDependencies[index]
-		if slices.ContainsFunc(row.keys, matchesKey) && (row.isExempt == nil || !row.isExempt(before, after)) {
+		if slices.ContainsFunc(row.keys, matchesKey) {
 			rows = append(rows, row)
 		}
 	}

@@ -198,11 +198,14 @@ func TestUnverifiedKeysNameWhatIsMissing(t *testing.T) {
 		{"", "multiply: {cpu_cost: 0.99}", "no-fault", ""},
 		{stated, "multiply: {cpu_cost: 1.01}", "no-fault", ""},
 		{stated + ", autoscaler.target_cpu: 0.2", "multiply: {cpu_cost: 1.01}", "no-fault", "does not follow the recording: its host count"},
-		{"autoscaler.enabled: false", "set: {autoscaler.max_hosts: 2}", "no-fault", "autoscaler.enabled is false"},
+		{"autoscaler.enabled: false", "set: {autoscaler.max_hosts: 2}", "no-fault", ""},
 		{"autoscaler.enabled: false, load_shedding: true", "multiply: {cpu_cost: 1.01, autoscaler.target_cpu: 1.01}", "no-fault", ""},
 		{"", "set: {pusher.max_error_rate: 1}", "later-bad-push", "every later change"},
 		{"", "set: {concurrency: 4}", "no-fault", "service_metrics.csv"},
 		{"", "multiply: {memory_limit: 0.5}", "no-fault", "memory column"},
+		{"", "multiply: {memory_limit: 2, memory_cost: 0.9}", "no-fault", ""},
+		{"", "multiply: {memory_limit: 2, memory_cost: 1.1}", "no-fault", "memory column"},
+		{"autoscaler.metric: memory", "multiply: {memory_limit: 2}", "no-fault", "memory column"},
 		{stated, "set: {pod.added_limits: app.cpu}", "no-fault", "first CPU or memory limit"},
 	} {
 		fleet := newShop(t, 12, 0.4, "services: {db: {"+test.settings+"}}")
@@ -212,6 +215,12 @@ func TestUnverifiedKeysNameWhatIsMissing(t *testing.T) {
 			t.Errorf("{%s} on {%s}: unverified is %+v, expected the reason %q", test.edit, test.settings, result.Unverified, test.expectedReason)
 		}
 	}
+}
+
+func TestAnEditOfAnAutoscalerThatTheImportLacksIsUnverified(t *testing.T) {
+	fleet := newShop(t, 12, 0.4, "imported: {db: {autoscaler.enabled: false}}")
+	result := rehearseChange(t, fleet, parseChange(fleet, "services: [db], set: {autoscaler.max_hosts: 2}"), "no-fault")
+	testsupport.AssertEqual(t, fmt.Sprint("reason in ", result.Unverified), strings.Contains(fmt.Sprint(result.Unverified), "the import found no autoscaler"), true)
 }
 
 func TestEditsHaveCurrentValuesInOneSpellingAndNoSecret(t *testing.T) {
