@@ -58,7 +58,7 @@ func (l *Log) getDuration(events []event, index int, start tick) spec.Ratio {
 	if index+1 < len(events) {
 		end = events[index+1].at
 	}
-	return spec.Ratio(max(end-max(events[index].at, start), 0))
+	return spec.Ratio(max(end, start) - max(events[index].at, start))
 }
 
 // outputToCallers sums what a service sent to its callers.
@@ -75,7 +75,7 @@ func (c *LogComparison) sumOutputToCallers(log *Log, service int, groups *traffi
 	events := streams[topicHealth]
 	for index, e := range events {
 		health := decodeHealth(&message{index: e.index, first: e.first, second: e.second})
-		duration, finalDuration := log.getDuration(events, index, 0), log.getDuration(events, index, log.common.tickCount-finalTicks)
+		duration, finalDuration := log.getDuration(events, index, 0), log.getDuration(events, index, max(log.common.tickCount, finalTicks)-finalTicks)
 		rows := groups.Evaluate(health, c.workspace).Rows
 		for group := range sum.failures {
 			failure := roundToRatio(rows[group/vec.LaneCount].CallFailure[group%vec.LaneCount])
@@ -142,8 +142,8 @@ func (l *Log) sumOutputToCallees(service int) (sum outputToCallees) {
 	return sum
 }
 
-// ListAffectedCallees returns the callees for which a service's load, its boots or its retry policy differ materially.
-func (c *LogComparison) ListAffectedCallees(service int) (callees []int) {
+// listAffectedCallees returns the callees for which a service's load, its boots or its retry policy differ materially.
+func (c *LogComparison) listAffectedCallees(service int) (callees []int) {
 	// A callee computes its callers' retries.
 	hasOtherPolicies := !slices.Equal(c.candidate.runParameters.services[service].policies, c.control.runParameters.services[service].policies)
 	if !hasOtherPolicies && !c.differs(service, topicLoad, topicBoots) {
@@ -163,9 +163,17 @@ func (c *LogComparison) ListAffectedCallees(service int) (callees []int) {
 	return callees
 }
 
+// ListLoadedCallees returns the affected callees of a service that sends more load or boots in the candidate.
+func (c *LogComparison) ListLoadedCallees(service int) []int {
+	if a, b := c.candidate.sumOutputToCallees(service), c.control.sumOutputToCallees(service); a.peakLoad <= b.peakLoad && a.bootCount <= b.bootCount {
+		return nil
+	}
+	return c.listAffectedCallees(service)
+}
+
 // ListAffected returns the neighbors for which a service's output differs materially. It may repeat some.
 func (c *LogComparison) ListAffected(service int) []int {
-	return append(c.listAffectedCallers(service), c.ListAffectedCallees(service)...)
+	return append(c.listAffectedCallers(service), c.listAffectedCallees(service)...)
 }
 
 // AffectsPlatform reports whether services take materially more or less of the spares, the repairs or the push queue.
@@ -188,6 +196,15 @@ func (c *LogComparison) AffectsPlatform(services []int) bool {
 	controlGrants, controlPushes := sumUse(c.control)
 	return isMaterial(candidateGrants, controlGrants, spec.One, spareMargin*spec.Ratio(len(c.prepared.Snapshot.Spares)), relativeMargin) ||
 		isMaterial(candidatePushes, controlPushes, spec.One, pushMargin, relativeMargin)
+}
+
+// HasShortage reports whether the platform denies a request of one of services in either run.
+func (c *LogComparison) HasShortage(services []int) bool {
+	isDenial := func(e event) bool { return e.kind == messageDenial || e.kind == messagePushTimeout }
+	return slices.ContainsFunc(services, func(service int) bool {
+		return slices.ContainsFunc(c.candidate.services[service].streams[topicReplies], isDenial) ||
+			slices.ContainsFunc(c.control.services[service].streams[topicReplies], isDenial)
+	})
 }
 
 // ListCauses returns the sorted services, and every other one from which a chain of material differences leads to one of them.
@@ -214,7 +231,7 @@ func (c *LogComparison) ListCauses(services []int) []int {
 	for index := 0; index < len(causes) && c.prepared.IsSmallCone(causes); index++ {
 		receiver := &c.prepared.recordings[causes[index]]
 		addCauses(causes[index], receiver.outgoing, callers, c.listAffectedCallers)
-		addCauses(causes[index], receiver.incoming, callees, c.ListAffectedCallees)
+		addCauses(causes[index], receiver.incoming, callees, c.listAffectedCallees)
 	}
 	slices.Sort(causes)
 	return causes

@@ -67,3 +67,15 @@ func TestOnlyAMaterialDifferenceAffectsANeighbor(t *testing.T) {
 		}
 	}
 }
+
+func TestASlightlyLongerOutageIsMaterialOnlyAtTheEndOfARun(t *testing.T) {
+	fleet := newChainFleet(t, "")
+	window := fleet.Snapshot.Duration()
+	for start, expectedCount := range map[spec.Duration]int{minute: 0, window - 20*minute: 1} {
+		recordOutage := func(duration spec.Duration) *model.Log {
+			return fleet.recordRun(model.RunSpec{Faults: []model.Fault{{Kind: spec.FaultErrors, Services: onAPI, Rate: spec.One, At: start, Duration: duration}}}, model.Options{}, nil)
+		}
+		affected := fleet.CompareLogs(recordOutage(11*minute), recordOutage(10*minute)).ListAffected(onAPI[0])
+		expectBetween(t, "affected callers", len(slices.DeleteFunc(affected, func(service int) bool { return service != onWeb[0] })), expectedCount, expectedCount)
+	}
+}

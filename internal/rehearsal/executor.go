@@ -69,6 +69,8 @@ var (
 type execution struct {
 	Executor
 	fleet *Fleet
+	// boundaries holds, by controlKey, the functions that return a result of loadBoundary.
+	boundaries sync.Map
 
 	statsMutex sync.Mutex
 	stats      verdict.Stats
@@ -128,14 +130,18 @@ func (x *execution) getStats() verdict.Stats {
 // runPlan says how to execute one run.
 type runPlan struct {
 	// base is the control from whose log the run starts, or nil.
-	base                            *storedControl
-	keepLog, isPaced, stopsOnSpread bool
+	base                                         *storedControl
+	keepLog, requiresLog, isPaced, stopsOnSpread bool
+	// boundary, unless it is nil, replaces all services but those of scope.
+	boundary *model.Log
+	scope    []int
 }
 
 // executeRun executes run once ticket gives it a core. A paced run mostly sleeps, and takes none.
 func (x *execution) executeRun(ctx context.Context, ticket *runqueue.Ticket, run model.RunSpec, plan runPlan) (engine.Outcome, error) {
 	options := x.Options
 	options.KeepLog, options.Account, options.GetPriority = plan.keepLog, options.Account.NewSubaccount(), ticket.ReadPriority
+	options.RequireLog, options.Base, options.Scope = plan.requiresLog, plan.boundary, plan.scope
 	if plan.base != nil {
 		options.Base = plan.base.log
 		options.RequireDifferential = plan.stopsOnSpread && plan.base.cost.Seconds > x.MaxInlineCost.Seconds()

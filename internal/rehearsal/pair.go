@@ -45,13 +45,20 @@ type pairExecution struct {
 	controlPlan     controlPlan
 	candidatePlan   runPlan
 
-	control   *storedControl
-	candidate engine.Outcome
+	control       *storedControl
+	candidate     engine.Outcome
+	candidateCost RunCost
 }
 
 // executePair applies Options.Speed, FullRuns, StopsOnSpread and FetchControl only to the first pair of an execution.
 func (x *execution) executePair(ctx context.Context, run model.RunSpec, isFirst bool) (_ *verdict.PairResult, _ PairCosts, err error) {
 	defer recoverPanic(&err)
+	if run.Cone != nil {
+		if result, err := x.executeConePair(ctx, run); !errors.Is(err, errNeedsExactPair) {
+			return result, PairCosts{}, err
+		}
+		run.Cone = nil
+	}
 	stopsOnSpread := isFirst && x.StopsOnSpread
 	p := &pairExecution{
 		execution: x, run: run, controlRun: verdict.ControlOf(run),
@@ -75,7 +82,7 @@ func (x *execution) executePair(ctx context.Context, run model.RunSpec, isFirst 
 	}
 	defer x.startMeter()()
 	result, err := verdict.ComparePair(x.fleet.Prepared, run, p.control.Control, p.candidate.Result)
-	costs := PairCosts{Control: p.control.cost, Candidate: measureCost(p.candidate.Stats)}
+	costs := PairCosts{Control: p.control.cost, Candidate: p.candidateCost}
 	costs.Control.Seconds = cmp.Or(costs.Control.Seconds, costs.Candidate.Seconds) // That of a fetched control is unknown.
 	return result, costs, err
 }
@@ -85,8 +92,17 @@ func (p *pairExecution) executeControl(ctx context.Context) (err error) {
 	return err
 }
 
+// executeCandidate stores the log of a wide change, if that may be the boundary of later cones.
 func (p *pairExecution) executeCandidate(ctx context.Context) (err error) {
-	p.candidate, err = p.executeRun(ctx, p.Ticket, p.run, p.candidatePlan)
+	if !p.usesLogs() || p.isDifferential(p.run) || !verdict.IsBoundary(p.run.Replicate) {
+		p.candidate, err = p.executeRun(ctx, p.Ticket, p.run, p.candidatePlan)
+		p.candidateCost = measureCost(p.candidate.Stats)
+		return err
+	}
+	stored, err := p.getControl(ctx, p.Ticket, p.run, controlPlan{needsLog: true, isFull: p.controlPlan.isFull})
+	if err == nil {
+		p.candidate.Result, p.candidateCost = stored.Result, RunCost{Seconds: stored.cost.Seconds, IsFull: true}
+	}
 	return err
 }
 
@@ -137,7 +153,7 @@ func (p *pairExecution) executeWithRemoteControl(ctx context.Context) error {
 	}
 	select {
 	case <-fetchEnded:
-	case <-time.After(minFetchGrace + time.Duration(fetchGraceShare*p.candidate.Stats.CPUSeconds*float64(time.Second))):
+	case <-time.After(minFetchGrace + time.Duration(fetchGraceShare*p.candidateCost.Seconds*float64(time.Second))):
 	}
 	err := p.executeControl(controlContext)
 	select {

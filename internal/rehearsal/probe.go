@@ -19,8 +19,7 @@ func (e Executor) ExecuteProbe(ctx context.Context, fleet *Fleet, run model.RunS
 	}
 	result := base.Result
 	if run.Change != nil || len(run.Faults) > 0 {
-		x.Options.Scope = scope
-		outcome, err := x.executeRun(ctx, x.Ticket, run, runPlan{base: base})
+		outcome, err := x.executeRun(ctx, x.Ticket, run, runPlan{base: base, scope: scope})
 		if err != nil {
 			return nil, err
 		}

@@ -14,6 +14,9 @@ type FullRuns struct{ Control, Candidate bool }
 // SelectSharedControl returns the control whose log or result the pair of run needs from a cache: its own, or the
 // fault-free one from which that starts.
 func (full FullRuns) SelectSharedControl(run model.RunSpec) model.RunSpec {
+	if run.Cone != nil {
+		return verdict.ControlOf(run.GetBoundary())
+	}
 	control := verdict.ControlOf(run)
 	if full.Control || !hasOnlyNarrowFaults(control) {
 		return control

@@ -79,8 +79,8 @@ func TestFleetLargerThanAWorkerIsDividedAndGivesTheSameVerdict(t *testing.T) {
 	testsupport.AssertEqual(t, "verdict", string(result.GetOutput()), string(testsupport.RequireValue(json.Marshal(expected.Verdict))))
 	var stats verdict.Stats
 	testsupport.RequireNoError(t, json.Unmarshal(result.GetStatsJson(), &stats))
-	if stats.Workers != len(workers) || stats.MultiWorkerEvents != stats.EventsCommitted {
-		t.Errorf("stats = %+v; expected all events on %d workers", stats, len(workers))
+	if stats.Workers != len(workers) || stats.MultiWorkerEvents != stats.PartitionedEvents || 2*stats.MultiWorkerEvents < stats.EventsCommitted {
+		t.Errorf("stats = %+v; expected all events but those of cones on %d workers", stats, len(workers))
 	}
 	_, busyTime := workers[0].queue.ReadUsage()
 	if reported := workers[0].BuildHeartbeat().GetBusyCoreSeconds(); reported >= busyTime.Seconds() {

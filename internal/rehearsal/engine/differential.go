@@ -46,6 +46,9 @@ func (r *run) executeDifferentially() (outcome Outcome, err error) {
 		return outcome, err
 	}
 	outcome.Result, outcome.Stats.EventsCommitted, outcome.Stats.EventsReused = log.GetResult(), log.CountEvents(), stats.ReusedEventCount
+	if r.options.Scope != nil { // The other services are no part of that run.
+		outcome.Stats.EventsCommitted, outcome.Stats.EventsReused = stats.ExecutedEventCount, 0
+	}
 	if r.options.KeepLog || r.options.RequireLog {
 		outcome.Log = log
 	}

@@ -1,0 +1,215 @@
+package verdict
+
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
+)
+
+// The first pair of every kind is exact. The later pairs of a narrow change are cones that grow from its targets and from
+// the subjects that are still open. Those of a wide change are exact during the screening, and then cones of the open subjects.
+// journal/cone-pairs.md has the alternatives that were measured.
+
+const (
+	// suspectScore is the score in the first pair above which a subject is inside the cones of the first look.
+	suspectScore = spec.One / 2
+	// causeScore is the score from which a callee may cause its callers' errors.
+	causeScore = spec.One / 8
+	// maxConfirmedCount bounds the services that a fixed cone has beside the targets.
+	maxConfirmedCount = 4
+	// exactCone is the PairKey.Cone of an exact pair.
+	exactCone = 0
+)
+
+// The replicates of a batch have one cone, which follows from the pairs of the earlier batches.
+var batchEnds = [...]int{1, firstDecisionCount, intermediateCount, maxReplicateCount}
+
+func findBatch(replicate int) int {
+	return slices.IndexFunc(batchEnds[:], func(end int) bool { return replicate < end })
+}
+
+// selectBoundary returns the replicate whose exact runs are the boundary of a replicate's cone. That of the highest load is
+// the boundary of no other.
+func selectBoundary(replicate int) int {
+	if replicate < firstDecisionCount {
+		return replicate
+	}
+	return [...]int{0, 2, 3}[replicate%3]
+}
+
+// IsBoundary reports whether cones of later replicates may need the log of a replicate's run.
+func IsBoundary(replicate int) bool {
+	return replicate < firstDecisionCount && replicate != model.StressReplicate
+}
+
+// listConeTargets returns the sorted targets of a change, and false if it is wide.
+func (e *Evaluation) listConeTargets(change *spec.Change) (targets []int, isNarrow bool) {
+	if change.Services.IsAll() || len(change.Controllers) > 0 {
+		return nil, false
+	}
+	for _, name := range change.Services.Names {
+		if service, found := e.prepared.Snapshot.FindService(name); found {
+			targets = append(targets, service)
+		}
+	}
+	targets = model.MergeServices(targets)
+	return targets, e.prepared.IsSmallCone(targets)
+}
+
+// resetCones plans the batches that are exact whatever their earlier pairs show. A wide cone saves nothing in a small fleet.
+func (t *trial) resetCones() {
+	exactCount := 1
+	if !t.isNarrow && t.test.tenfoldCount == 0 {
+		exactCount = maxReplicateCount
+	} else if !t.isNarrow {
+		exactCount = max(firstDecisionCount, t.test.minCount)
+	}
+	t.cones = slices.Repeat([]int{exactCone}, 1+findBatch(exactCount-1))
+}
+
+// planCone sets the cone of the next look's batch, unless that has one. The first pair must have a result.
+func (t *trial) planCone() {
+	if findBatch(findNextLook(t.test.replicateCount)-1) < len(t.cones) {
+		return
+	}
+	subjects := t.test.open
+	if len(t.cones) == 1 {
+		suspects := t.listSuspects()
+		if len(t.missing) > 0 {
+			return
+		}
+		t.isConfirming = !t.hasConfirmed && len(suspects) > 0 && suspects[0].ComputeScore() >= severeScore
+		subjects = nil
+		for _, m := range suspects {
+			subjects = append(subjects, m.Subject)
+		}
+	}
+	cone := model.Cone{IsWide: !t.isNarrow, IsFixed: t.isConfirming, AvoidsShortage: !t.isNarrow || t.test.replicateCount == intermediateCount}
+	for _, subject := range subjects {
+		switch {
+		case subject.Service == NoService && cone.IsWide: // The stages of a wide cone are those of its boundary.
+			t.cones = append(t.cones, exactCone)
+			return
+		case subject.Service == NoService, cone.IsFixed && (len(cone.Services) == maxConfirmedCount || slices.Contains(cone.Services, subject.Service)):
+		default:
+			cone.Services = append(cone.Services, subject.Service)
+		}
+	}
+	if cone.IsFixed && len(t.cones) > 1 {
+		t.cones = append(t.cones, t.cones[1])
+		return
+	}
+	if cone.Services = model.MergeServices(cone.Services); !cone.IsFixed {
+		cone.Services = t.addDifferingCallees(cone.Services)
+	}
+	t.cones = append(t.cones, t.addCone(cone))
+}
+
+// addDifferingCallees adds the direct and indirect callees whose errors differ in some earlier pair. They may cause the errors
+// of services only under a load that no boundary has.
+func (t *trial) addDifferingCallees(services []int) []int {
+	differs := map[int]bool{}
+	for replicate := range batchEnds[len(t.cones)-1] {
+		for _, m := range t.getPair(PairChange, replicate).Measurements {
+			if score := m.ComputeScore(); m.Check.measuresErrors() && max(score, -score) >= causeScore {
+				differs[m.Service] = true
+			}
+		}
+	}
+	for _, service := range services {
+		delete(differs, service)
+	}
+	for index := 0; index < len(services); index++ {
+		for _, call := range listOutgoingCalls(t.prepared.Snapshot.Calls, services[index]) {
+			if differs[call.Callee] && call.Kind != snapshot.CallAsync {
+				services, differs[call.Callee] = append(services, call.Callee), false
+			}
+		}
+	}
+	return model.MergeServices(services)
+}
+
+// listSuspects returns the measurements of the first pair that exceed suspectScore, the highest first.
+func (t *trial) listSuspects() (suspects []Measurement) {
+	for _, raw := range t.getPair(PairChange, 0).Measurements {
+		if t.hasReference() && !t.isWorsened(raw.Subject, 1) {
+			continue
+		}
+		if m := t.measureSubject(raw.Subject, 0, false); m.ComputeScore() > suspectScore {
+			suspects = append(suspects, m)
+		}
+	}
+	slices.SortStableFunc(suspects, compareByScore)
+	return suspects
+}
+
+// addCone returns the PairKey.Cone of a cone. Trials with equal cones share their pairs.
+func (e *Evaluation) addCone(cone model.Cone) int {
+	index := slices.IndexFunc(e.plannedCones, func(other model.Cone) bool {
+		return other.IsFixed == cone.IsFixed && other.AvoidsShortage == cone.AvoidsShortage && slices.Equal(other.Services, cone.Services)
+	})
+	if index < 0 {
+		index, e.plannedCones = len(e.plannedCones), append(e.plannedCones, cone)
+	}
+	return index + 1
+}
+
+// reviewConfirmation follows each look on fixed cones. Severe harm in the exact pair needs only a confirmation, for which its
+// further victims do not matter. Such cones clear nothing, so the test starts again unless they confirm it.
+func (t *trial) reviewConfirmation() {
+	isInFirstPair := func(subject Subject) bool {
+		return t.test.findEstimate(subject).measurements[0].ComputeScore() > spec.One
+	}
+	recurs := func(subject Subject) bool {
+		current := t.test.findEstimate(subject)
+		return isInFirstPair(subject) && current.sideEffect == noSideEffect && 2*current.countViolations() > len(current.measurements)
+	}
+	switch {
+	case slices.ContainsFunc(t.test.failed, isInFirstPair):
+	case t.test.result == "" && t.test.replicateCount == screeningCount:
+	case t.test.result == "" && t.test.replicateCount == firstDecisionCount && slices.ContainsFunc(t.test.open, recurs):
+	default:
+		t.test, t.isConfirming, t.hasConfirmed = t.newTest(), false, true
+		t.resetCones()
+	}
+}
+
+// buildCone returns the Cone of the run of a key, or nil if that pair is exact.
+func (e *Evaluation) buildCone(key PairKey, run *model.RunSpec) *model.Cone {
+	if key.Cone == exactCone {
+		return nil
+	}
+	cone := e.plannedCones[key.Cone-1]
+	key.Cone, key.Replicate = exactCone, selectBoundary(key.Replicate)
+	boundary := e.NewRequest(key).Run
+	cone.Replicate, cone.Faults, cone.PushDelay = boundary.Replicate, boundary.Faults, boundary.PushDelay
+	if !cone.IsWide {
+		targets, isNarrow := e.listConeTargets(run.Change)
+		if !isNarrow {
+			return nil
+		}
+		cone.Services = model.MergeServices(cone.Services, targets)
+		// All changes share the boundaries without faults.
+		if services := model.MergeServices(cone.Services, listFaultTargets(run.Faults)); e.hasOnlyRelativeFaults() && e.prepared.IsSmallCone(services) {
+			cone.Services, cone.Faults = services, nil
+		}
+	}
+	if !e.prepared.IsSmallCone(cone.Services) {
+		return nil
+	}
+	return &cone
+}
+
+func (e *Evaluation) hasOnlyRelativeFaults() bool {
+	isShared := func(fault spec.Fault) bool { return !fault.Services.IsRelative() }
+	return !slices.ContainsFunc(e.source.Faults, isShared) && !slices.ContainsFunc(e.run.Faults, func(fault model.Fault) bool { return fault.Services == nil })
+}
+
+func listFaultTargets(faults []model.Fault) (targets []int) {
+	for _, fault := range faults {
+		targets = append(targets, fault.Services...)
+	}
+	return targets
+}
