@@ -39,6 +39,8 @@ type RunOptions struct {
 type RehearsalRequest struct {
 	Change     *spec.Change `json:"change,omitempty"`
 	ChangeFile *SourceFile  `json:"change_file,omitempty"`
+	// Manifests gives the change. Change or ChangeFile may then add edits of other services.
+	Manifests *Manifests `json:"manifests,omitempty"`
 	// Snapshot is an ID or a unique prefix; empty selects the latest recording.
 	Snapshot string `json:"snapshot,omitempty"`
 	// Scenarios replaces the policy's scenarios.

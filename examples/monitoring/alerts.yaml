@@ -47,3 +47,12 @@ groups:
         expr: twin_expiring_certificates > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} certificates of {{ $labels.instance }} and its clients expire within 30 days."}
+      - alert: TwinRecordingAging
+        expr: min(twin_recording_age_seconds / twin_recording_max_age_seconds) > 0.6
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The recording is about to be stale. Read the importer's log."}
+      - alert: TwinRecordingStale
+        expr: min(twin_recording_age_seconds / twin_recording_max_age_seconds) > 1
+        labels: {severity: critical}
+        annotations: {summary: "The recording is older than max_snapshot_age, so every change needs an approval. Read the importer's log."}

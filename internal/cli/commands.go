@@ -16,7 +16,7 @@ func newRootCommand() *cobra.Command {
 	snapshots := newCommandGroup("snapshot", "Store and inspect fleet snapshots", append(newSnapshotStoreCommands(), newSnapshotCheckCommand())...)
 	addSection("Get started", newDemoCommand(), newUpCommand(), newLoginCommand(), newLogoutCommand(), newConsoleCommand())
 	addSection("Describe a fleet", newFleetCommand(), snapshots, newControllerCommand(), newSchemaCommand())
-	addSection("Rehearse and push", newChangeCommand(), newRehearseCommand(), newRehearsalCommand(), newExplainCommand(), newReplayCommand(),
+	addSection("Rehearse and push", newReviewCommand(), newChangeCommand(), newRehearseCommand(), newRehearsalCommand(), newExplainCommand(), newReplayCommand(),
 		newSuggestCommand(), newScanCommand(), newApproveCommand(), newApprovalCommand(), newRolloutCommand(),
 		newHaltCommand(), newConfigCommand(), newHistoryCommand())
 	addSection("Operate a cluster", newInitCommand(), newStatusCommand(), newPolicyCommand(), newTokenCommand(),

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/fleet/promimport"
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -17,7 +18,7 @@ import (
 func newFleetImportCommand() *cobra.Command {
 	options := promimport.NewDefaultOptions()
 	var recording recordingFlags
-	var period time.Duration
+	var period, retention time.Duration
 	command := &cobra.Command{
 		Use:   "import --prometheus URL --out FLEET_DIR",
 		Short: "Record the last six hours from Prometheus into a fleet directory",
@@ -29,6 +30,7 @@ func newFleetImportCommand() *cobra.Command {
 	recording.register(command, "csv.gz")
 	registerImportFlags(command.Flags(), &options)
 	command.Flags().Var((*prometheusDuration)(&period), "every", "repeat with this period, and store each recording as a snapshot in the cluster")
+	command.Flags().DurationVar(&retention, "keep", 0, "with --every: prune the unused recordings that are older than this, such as 7d (default: keep all)")
 	command.MarkFlagsMutuallyExclusive("every", "end")
 	command.MarkFlagsMutuallyExclusive("keep-hosts", "spare-percent")
 	cobra.CheckErr(command.MarkFlagRequired("prometheus"))
@@ -37,8 +39,11 @@ func newFleetImportCommand() *cobra.Command {
 		if options.End, options.TelemetryFileName, err = recording.parseValues(); err != nil {
 			return err
 		}
+		if retention < 0 || retention > 0 && !command.Flags().Changed("every") {
+			return spec.Errorf("", 0, "--keep (%v) must be positive, and needs --every", retention)
+		}
 		if command.Flags().Changed("every") {
-			return importPeriodically(command, options, period)
+			return importPeriodically(command, options, period, retention)
 		}
 		printProgress(command, "Querying the six hours before %s", options.End.UTC().Format(time.RFC3339))
 		result, err := promimport.Import(command.Context(), options)
@@ -95,7 +100,7 @@ func printImportReport(command *cobra.Command, report fleetReport) error {
 
 // importPeriodically runs until the command is canceled, and then prints the last stored snapshot.
 // A failure of the first cycle ends it, since that is usually a wrong flag; later failures are logged.
-func importPeriodically(command *cobra.Command, options promimport.Options, period time.Duration) error {
+func importPeriodically(command *cobra.Command, options promimport.Options, period, retention time.Duration) error {
 	if period < time.Second {
 		return spec.Errorf("", 0, "--every is %v; the minimum is 1s", period)
 	}
@@ -109,6 +114,9 @@ func importPeriodically(command *cobra.Command, options promimport.Options, peri
 			stored = report
 			logger.Info("stored snapshot", "id", report.ID, "end", report.End, "hosts", report.HostCount,
 				"coverage", report.Coverage.Fraction, "warnings", report.Coverage.Warnings)
+			if err := pruneRecordings(ctx, retention); err != nil && ctx.Err() == nil {
+				logger.Error("pruning failed; the next cycle repeats it", "error", err)
+			}
 		case stored.ID == "" && ctx.Err() != nil:
 			return printResult(command, struct{}{}, func(io.Writer) {})
 		case stored.ID == "":
@@ -138,4 +146,18 @@ func importAndUpload(ctx context.Context, options promimport.Options) (fleetRepo
 	}
 	_, err = cluster.UploadSnapshot(ctx, result.Snapshot)
 	return newFleetReport(options.OutputDirectory, result.Snapshot, result.Coverage), err
+}
+
+// pruneRecordings does nothing if retention is 0.
+func pruneRecordings(ctx context.Context, retention time.Duration) error {
+	if retention == 0 {
+		return nil
+	}
+	cluster, err := client.NewFromEnvironment()
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	_, err = cluster.PruneSnapshots(ctx, api.PruneRequest{OlderThanSeconds: retention.Seconds()})
+	return err
 }

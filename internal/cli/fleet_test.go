@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cli"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
@@ -49,6 +50,10 @@ func TestFleetValidateRejectsARecordingFromTheFuture(t *testing.T) {
 func TestFleetImportEveryStoresSnapshotsAndSurvivesAFailedCycle(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{})
 	t.Setenv("TWIN_CONFIG", cluster.ClientConfigPath)
+	oldFleet := t.TempDir()
+	runFleetCommand(t.Context(), t, 0, "generate", "--hosts", "5", "--end", time.Now().Add(-72*time.Hour).Format(time.RFC3339), "--out", oldFleet)
+	oldID := clustertest.RunJSON[api.Snapshot](t, cluster, 0, "snapshot", "create", oldFleet).ID
+	t.Setenv("TWIN_TOKEN", clustertest.RunJSON[map[string]any](t, cluster, 0, "token", "create", "--name", "importer", "--role", "importer")["token"].(string))
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var cycleCount atomic.Int64
@@ -76,12 +81,14 @@ func TestFleetImportEveryStoresSnapshotsAndSurvivesAFailedCycle(t *testing.T) {
 	}))
 	defer prometheus.Close()
 
-	report, log := runFleetCommand(ctx, t, 0, "import", "--prometheus", prometheus.URL, "--up-query=", "--every", "1s", "--out", t.TempDir())
+	report, log := runFleetCommand(ctx, t, 0, "import", "--prometheus", prometheus.URL, "--up-query=", "--every", "1s", "--keep", "2d", "--out", t.TempDir())
 	if strings.Count(log, "stored snapshot") != 2 || strings.Count(log, "import failed") != 1 {
 		t.Errorf("expected two stored snapshots and one failure in the log:\n%s", log)
 	}
+	clustertest.RunJSON[any](t, cluster, 4, "snapshot", "prune", "--older-than", "1s", "--ended-rollouts")
+	t.Setenv("TWIN_TOKEN", "")
 	id, _ := report["id"].(string)
-	if list := clustertest.RunCommand(t, cluster, "snapshot", "list", "--json").Stdout; id == "" || !strings.Contains(list, id) {
-		t.Errorf("snapshot %q is not in the cluster's list:\n%s", id, list)
+	if list := clustertest.RunCommand(t, cluster, "snapshot", "list", "--json").Stdout; id == "" || !strings.Contains(list, id) || strings.Contains(list, oldID) {
+		t.Errorf("expected snapshot %q and not %q in the cluster's list:\n%s", id, oldID, list)
 	}
 }

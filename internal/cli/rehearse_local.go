@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/base/cpumeter"
+	"github.com/kobaltline/twin/internal/fleet/manifest"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
@@ -47,7 +48,7 @@ func loadLocalRehearsal(ctx context.Context, fleetDirectory, changePath, scenari
 	return prepareLocalRehearsal(ctx, fleetDirectory, request, executables)
 }
 
-// prepareLocalRehearsal reads a fleet directory. request.Change must be set.
+// prepareLocalRehearsal reads a fleet directory. request.Change or request.Manifests must be set.
 func prepareLocalRehearsal(ctx context.Context, fleetDirectory string, request api.RehearsalRequest, executables map[string][]byte) (local *localRehearsal, err error) {
 	local = &localRehearsal{request: request, startTime: time.Now()}
 	if request.Scenarios == nil {
@@ -61,6 +62,11 @@ func prepareLocalRehearsal(ctx context.Context, fleetDirectory string, request a
 		return nil, describeCancellation(ctx)
 	} else if err != nil {
 		return nil, err
+	}
+	if m := request.Manifests; m != nil {
+		if request.Change, _, err = manifest.ReviewObjects(m.Base, m.Head, m.ChangeFields, request.Change, &built.Fleet); err != nil {
+			return nil, err
+		}
 	}
 	built.AddChunks(executables)
 	if local.fleet, err = rehearsal.NewFleet(built); err != nil {

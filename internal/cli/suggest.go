@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"os"
 	"time"
 
@@ -76,11 +77,16 @@ func (f *suggestFlags) suggestLocally(command *cobra.Command, changeFile string,
 	if result.Error != nil {
 		return api.Suggestions{}, result.Error
 	}
-	runner, closeRunner := search.NewLocalRunner(local.fleet, local.cache)
+	return local.findSuggestions(command.Context(), result, f.timeLimit, onProgress), nil
+}
+
+// findSuggestions takes the result of run, for which cache must have been set.
+func (l *localRehearsal) findSuggestions(ctx context.Context, result api.Rehearsal, timeLimit time.Duration, onProgress func(api.Suggestions)) api.Suggestions {
+	runner, closeRunner := search.NewLocalRunner(l.fleet, l.cache)
 	defer closeRunner()
-	document := search.Suggest(command.Context(), runner, search.SuggestOptions{
-		Initial: search.NewSuggestions(result), Rehearsal: result, Change: local.request.Change, Scenarios: local.scenarios,
-		TimeLimit: f.timeLimit, OnProgress: onProgress,
+	document := search.Suggest(ctx, runner, search.SuggestOptions{
+		Initial: search.NewSuggestions(result), Rehearsal: result, Change: l.request.Change, Scenarios: l.scenarios,
+		TimeLimit: timeLimit, OnProgress: onProgress,
 	})
-	return search.RedactSuggestions(&local.fleet.Snapshot.Config, document), nil
+	return search.RedactSuggestions(&l.fleet.Snapshot.Config, document)
 }

@@ -16,7 +16,7 @@ func TestPackageStartsNothingDeletesNothingAndRunsOnlyTheAgentAsRoot(t *testing.
 	for _, entry := range testsupport.RequireValue(os.ReadDir("../../packaging/debian")) {
 		testsupport.AssertEqual(t, "deletions in "+entry.Name(), len(findMatches("debian/"+entry.Name(), `\b(rm|deluser|userdel)\b`)), 0)
 	}
-	for _, role := range []string{"server", "worker", "relay"} {
+	for _, role := range []string{"server", "worker", "relay", "importer"} {
 		testsupport.AssertEqual(t, role, findMatches("systemd/twin-"+role+".service", `(?m)^User=.*`), []string{"User=twin"})
 	}
 }

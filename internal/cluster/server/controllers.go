@@ -15,7 +15,7 @@ import (
 // checkMayUpgradeControllers refuses a change with executables, which the workers would run, from anyone but an operator.
 // The gate's own rehearsals repeat a change that has passed this check.
 func checkMayUpgradeControllers(caller ledger.Token, request *api.RehearsalRequest) error {
-	if len(request.Change.Controllers) > 0 && caller.Role != ledger.RoleOperator {
+	if request.Change != nil && len(request.Change.Controllers) > 0 && caller.Role != ledger.RoleOperator {
 		return api.Errorf(api.CodeForbidden, "a change with `controllers` needs the role operator, and the token of %q has the role %s",
 			caller.Name, caller.Role)
 	}

@@ -33,6 +33,7 @@ type leaderState struct {
 	analysisResults *lru.Cache[analysisKey, json.RawMessage]
 	eventTotals     eventTotals
 	searches        searchExecutions
+	bindings        bindingIndex
 
 	lastSessionID, lastAnalysisID atomic.Uint64
 

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"math"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -87,6 +89,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		sink.addGauge("twin_quarantined_controllers", "Controller executables that were found nondeterministic.", float64(len(quarantines)))
 	}
 	sink.addGauge("twin_ledger_loss_alarms", "Halts in force because the ledger has lost committed commands.", float64(len(c.server.listLossAlarms())))
+	sink.addRecordingMetrics(c.server)
 	sink.addPushMetrics(c.server)
 	if leading := c.server.leaderState.Load(); leading != nil {
 		sink.addSchedulerMetrics(leading)
@@ -94,6 +97,22 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 }
 
 type metricSink chan<- prometheus.Metric
+
+// addRecordingMetrics adds nothing if the replica cannot be read.
+func (sink metricSink) addRecordingMetrics(s *Server) {
+	_ = s.ledger.ReadLocal(func(view *ledger.View) error {
+		age := math.Inf(1)
+		if latest, found := view.GetLatestRecording(); found {
+			age = time.Since(latest.RecordingEnd).Seconds()
+		}
+		policy, err := s.readPolicy(view)
+		if err == nil {
+			sink.addGauge("twin_recording_age_seconds", "Time since the end of the newest recording; infinite without one.", age)
+			sink.addGauge("twin_recording_max_age_seconds", "The policy's max_snapshot_age.", policy.MaxSnapshotAge.Standard().Seconds())
+		}
+		return err
+	})
+}
 
 func (sink metricSink) addSchedulerMetrics(l *leaderState) {
 	status, counters := readScheduler(l, (*scheduler.Scheduler).GetStatus), readScheduler(l, (*scheduler.Scheduler).Counters)

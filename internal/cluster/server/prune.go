@@ -22,6 +22,9 @@ func (s *Server) pruneSnapshots(r *http.Request) (api.SnapshotList, error) {
 	if request.OlderThanSeconds < 0 {
 		return pruned, api.Errorf(api.CodeInvalidInput, "older_than_seconds (%v) must not be negative", request.OlderThanSeconds)
 	}
+	if request.EndedRollouts && getCaller(r).Role == ledger.RoleImporter {
+		return pruned, api.Errorf(api.CodeForbidden, "only an operator may delete the snapshots of ended rollouts")
+	}
 	var unused []ledger.Snapshot
 	err = s.readLedger(r.Context(), func(view *ledger.View) error {
 		unused = listUnusedRecordings(view, request)

@@ -8,6 +8,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
+	"github.com/kobaltline/twin/internal/fleet/manifest"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -26,12 +27,16 @@ type storedRequest struct {
 	Author      string          `json:"author,omitempty"`
 	PullRequest string          `json:"pull_request,omitempty"`
 	// Teams holds the submitter's at the time of the submission.
-	Teams  []string `json:"teams,omitempty"`
+	Teams []string `json:"teams,omitempty"`
+	// Role is the submitter's, in a rehearsal with Bindings.
+	Role   api.Role `json:"role,omitempty"`
 	IsWide bool     `json:"fleet_wide,omitempty"`
 	// IsFitting is true until a fitted change replaces Change, which it does only if they differ.
 	IsFitting bool   `json:"fitting,omitempty"`
 	HostCount int    `json:"host_count"`
 	BaseID    string `json:"base_id,omitempty"`
+	// Bindings holds the edits of Kubernetes objects from which the server derived Change.
+	Bindings []manifest.Binding `json:"bindings,omitempty"`
 	// CustomScenarios holds, by digest, the requested scenarios that are not built in.
 	CustomScenarios map[string]storedScenario `json:"custom_scenarios,omitempty"`
 	Priority        api.Priority              `json:"priority"`

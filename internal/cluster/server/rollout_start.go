@@ -39,6 +39,8 @@ type startAttempt struct {
 	start               ledger.RolloutStart
 	// checkState refuses a conditional request whose state has changed.
 	checkState func() error
+	// rehearse provides the verdicts that the start lacks.
+	rehearse func(context.Context, gateRehearsal) (ids []string, err error)
 }
 
 func (l *leaderState) startRollout(r *http.Request) (api.Rollout, error) {
@@ -85,7 +87,7 @@ func (l *leaderState) startRollout(r *http.Request) (api.Rollout, error) {
 
 // newStartAttempt reads a passed rehearsal, and refuses any other.
 func (l *leaderState) newStartAttempt(ctx context.Context, request api.RolloutRequest) (*startAttempt, error) {
-	a := &startAttempt{leaderState: l, request: request}
+	a := &startAttempt{leaderState: l, rehearse: l.runGateRehearsal, request: request}
 	var record *rehearsalRecord
 	err := l.readLedger(ctx, func(view *ledger.View) (err error) {
 		record, err = readRehearsal(view, request.Rehearsal)
@@ -170,7 +172,7 @@ func (a *startAttempt) passGate(ctx context.Context) error {
 		return err
 	}
 	definition := &a.start.Definition
-	rehearsals, err := a.runGateRehearsal(ctx, gateRehearsal{
+	rehearsals, err := a.rehearse(ctx, gateRehearsal{
 		change: a.change, snapshotID: definition.Snapshot, submitter: definition.StartedBy, attempt: definition.ID, needsRollback: true,
 	})
 	if err == nil {

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	runtimepprof "runtime/pprof"
+	"slices"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/web"
@@ -54,17 +55,13 @@ var (
 )
 
 // listRoutes returns everything that the server's port serves.
-func (s *Server) listRoutes() []route { return append(s.listClientRoutes(), s.listNodeRoutes()...) }
+func (s *Server) listRoutes() []route {
+	return slices.Concat(s.listGateRoutes(), s.listClientRoutes(), s.listNodeRoutes())
+}
 
-func (s *Server) listClientRoutes() []route {
+// listGateRoutes returns the routes of rehearsals, rollouts and halts.
+func (s *Server) listGateRoutes() []route {
 	return []route{
-		{"GET /healthz", publicAccess, serveJSON(s.checkLiveness)},
-		{"GET /readyz", publicAccess, serveJSON(s.checkReadiness)},
-		{"GET /metrics", monitorAccess, s.metrics.newHandler()},
-		{"GET /debug/pprof/profile", operatorAccess, http.HandlerFunc(pprof.Profile)},
-		{"GET /debug/pprof/{name}", operatorAccess, http.HandlerFunc(serveProfile)},
-		{"GET /v1/status", monitorAccess, s.forwardIfUnrecovered(http.HandlerFunc(s.serveStatus))},
-
 		{"POST /v1/rehearsals", proposerAccess, serveOnLeader(s, (*leaderState).submitRehearsal)},
 		{"GET /v1/rehearsals", viewerAccess, serveOnLeader(s, (*leaderState).listRehearsals)},
 		{"POST /v1/rehearsals/cancel", proposerAccess, s.refuseReusedKey(serveOnLeader(s, (*leaderState).cancelRehearsals))},
@@ -92,6 +89,21 @@ func (s *Server) listClientRoutes() []route {
 		{"POST /v1/halts", haltAccess, serveJSON(s.createHalt)},
 		{"GET /v1/halts", monitorAccess, s.forwardIfUnrecovered(serveJSON(s.listHalts))},
 		{"GET /v1/halts/{id}", monitorAccess, s.forwardIfUnrecovered(serveJSON(s.getHalt))},
+
+		{"POST /v1/kubernetes/admissions", proposerAccess, serveOnLeader(s, (*leaderState).admitObject)},
+		{"POST /v1/kubernetes/steps", proposerAccess, serveOnLeader(s, (*leaderState).admitStep)},
+	}
+}
+
+// listClientRoutes returns the other routes that need no client certificate.
+func (s *Server) listClientRoutes() []route {
+	return []route{
+		{"GET /healthz", publicAccess, serveJSON(s.checkLiveness)},
+		{"GET /readyz", publicAccess, serveJSON(s.checkReadiness)},
+		{"GET /metrics", monitorAccess, s.metrics.newHandler()},
+		{"GET /debug/pprof/profile", operatorAccess, http.HandlerFunc(pprof.Profile)},
+		{"GET /debug/pprof/{name}", operatorAccess, http.HandlerFunc(serveProfile)},
+		{"GET /v1/status", monitorAccess, s.forwardIfUnrecovered(http.HandlerFunc(s.serveStatus))},
 
 		{"POST /v1/chunks/missing", importerAccess, serveJSON(s.findMissingChunks)},
 		{"PUT /v1/chunks/{digest}", importerAccess, serveJSON(s.putChunk)},

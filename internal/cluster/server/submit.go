@@ -14,6 +14,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
+	"github.com/kobaltline/twin/internal/fleet/manifest"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
@@ -155,8 +156,8 @@ func normalizeRequest(request *api.RehearsalRequest) error {
 	request.Priority = cmp.Or(request.Priority, api.PriorityNormal)
 	request.Engine = cmp.Or(request.Engine, engine.Optimistic)
 	switch {
-	case (request.Change == nil) == (request.ChangeFile == nil):
-		return api.Errorf(api.CodeInvalidInput, "the request needs exactly one of change and change_file")
+	case request.Change != nil && request.ChangeFile != nil, request.Change == nil && request.ChangeFile == nil && request.Manifests == nil:
+		return api.Errorf(api.CodeInvalidInput, "the request needs exactly one of change and change_file, or manifests")
 	case !slices.Contains(priorities, request.Priority):
 		return api.Errorf(api.CodeInvalidInput, "priority %.80q must be one of %q", request.Priority, priorities)
 	case !slices.Contains(engineNames, request.Engine):
@@ -189,13 +190,19 @@ func (s *Server) buildRehearsal(ctx context.Context, request submission, target 
 	if err != nil {
 		return record, api.Errorf(api.CodeUnavailable, "read snapshot %s: %v", target.ID, err)
 	}
+	requestDigest := computeRequestDigest(request.RehearsalRequest)
+	var bindings []manifest.Binding
+	if m := request.Manifests; m != nil {
+		if request.Change, bindings, err = manifest.ReviewObjects(m.Base, m.Head, m.ChangeFields, request.Change, &cached.topology.Fleet); err != nil {
+			return record, err
+		}
+	}
 	if err := cached.validator.ValidateChange(request.Change); err != nil {
 		return record, err
 	}
 	if err := s.storeUpgradedControllers(ctx, cached.topology, request); err != nil {
 		return record, err
 	}
-	requestDigest := computeRequestDigest(request.RehearsalRequest)
 	if request.canFit {
 		request.Change = cached.topology.Config.StartFit(request.Change, policy.Envelope)
 	} else {
@@ -216,7 +223,10 @@ func (s *Server) buildRehearsal(ctx context.Context, request submission, target 
 		ChangeName: request.Change.Name, IsWide: !rehearsal.IsNarrow(&cached.topology.Fleet, request.Change),
 		Author: request.Change.Author, PullRequest: request.Change.PullRequest, Teams: request.teams,
 		HostCount: target.HostCount, BaseID: target.BaseID, CustomScenarios: map[string]storedScenario{},
-		Priority: request.Priority, TimeoutSeconds: request.TimeoutSeconds, Options: request.RunOptions,
+		Priority: request.Priority, TimeoutSeconds: request.TimeoutSeconds, Options: request.RunOptions, Bindings: bindings,
+	}
+	if caller, _ := ctx.Value(callerKey{}).(ledger.Token); len(bindings) > 0 {
+		stored.Role = api.Role(caller.Role)
 	}
 	record = ledger.Rehearsal{Change: request.Change.Digest(), Snapshot: target.ID}
 	getResolver := sync.OnceValue(func() *scenario.Resolver { return scenario.NewResolver(&cached.topology.Fleet) })

@@ -84,6 +84,15 @@ func DiffFiles(oldPath, newPath, service string, checkEdit EditChecker) (*spec.C
 
 // diffObjects returns the change from one set of objects to another. It does not matter which file has an object.
 func diffObjects(oldObjects, newObjects []object, service string) (*spec.Change, error) {
+	before, after, err := groupObjects(oldObjects, newObjects, service != "")
+	if err != nil {
+		return nil, err
+	}
+	return diffWorkloads(before, after, service)
+}
+
+// groupObjects returns both versions of each workload, with the objects that belong to it. It fills in omitted namespaces of its arguments.
+func groupObjects(oldObjects, newObjects []object, hasService bool) (before, after Workloads, err error) {
 	fillOmittedNamespaces(oldObjects, newObjects)
 	fillOmittedNamespaces(newObjects, oldObjects)
 	before, oldOthers, oldErr := readWorkloads(oldObjects, nil)
@@ -94,18 +103,15 @@ func diffObjects(oldObjects, newObjects []object, service string) (*spec.Change,
 		after, _, newErr = readWorkloads(newObjects, mainNames)
 	}
 	if err := cmp.Or(oldErr, newErr, err); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, other := range newOthers {
 		// Without this check, the workload would count as removed.
 		if id := other.WorkloadID; before[id] != nil && before[id].hasPods && !after.findOrAdd(id).hasPods && other.getTemplate() != nil {
-			return nil, fmt.Errorf("workload %q: its new kind %.40q is not one of %s", id.Name, other.kind, strings.Join(workloadKinds, ", "))
+			return nil, nil, fmt.Errorf("workload %q: its new kind %.40q is not one of %s", id.Name, other.kind, strings.Join(workloadKinds, ", "))
 		}
 	}
-	if err := assignObjects(before, after, oldOthers, newOthers, service != ""); err != nil {
-		return nil, err
-	}
-	return diffWorkloads(before, after, service)
+	return before, after, assignObjects(before, after, oldOthers, newOthers, hasService)
 }
 
 // fillOmittedNamespaces gives an object the namespace that only others states, if both versions have it once.

@@ -25,7 +25,7 @@ func diffWorkload(before, after *Workload) (*difference, error) {
 	d := &difference{spec.Edit{Set: spec.Settings{}, Multiply: map[string]spec.Ratio{}}, spec.Settings{}}
 	switch {
 	case after.hasPods && !before.hasPods:
-		return nil, errors.New("it is new, so no recording shows its load")
+		return nil, errors.New("it is new, so no recording shows its load; `twin review` asks for an approval instead")
 	case before.hasPods && !after.hasPods:
 		d.Set = spec.Settings{"replicas": "0", autoscalerEnabledKey: "false"}
 		return d, nil
@@ -50,6 +50,7 @@ func diffWorkload(before, after *Workload) (*difference, error) {
 	d.addApprovals(before, after)
 	d.addReadinessDelay(before, after)
 	d.abbreviateObjects(before, after)
+	d.markInertMetadata(before, after)
 	return d, d.preserveCoveredFields(before, after)
 }
 

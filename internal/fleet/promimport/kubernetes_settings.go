@@ -33,7 +33,10 @@ func (r *recording) addClusterSettings(c *cluster) (err error) {
 		if _, isRecorded := r.fleet.FindService(source.service); !isRecorded {
 			continue
 		}
-		settings := spec.Settings{"restart_overlaps": spec.EncodeValue(source.hasReplicaSets), spec.WorkloadKindKey: spec.NewStringValue(string(source.id.kind))}
+		settings := spec.Settings{
+			"restart_overlaps":   spec.EncodeValue(source.hasReplicaSets),
+			spec.WorkloadKindKey: spec.NewStringValue(string(source.id.kind)), spec.NamespaceKey: spec.NewStringValue(source.id.Namespace),
+		}
 		source.addManifestSettings(settings)
 		if settings["repair.enabled"] == "" {
 			r.addWarnedService("services whose probe settings are unknown (see --manifests)", source.service)

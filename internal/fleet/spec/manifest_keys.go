@@ -1,6 +1,9 @@
 package spec
 
-import "strconv"
+import (
+	"strconv"
+	"strings"
+)
 
 // With these keys, a manifest's diff states what only the fleet can judge.
 const (
@@ -9,15 +12,29 @@ const (
 	MemoryRequestKey = "pod.memory_request"
 	// AppliedReplicasKey holds the count to which an apply resets a workload that has an autoscaler.
 	AppliedReplicasKey = "pod.applied_replicas"
+	// WorkloadChangeKey starts with WorkloadAdded, WorkloadRemoved or WorkloadUnrecorded. Its service need not be in the fleet.
+	WorkloadChangeKey = "pod.workload_change"
 )
 
+// What happens to a workload that no rehearsal can show.
+const (
+	WorkloadAdded      = "added"
+	WorkloadRemoved    = "removed"
+	WorkloadUnrecorded = "unrecorded"
+)
+
+// InertMetadataPrefix starts the key of a pod's label or annotation that no process or selector reads. Such a key is inert.
+const InertMetadataPrefix = "pod.inert_metadata."
+
 // ContextKeys lists those keys. They are inert.
-var ContextKeys = []string{CPURequestKey, MemoryRequestKey, AppliedReplicasKey}
+var ContextKeys = []string{CPURequestKey, MemoryRequestKey, AppliedReplicasKey, WorkloadChangeKey}
 
 // With these opaque keys, an import states what a diff of one file cannot know about a service.
 const (
 	// WorkloadKindKey holds the kind of the Kubernetes workload, such as Deployment. No other service has it.
 	WorkloadKindKey = "pod.workload_kind"
+	// NamespaceKey holds the workload's namespace.
+	NamespaceKey = "pod.namespace"
 	// SparesPerPodKey holds the count of spares that one pod occupies, if that is above 1.
 	SparesPerPodKey = "pod.spares_per_pod"
 	// MaxCPURequestKey and MaxMemoryRequestKey hold the largest request of a pod at which all pods fit on their nodes, in cores and in bytes.
@@ -52,4 +69,21 @@ func (f *FleetConfig) GetSparesPerHost(service string) int {
 	}
 	count, _ := strconv.Atoi(string(value))
 	return min(max(count, 1), MaxSparesPerPod)
+}
+
+// ListWorkloadChanges returns the first word of WorkloadChangeKey for each named service that has that key.
+func (c *Change) ListWorkloadChanges() map[string]string {
+	events := map[string]string{}
+	for _, edit := range c.Edits {
+		if event, _, _ := strings.Cut(string(edit.Set[WorkloadChangeKey]), " "); event != "" {
+			names := edit.Services.Names
+			if len(names) == 0 {
+				names = c.Services.Names
+			}
+			for _, service := range names {
+				events[service] = event
+			}
+		}
+	}
+	return events
 }

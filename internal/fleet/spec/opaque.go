@@ -31,7 +31,8 @@ func (d *decoder) bindEnvelope(envelope *Envelope) func(string, *yaml.Node) {
 
 // IsOpaque reports whether nobody stated the effect of a key: it is not built in or inert, and has no effects.
 func (f *FleetConfig) IsOpaque(key string) bool {
-	if keysByName[key] != nil || len(f.Keys[key].Effects) > 0 || f.IsControllerSetting(key) || slices.Contains(ContextKeys, key) {
+	if keysByName[key] != nil || len(f.Keys[key].Effects) > 0 || f.IsControllerSetting(key) || slices.Contains(ContextKeys, key) ||
+		strings.HasPrefix(key, InertMetadataPrefix) {
 		return false
 	}
 	for _, name := range listKeyAndParents(key) {

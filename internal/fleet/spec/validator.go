@@ -45,7 +45,11 @@ func (v *ChangeValidator) ValidateChange(c *Change) error {
 	if err := c.checkEdits(); err != nil {
 		return err
 	}
-	if service, cause := v.services.findUnknownService(c.listNamedServices()); cause != "" {
+	workloadChanges := c.ListWorkloadChanges()
+	recordedNames := slices.DeleteFunc(c.listNamedServices(), func(service string) bool { // No recording shows a new workload.
+		return workloadChanges[service] != "" && len(c.GetEdit(service, "").ListKeys()) == 1
+	})
+	if service, cause := v.services.findUnknownService(recordedNames); cause != "" {
 		return &InputError{source.file, source.serviceLines[service], cause}
 	}
 	for _, keyName := range c.ListKeys() {

@@ -39,14 +39,27 @@ func EscapeControls(text string) string {
 
 // RenderMarkdown returns the same report for a pull request comment or job summary.
 func RenderMarkdown(rehearsal api.Rehearsal) []byte {
+	return renderMarkdown(strings.ToUpper(string(rehearsal.Status)), rehearsal, nil)
+}
+
+// renderMarkdown puts introduction between the heading and the sections.
+func renderMarkdown(outcome string, rehearsal api.Rehearsal, introduction []byte) []byte {
 	summary := SummarizeRehearsal(rehearsal)
-	output := fmt.Appendf(nil, "## %s: %s\n\n%s\n\n%s\n", strings.ToUpper(string(rehearsal.Status)),
-		escapeMarkdown(getChangeLabel(rehearsal)), summary.Tally, escapeMarkdown(formatIdentity(rehearsal)))
+	output := fmt.Appendf(nil, "## %s: %s\n\n%s\n\n%s\n%s", outcome,
+		escapeMarkdown(getChangeLabel(rehearsal)), summary.Tally, escapeMarkdown(formatIdentity(rehearsal)), introduction)
 	for _, section := range summary.Sections {
-		output = fmt.Appendf(output, "\n### %s\n\n", escapeMarkdown(section.Title))
-		for _, line := range section.Lines {
-			output = fmt.Appendf(output, "- %s\n", escapeMarkdown(line))
-		}
+		output = appendMarkdownSection(output, section.Title, section.Lines)
+	}
+	return output
+}
+
+// appendMarkdownSection appends nothing if there are no lines.
+func appendMarkdownSection(output []byte, title string, lines []string) []byte {
+	if len(lines) > 0 {
+		output = fmt.Appendf(output, "\n### %s\n\n", escapeMarkdown(title))
+	}
+	for _, line := range lines {
+		output = fmt.Appendf(output, "- %s\n", escapeMarkdown(line))
 	}
 	return output
 }

@@ -47,6 +47,9 @@ func (e *Evaluation) addClusterContext(unverified *unverifiedList, group *scenar
 		}
 	}
 	keys := e.listEffectiveKeys(group)
+	// Inert metadata replaces the pods like any other edit of their template.
+	metadataKeys := slices.DeleteFunc(group.Edit.ListKeys(), func(key string) bool { return !strings.HasPrefix(key, spec.InertMetadataPrefix) })
+	keys = append(keys, metadataKeys...)
 	if kind := getStated(spec.WorkloadKindKey); kind != "" && e.run.Change.IsFromFile {
 		undeclared := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { _, isDeclared := config.Keys[key]; return isDeclared || !config.IsOpaque(key) })
 		unverified.addKeys(name, undeclared, formatReason(fmt.Sprintf("a file reaches the pods of a %s only through a chart or a kustomization, which may derive any field from the key", kind),
@@ -69,7 +72,7 @@ func (e *Evaluation) addClusterContext(unverified *unverifiedList, group *scenar
 		unverified.addKeys(name, keys, formatReason("the service's autoscaler has a target for memory, which the rehearsal does not simulate",
 			riskMemoryScaling, remedyMemoryTarget))
 	}
-	mayEditPods := editsResources || slices.ContainsFunc(keys, config.IsOpaque)
+	mayEditPods := editsResources || slices.ContainsFunc(keys, config.IsOpaque) || len(metadataKeys) > 0
 	// A diff that edits the strategy has judged the new one.
 	editsStrategy := slices.ContainsFunc(group.Edit.ListKeys(), func(key string) bool {
 		return spec.CoversKey("spec.strategy", key) || spec.CoversKey("spec.updateStrategy", key)
@@ -93,10 +96,11 @@ func (e *Evaluation) addClusterContext(unverified *unverifiedList, group *scenar
 func addObjectContext(unverified *unverifiedList, service string, edit spec.Edit, keys []string, getStated func(key string) spec.Value) {
 	labelNames, _ := getStated(spec.SelectedLabelsKey).Decode().(string)
 	for name := range strings.FieldsSeq(labelNames) {
-		if key := "pod.metadata.labels." + name; slices.Contains(edit.ListKeys(), key) {
-			unverified.addKeys(service, []string{key}, formatReason("a selector in the imported manifests reads that label",
-				"from the first stage on, new pods may get no requests, or other policies", "remove the label from the selector first, and import again"))
-		}
+		edited := slices.DeleteFunc(edit.ListKeys(), func(key string) bool {
+			return key != "pod.metadata.labels."+name && key != spec.InertMetadataPrefix+"labels."+name
+		})
+		unverified.addKeys(service, edited, formatReason("a selector in the imported manifests reads that label",
+			"from the first stage on, new pods may get no requests, or other policies", "remove the label from the selector first, and import again"))
 	}
 	removesResource := slices.ContainsFunc(edit.Unset, isResourceKey)
 	// The direction of a limit that stays opaque is unknown.

@@ -1,7 +1,9 @@
 package verdict
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
@@ -23,6 +25,7 @@ func (e *Evaluation) listManifestMarkers() (unverified unverifiedList) {
 	lacksRequest := func(service int) bool {
 		return e.prepared.Snapshot.Config.Imported[e.getServiceName(service)][spec.MissingRequestKey] != ""
 	}
+	e.addWorkloadChanges(&unverified)
 	for service, isLoaded := range e.findLoadedServices() {
 		if isLoaded && e.effects.Find(service) == nil && lacksRequest(service) {
 			unverified.addKeys(e.getServiceName(service), truncate(e.run.Change.ListKeys(), maxRepeatedEditCount), inactiveReason)
@@ -47,6 +50,34 @@ func (e *Evaluation) listManifestMarkers() (unverified unverifiedList) {
 		e.addClusterContext(&unverified, group)
 	}
 	return unverified
+}
+
+// addWorkloadChanges adds the workloads that are new, removed or not recorded, for which the runs show nothing.
+func (e *Evaluation) addWorkloadChanges(unverified *unverifiedList) {
+	const risk = "whenever it gets load, it may overload its callees or the nodes"
+	fleet, events := &e.prepared.Snapshot.Fleet, e.run.Change.ListWorkloadChanges()
+	for _, name := range e.run.Change.Services.Names {
+		var reason string
+		switch events[name] {
+		case "":
+			continue
+		case spec.WorkloadAdded:
+			reason = formatReason("the workload is new, so no recording shows its load", risk, "none")
+		case spec.WorkloadRemoved:
+			var callers []string
+			service, isRecorded := fleet.FindService(name)
+			for _, call := range fleet.Calls {
+				if isRecorded && call.Callee == service {
+					callers = append(callers, e.getServiceName(call.Caller))
+				}
+			}
+			callerList := cmp.Or(strings.Join(truncate(callers, maxRepeatedEditCount), ", "), "none")
+			reason = formatReason("the workload is removed, and its recorded callers are: "+callerList, "from then on, every request to it fails", "none; check that it has no users left")
+		default:
+			reason = formatReason("the recording lacks the workload that these objects belong to", risk, "import it, and review again")
+		}
+		unverified.addKeys(name, []string{spec.WorkloadChangeKey}, reason)
+	}
 }
 
 // describeMarker returns the names in a marker's value, after a colon.

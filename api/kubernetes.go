@@ -1,0 +1,57 @@
+package api
+
+import "encoding/json"
+
+// Manifests is the input of a rehearsal whose change the server derives from Kubernetes objects. Only such a rehearsal admits their edits.
+type Manifests struct {
+	// Base and Head are sequences of objects in JSON.
+	Base string `json:"base"`
+	Head string `json:"head"`
+	// ChangeFields has any of a change's name, author, pull_request, envelope, accept and rollout.
+	ChangeFields map[string]json.RawMessage `json:"change_fields,omitempty"`
+}
+
+// ObjectAdmissionRequest asks whether the gate would start a reviewed change with this edit now. The objects are JSON.
+type ObjectAdmissionRequest struct {
+	// OldObject is empty for a creation, and NewObject for a deletion.
+	OldObject string `json:"old_object,omitempty"`
+	NewObject string `json:"new_object,omitempty"`
+	// ConfigMaps holds the existing ConfigMaps to which only the new version of a workload refers.
+	ConfigMaps []string `json:"config_maps,omitempty"`
+	// Readers holds the workloads that read an edited ConfigMap, each as GROUP/KIND/NAME.
+	Readers []string `json:"readers,omitempty"`
+}
+
+// StepRequest asks whether a progressive-delivery controller may raise the share of a workload's new version.
+type StepRequest struct {
+	// Workload is the object with the new pod template, in JSON.
+	Workload    string `json:"workload"`
+	FromPercent int    `json:"from_percent"`
+	ToPercent   int    `json:"to_percent"`
+}
+
+// ObjectDecision answers an ObjectAdmissionRequest or a StepRequest.
+type ObjectDecision struct {
+	Allowed bool `json:"allowed"`
+	// Rehearsal is the review that has the edit, if there is one.
+	Rehearsal string `json:"rehearsal,omitempty"`
+	// Reason explains a refusal, and says what opens the gate.
+	Reason string `json:"reason,omitempty"`
+	// RetryAfterSeconds is above 0 while a rehearsal that can open the gate runs.
+	RetryAfterSeconds int `json:"retry_after_seconds,omitempty"`
+}
+
+// Review is the document of `twin review`.
+type Review struct {
+	// Open is true if nothing differs, or if the gate would start the change.
+	Open bool `json:"open"`
+	// Gate is the gate's answer in words.
+	Gate          string `json:"gate"`
+	NeedsApproval bool   `json:"needs_approval"`
+	// Changed lists the objects and files that differ. NotReviewed lists the changed documents that nothing renders, and the sources that were skipped.
+	Changed     []string `json:"changed"`
+	NotReviewed []string `json:"not_reviewed"`
+	// Rehearsal is absent if nothing differs, and Suggestions unless it failed.
+	Rehearsal   *Rehearsal   `json:"rehearsal,omitempty"`
+	Suggestions *Suggestions `json:"suggestions,omitempty"`
+}

@@ -1,0 +1,18 @@
+package client
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/kobaltline/twin/api"
+)
+
+// AdmitObject asks whether the gate admits an edit of a Kubernetes object. It never waits for a rehearsal.
+func (c *Client) AdmitObject(ctx context.Context, request api.ObjectAdmissionRequest) (api.ObjectDecision, error) {
+	return Call[api.ObjectDecision](ctx, c, http.MethodPost, "/v1/kubernetes/admissions", request)
+}
+
+// AdmitStep asks whether the gate admits a step of a progressive-delivery controller.
+func (c *Client) AdmitStep(ctx context.Context, request api.StepRequest) (api.ObjectDecision, error) {
+	return Call[api.ObjectDecision](ctx, c, http.MethodPost, "/v1/kubernetes/steps", request)
+}

@@ -1,0 +1,151 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/manifest"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+const (
+	reviewAdvice = "Rehearse it with `twin review BASE HEAD`, where BASE is the git revision that this cluster runs"
+	// maxCandidateCount bounds the passed reviews of one edit whose start a request checks.
+	maxCandidateCount = 3
+	// pendingRetrySeconds is the pause between a client's attempts while the gate rehearses.
+	pendingRetrySeconds = 2
+)
+
+// admitObject admits an edit of a Kubernetes object if a review has it, and the gate would start that review's change now.
+func (l *leaderState) admitObject(r *http.Request) (api.ObjectDecision, error) {
+	request, err := decodeBody[api.ObjectAdmissionRequest](r)
+	if err != nil {
+		return api.ObjectDecision{}, err
+	}
+	edit, configMaps, err := parseObjectEdit(request)
+	if err != nil || edit.IsEmpty() {
+		return api.ObjectDecision{Allowed: true}, err
+	}
+	candidates, err := l.listReviews(r.Context(), edit.Object.GetKey(), func(binding *manifest.Binding) bool { return binding.Covers(&edit, configMaps) })
+	if err != nil || len(candidates) == 0 {
+		return api.ObjectDecision{Reason: fmt.Sprintf("no review has %s. %s", &edit, reviewAdvice)}, err
+	}
+	var refusal api.ObjectDecision
+	for _, candidate := range candidates {
+		decision, err := l.judgeReview(r, candidate, request.Readers)
+		if err != nil || decision.Allowed || decision.RetryAfterSeconds > 0 {
+			return decision, err
+		}
+		refusal = cmp.Or(refusal, decision)
+	}
+	return refusal, nil
+}
+
+func parseObjectEdit(request api.ObjectAdmissionRequest) (edit manifest.ObjectEdit, configMaps []*manifest.Object, err error) {
+	before, oldErr := manifest.ParseObject(request.OldObject)
+	after, newErr := manifest.ParseObject(request.NewObject)
+	if err := cmp.Or(oldErr, newErr); err != nil {
+		return edit, nil, err
+	}
+	if before == nil && after == nil || before != nil && after != nil && before.GetKey() != after.GetKey() {
+		return edit, nil, api.Errorf(api.CodeInvalidInput, "the request needs old_object, new_object, or both for one object")
+	}
+	for _, text := range request.ConfigMaps {
+		configMap, err := manifest.ParseObject(text)
+		if configMap == nil {
+			return edit, nil, cmp.Or[error](err, api.Errorf(api.CodeInvalidInput, "an item of config_maps is empty"))
+		}
+		configMaps = append(configMaps, configMap)
+	}
+	return manifest.CompareObjects(before, after), configMaps, nil
+}
+
+// listReviews returns the newest passed rehearsals of different changes that have a matching binding. If none has passed, it returns the newest other.
+func (l *leaderState) listReviews(ctx context.Context, key string, matches func(*manifest.Binding) bool) (reviews []*boundRehearsal, err error) {
+	err = l.readLedger(ctx, func(view *ledger.View) error {
+		found, err := l.bindings.listRehearsals(view, key, matches)
+		var changes []string
+		reviews = nil
+		for _, candidate := range found {
+			if stored, _ := view.GetRehearsal(candidate.id); stored.Status == ledger.StatusPass && !slices.Contains(changes, stored.Change) {
+				changes, reviews = append(changes, stored.Change), append(reviews, candidate)
+			}
+			if len(reviews) == maxCandidateCount {
+				break
+			}
+		}
+		if len(reviews) == 0 {
+			reviews = found[:min(len(found), 1)]
+		}
+		return err
+	})
+	return reviews, err
+}
+
+func (l *leaderState) judgeReview(r *http.Request, review *boundRehearsal, readers []string) (api.ObjectDecision, error) {
+	decision := api.ObjectDecision{Rehearsal: review.id}
+	// A review without any workload has needed an approval for that.
+	hasWorkloads := slices.ContainsFunc(review.bindings, func(binding manifest.Binding) bool { return binding.Service != "" })
+	for _, reader := range readers {
+		if hasWorkloads && review.findBinding(reader, func(*manifest.Binding) bool { return true }) == nil {
+			decision.Reason = fmt.Sprintf("%.300s reads this ConfigMap, and rehearsal %s lacks that workload. Review the edit together with its manifest", reader, review.id)
+			return decision, nil
+		}
+	}
+	err := l.checkOwners(r.Context(), review)
+	if err == nil {
+		err = l.checkStartWithoutWaiting(r.Context(), review.id, getCaller(r).Name)
+	}
+	switch {
+	case err == nil:
+		decision.Allowed = true
+	case errors.Is(err, errRehearsing):
+		decision.Reason, decision.RetryAfterSeconds = fmt.Sprintf("the change of rehearsal %s %v; apply it again in a few seconds", review.id, err), pendingRetrySeconds
+	case api.HasCode(err, api.CodeGateRefused) || api.HasCode(err, api.CodeForbidden) || errors.Is(err, ledger.ErrGateRefused):
+		decision.Reason = fmt.Sprintf("the gate would not start rehearsal %s: %v", review.id, err)
+	default:
+		return decision, err
+	}
+	return decision, nil
+}
+
+// checkOwners refuses unless the policy's teams would let the submitter of a review start it.
+func (l *leaderState) checkOwners(ctx context.Context, review *boundRehearsal) error {
+	if rules, err := l.readRules(); err != nil || !rules.HasTeams() {
+		return err
+	}
+	owned, err := l.readOwnedAdmission(ctx, review.id)
+	if err != nil {
+		return err
+	}
+	return l.checkOwnedStart(ctx, owned, review.submitter, false)
+}
+
+var errRehearsing = errors.New("is being rehearsed on the current config and the newest recording")
+
+// checkStartWithoutWaiting is the dry run of a start. If that needs further verdicts, it submits their rehearsal and returns errRehearsing.
+func (l *leaderState) checkStartWithoutWaiting(ctx context.Context, rehearsalID, submitter string) error {
+	a, err := l.newStartAttempt(ctx, api.RolloutRequest{Rehearsal: rehearsalID, DryRun: true})
+	if err != nil {
+		return err
+	}
+	a.rehearse = func(ctx context.Context, needed gateRehearsal) ([]string, error) {
+		// The requests of one minute share a rehearsal. A later one replaces it if it has ended without verdicts.
+		needed.submitter, needed.attempt = submitter, time.Now().UTC().Truncate(time.Minute).String()
+		ids, err := l.submitGateRehearsal(ctx, needed)
+		if err == nil && len(ids) > 0 {
+			err = errRehearsing
+		}
+		return ids, err
+	}
+	if err = a.passGate(ctx); errors.Is(err, ledger.ErrConflict) { // The recording or the config has just changed.
+		return errRehearsing
+	}
+	return err
+}

@@ -1,0 +1,99 @@
+package server
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kobaltline/twin/internal/cluster/access"
+	"github.com/kobaltline/twin/internal/fleet/manifest"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+// bindingLifetime is how long a review admits its edits, which bounds the ledger's scan by a new leader.
+const bindingLifetime = 7 * 24 * time.Hour
+
+// boundRehearsal is a rehearsal of manifests, with the edits of objects for which its change stands.
+type boundRehearsal struct {
+	id         string
+	acceptedAt time.Time
+	submitter  access.Caller
+	bindings   []manifest.Binding
+}
+
+// bindingIndex finds the reviews of an object. It is a cache of the ledger's rehearsals.
+type bindingIndex struct {
+	mutex sync.Mutex
+	// lastSequence is that of the newest rehearsal that the index has seen.
+	lastSequence uint64
+	// byKey holds the rehearsals by manifest.Binding.Key, oldest first.
+	byKey       map[string][]*boundRehearsal
+	lastPruning time.Time
+}
+
+// listRehearsals returns the rehearsals of view that have a binding of key for which matches is true, newest first.
+func (x *bindingIndex) listRehearsals(view *ledger.View, key string, matches func(*manifest.Binding) bool) (found []*boundRehearsal, err error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	expiry := time.Now().Add(-bindingLifetime)
+	if err := x.addRehearsals(view, expiry); err != nil {
+		return nil, err
+	}
+	for _, rehearsal := range slices.Backward(x.byKey[key]) {
+		if rehearsal.acceptedAt.After(expiry) && rehearsal.findBinding(key, matches) != nil {
+			found = append(found, rehearsal)
+		}
+	}
+	return found, nil
+}
+
+func (r *boundRehearsal) findBinding(key string, matches func(*manifest.Binding) bool) *manifest.Binding {
+	for index := range r.bindings {
+		if binding := &r.bindings[index]; binding.Key == key && matches(binding) {
+			return binding
+		}
+	}
+	return nil
+}
+
+// addRehearsals adds those of view that are new, and removes those that were accepted before expiry.
+func (x *bindingIndex) addRehearsals(view *ledger.View, expiry time.Time) error {
+	var added []*boundRehearsal
+	newestSequence := x.lastSequence
+	for stored := range view.ScanRehearsals(math.MaxUint64) {
+		if stored.Sequence <= x.lastSequence || stored.AcceptedAt.Before(expiry) {
+			break
+		}
+		if newestSequence = max(newestSequence, stored.Sequence); !bytes.Contains(stored.Request, []byte(`"bindings":`)) {
+			continue
+		}
+		record, err := decodeRehearsal(stored)
+		if err != nil {
+			return err
+		}
+		submitter := record.getSubmitter()
+		submitter.Role = record.request.Role
+		added = append(added, &boundRehearsal{stored.ID, stored.AcceptedAt, submitter, record.request.Bindings})
+	}
+	if x.lastSequence = newestSequence; x.byKey == nil {
+		x.byKey = map[string][]*boundRehearsal{}
+	}
+	for _, rehearsal := range slices.Backward(added) {
+		for _, binding := range rehearsal.bindings {
+			if known := x.byKey[binding.Key]; len(known) == 0 || known[len(known)-1] != rehearsal {
+				x.byKey[binding.Key] = append(known, rehearsal)
+			}
+		}
+	}
+	if time.Since(x.lastPruning) > time.Hour {
+		x.lastPruning = time.Now()
+		for key, known := range x.byKey {
+			if x.byKey[key] = slices.DeleteFunc(known, func(r *boundRehearsal) bool { return r.acceptedAt.Before(expiry) }); len(x.byKey[key]) == 0 {
+				delete(x.byKey, key)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,150 @@
+package manifest
+
+import (
+	"cmp"
+	"encoding/json"
+	"maps"
+	"regexp"
+	"strings"
+
+	appsv1 "k8s.io/api/apps/v1"
+	autoscalingv2 "k8s.io/api/autoscaling/v2"
+	corev1 "k8s.io/api/core/v1"
+)
+
+// This file makes an object of a manifest equal to what the API server stores for it.
+
+// gatedKinds has the kinds that the admission webhook gates, after their API group, and a constructor of each one's type.
+var gatedKinds = map[string]func() any{
+	"apps/Deployment":                     func() any { return new(appsv1.Deployment) },
+	"apps/StatefulSet":                    func() any { return new(appsv1.StatefulSet) },
+	"apps/DaemonSet":                      func() any { return new(appsv1.DaemonSet) },
+	"autoscaling/HorizontalPodAutoscaler": func() any { return new(autoscalingv2.HorizontalPodAutoscaler) },
+	"/ConfigMap":                          func() any { return new(corev1.ConfigMap) },
+	"argoproj.io/Rollout":                 func() any { return new(map[string]json.RawMessage) },
+}
+
+func (o object) isGated() bool { return gatedKinds[o.group+"/"+o.kind] != nil }
+
+var (
+	// serverDefaultPattern matches a field that means the same as its absence, as the kind, the path without list items, and the value as JSON.
+	serverDefaultPattern = regexp.MustCompile(`^(` + strings.Join([]string{
+		`\w+\.spec\.(revisionHistoryLimit=10|progressDeadlineSeconds=600|\w+trategy\.type="RollingUpdate"|podManagementPolicy="OrderedReady")`,
+		`Deployment\.spec\.strategy\.rollingUpdate\.max\w+="25%"`,
+		`(StatefulSet|DaemonSet)\.spec\.updateStrategy\.rollingUpdate\.(partition=0|maxUnavailable=1|maxSurge=0)`,
+		`StatefulSet\.spec\.(persistentVolumeClaimRetentionPolicy\.\w+="Retain"|volumeClaimTemplates\.(apiVersion|kind|status\.phase)=.*)`,
+		`.*\.volumeClaimTemplates?\.spec\.volumeMode="Filesystem"`,
+		`\w+\.spec\.template\.spec\.(restartPolicy="Always"|dnsPolicy="ClusterFirst"|schedulerName="default-scheduler"|terminationGracePeriodSeconds=30)`,
+		`.*ontainers\.(ports\.protocol="TCP"|terminationMessage(Path="/dev/termination-log"|Policy="File"))`,
+		`.*Probe\.(timeoutSeconds=1|periodSeconds=10|successThreshold=1|failureThreshold=3|grpc\.service="")`,
+		`.*\.(httpGet\.(scheme="HTTP"|path="/")|fieldRef\.apiVersion="v1"|resourceFieldRef\.divisor="0"|fileKeyRef\.optional=false)`,
+		`.*\.volumes\.(\w+\.defaultMode=420|emptyDir=\{\}|hostPath\.type=""|projected\.sources\.serviceAccountToken\.expirationSeconds=3600)`,
+		`HorizontalPodAutoscaler\.spec\.(minReplicas=1|behavior\.(\w+\.selectPolicy="Max"|scaleUp\.stabilizationWindowSeconds=0|scaleDown\.stabilizationWindowSeconds=300))`,
+		regexp.QuoteMeta(`HorizontalPodAutoscaler.spec.metrics=[{"resource":{"name":"cpu","target":{"averageUtilization":80,"type":"Utilization"}},"type":"Resource"}]`),
+		regexp.QuoteMeta(`HorizontalPodAutoscaler.spec.behavior.scaleUp.policies=[{"periodSeconds":15,"type":"Pods","value":4},{"periodSeconds":15,"type":"Percent","value":100}]`),
+		regexp.QuoteMeta(`HorizontalPodAutoscaler.spec.behavior.scaleDown.policies=[{"periodSeconds":15,"type":"Percent","value":100}]`),
+		`.*\.(resources|securityContext|\w*[sS]trategy|rollingUpdate|metadata|status|persistentVolumeClaimRetentionPolicy|behavior|scaleUp|scaleDown)=\{\}`,
+	}, "|") + `)$`)
+	// defaultedNamePattern matches the last name of each path of serverDefaultPattern, which is too slow for every field.
+	defaultedNamePattern = regexp.MustCompile(`(Limit|Seconds|Policy|Threshold|[sS]trategy|Mode|Path|Name|Context|Update|Version)$|^(max|when|scale)|` +
+		`^(type|partition|emptyDir|kind|phase|protocol|service|scheme|path|divisor|optional|minReplicas|metrics|policies|resources|metadata|status|behavior)$`)
+	// untaggedImagePattern matches the images that are pulled at each start by default.
+	untaggedImagePattern = regexp.MustCompile(`(^|/)[^/:@]+$|:latest(@|$)`)
+)
+
+// canonicalize returns the object in the spelling and the API version in which the API server returns it, without its defaults being added.
+func (o object) canonicalize() object {
+	o.tree = maps.Clone(o.tree)
+	delete(o.tree, "status")
+	if target := getMember[any](o.tree, "spec", "targetCPUUtilizationPercentage"); target != nil {
+		fields := maps.Clone(getMember[map[string]any](o.tree, "spec"))
+		delete(fields, "targetCPUUtilizationPercentage")
+		fields["metrics"] = []any{map[string]any{"type": "Resource", "resource": map[string]any{
+			"name": "cpu", "target": map[string]any{"type": "Utilization", "averageUtilization": target},
+		}}}
+		o.tree["spec"] = fields
+	}
+	canonical := any(o.tree)
+	if typed := gatedKinds[o.group+"/"+o.kind](); decodeTree(o.tree, typed) == nil { // The API server refuses an object that does not decode.
+		encoded, _ := json.Marshal(typed) // A decoded object always encodes.
+		canonical, _ = decodeJSONTree(encoded)
+	}
+	o.tree, o.omitsNamespace = getMember[map[string]any](mergeCanonical(o.tree, canonical)), false
+	delete(o.tree, "apiVersion")
+	if pod := getMember[map[string]any](o.getTemplate(), "spec"); pod["serviceAccount"] != nil { // a deprecated alias
+		pod["serviceAccountName"] = cmp.Or(pod["serviceAccountName"], pod["serviceAccount"])
+		delete(pod, "serviceAccount")
+	}
+	return o
+}
+
+// mergeCanonical returns a copy of tree with the values of canonical, and without the zero values that canonical omits. It keeps unknown fields.
+func mergeCanonical(tree, canonical any) any {
+	switch tree := tree.(type) {
+	case map[string]any:
+		members := map[string]any{}
+		for name, member := range tree {
+			other := getMember[any](canonical, name)
+			isZero := isEmpty(member) || member == any(false) || member == any("") || member == any(json.Number("0"))
+			if other != nil || !isZero {
+				members[name] = mergeCanonical(member, other)
+			}
+		}
+		return members
+	case []any:
+		items, others := make([]any, len(tree)), getMember[[]any](canonical)
+		for index, item := range tree {
+			var other any
+			if index < len(others) {
+				other = others[index]
+			}
+			items[index] = mergeCanonical(item, other)
+		}
+		return items
+	}
+	if canonical == nil {
+		return tree
+	}
+	return canonical
+}
+
+// removeDefaults returns a copy of tree without the fields that serverDefaultPattern matches, and without default pull policies.
+func removeDefaults(path string, tree any) any {
+	switch tree := tree.(type) {
+	case []any:
+		items := make([]any, len(tree))
+		for index, item := range tree {
+			items[index] = removeDefaults(path, item)
+		}
+		return items
+	case map[string]any:
+		members := map[string]any{}
+		for name, member := range tree {
+			if member = removeDefaults(path+"."+name, member); !isServerDefault(path, name, member) {
+				members[name] = member
+			}
+		}
+		for imageField, policyField := range map[string]string{"image": "imagePullPolicy", "reference": "pullPolicy"} {
+			if image, hasImage := members[imageField].(string); hasImage && members[policyField] == any(getDefaultPullPolicy(image)) {
+				delete(members, policyField)
+			}
+		}
+		return members
+	}
+	return tree
+}
+
+func isServerDefault(path, name string, value any) bool {
+	if !defaultedNamePattern.MatchString(name) || len(getMember[map[string]any](value)) > 0 || strings.HasPrefix(path, "ConfigMap") {
+		return false
+	}
+	encoded, _ := json.Marshal(value) // A parsed document always encodes.
+	return serverDefaultPattern.MatchString(path + "." + name + "=" + string(encoded))
+}
+
+func getDefaultPullPolicy(image string) string {
+	if untaggedImagePattern.MatchString(image) {
+		return string(corev1.PullAlways)
+	}
+	return string(corev1.PullIfNotPresent)
+}

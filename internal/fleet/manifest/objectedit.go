@@ -1,0 +1,211 @@
+package manifest
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+const (
+	replicasPath = "spec.replicas"
+	// keptCount stands for an edit that leaves spec.replicas as it is.
+	keptCount = "kept"
+)
+
+func decodeJSONTree(data []byte) (tree any, err error) {
+	stream := json.NewDecoder(bytes.NewReader(data))
+	stream.UseNumber()
+	err = stream.Decode(&tree)
+	return tree, err
+}
+
+// decodeJSONObjects returns the objects of a sequence of JSON documents. Errors name source.
+func decodeJSONObjects(source, text string) (objects []object, err error) {
+	stream := json.NewDecoder(strings.NewReader(text))
+	stream.UseNumber()
+	for {
+		var tree any
+		if err := stream.Decode(&tree); errors.Is(err, io.EOF) {
+			return objects, checkTypes(objects)
+		} else if err != nil {
+			return nil, spec.Errorf(source, 0, "invalid JSON: %v", err)
+		}
+		objects = append(objects, listObjects(source, tree)...)
+	}
+}
+
+func computeDigest(values ...any) string {
+	encoded, _ := json.Marshal(values) // A parsed document always encodes.
+	return fmt.Sprintf("%.16x", sha256.Sum256(encoded))
+}
+
+// Object is one version of an object of a kind that the admission webhook gates. A nil one does not exist.
+type Object struct {
+	object
+	// stated holds the leaves by their paths, and fields those that are no defaults. Neither has the count of replicas.
+	stated, fields map[string]any
+	// replicas is empty if it is not stated.
+	replicas string
+}
+
+// ParseObject reads an object in JSON, from a manifest or from the API server. It returns nil for an empty text.
+func ParseObject(text string) (*Object, error) {
+	objects, err := decodeJSONObjects("", text)
+	switch {
+	case err != nil || len(objects) == 0:
+		return nil, err
+	case len(objects) > 1 || !objects[0].isGated():
+		return nil, spec.Errorf("", 0, "expected one object of the kinds %s", strings.Join(slices.Sorted(maps.Keys(gatedKinds)), ", "))
+	}
+	return normalizeObject(objects[0])
+}
+
+func normalizeObject(source object) (*Object, error) {
+	normalized := &Object{object: source.canonicalize()}
+	stated := normalized.newFieldSet()
+	withoutDefaults := normalized.object
+	withoutDefaults.tree = getMember[map[string]any](removeDefaults(source.kind, normalized.tree))
+	fields := withoutDefaults.newFieldSet()
+	normalized.stated, normalized.fields, normalized.replicas = stated.values, fields.values, formatScalar(stated.values[replicasPath])
+	delete(normalized.fields, replicasPath)
+	return normalized, source.wrapError(cmp.Or(stated.err, fields.err))
+}
+
+// String returns the object's kind and name.
+func (o *Object) String() string { return o.formatName() }
+
+// GetKey identifies the object within its namespace.
+func (o *Object) GetKey() string { return o.group + "/" + o.kind + "/" + o.Name }
+
+// ComputeContentDigest covers the fields of the object at paths, or all if paths is nil.
+func (o *Object) ComputeContentDigest(paths []string) string {
+	if paths == nil {
+		return computeDigest(o.fields)
+	}
+	values := make([]any, len(paths))
+	for index, path := range paths {
+		values[index] = o.fields[path]
+	}
+	return computeDigest(values...)
+}
+
+// ListConfigMaps returns the sorted names of the ConfigMaps that the pods of a workload's object mount or read.
+func ListConfigMaps(workload map[string]any) (names []string) {
+	visitMappings(getMember[any](workload, "spec", "template"), "", func(field string, members map[string]any) {
+		if name, _ := members["name"].(string); name != "" && strings.HasPrefix(field, "configMap") {
+			names = append(names, name)
+		}
+	})
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// ObjectEdit is the creation, update or deletion of an object. It is the same for two manifests and for the objects that the API server
+// derives from them, whatever the fields that neither version changes.
+type ObjectEdit struct {
+	// Object is the new version, or the deleted one.
+	Object *Object
+	// Digest covers the kind, the name, and the old and new value of each field that differs, except the count of replicas.
+	Digest string
+	// AddedConfigMaps holds the names of those that only the new version refers to.
+	AddedConfigMaps []string
+
+	paths                    []string
+	oldReplicas, newReplicas string
+	isCreation, isDeletion   bool
+}
+
+// CompareObjects returns the edit from before to after, of which one may be nil.
+func CompareObjects(before, after *Object) ObjectEdit {
+	edit := ObjectEdit{Object: cmp.Or(after, before), paths: []string{}, isCreation: before == nil, isDeletion: after == nil}
+	if edit.isDeletion {
+		edit.Digest = computeDigest(before.GetKey())
+		return edit
+	}
+	before = cmp.Or(before, &Object{})
+	edit.oldReplicas, edit.newReplicas = before.replicas, after.replicas
+	values := map[string][2]any{}
+	for _, fields := range []map[string]any{before.fields, after.fields} {
+		for path := range fields {
+			// An unchanged pull policy can become, or cease to be, the default of its image.
+			if !reflect.DeepEqual(before.fields[path], after.fields[path]) && (!strings.HasSuffix(path, "ullPolicy") || !reflect.DeepEqual(before.stated[path], after.stated[path])) {
+				values[path] = [2]any{before.fields[path], after.fields[path]}
+			}
+		}
+	}
+	edit.paths, edit.Digest = append(edit.paths, slices.Sorted(maps.Keys(values))...), computeDigest(after.GetKey(), values)
+	oldNames := ListConfigMaps(before.tree)
+	edit.AddedConfigMaps = slices.DeleteFunc(ListConfigMaps(after.tree), func(name string) bool { return slices.Contains(oldNames, name) })
+	return edit
+}
+
+func (e *ObjectEdit) keepsCount() bool {
+	return !e.isCreation && cmp.Or(e.oldReplicas, "1") == cmp.Or(e.newReplicas, "1")
+}
+
+// IsEmpty reports whether the edit leaves all that a review would compare as it is.
+func (e *ObjectEdit) IsEmpty() bool { return !e.isDeletion && len(e.paths) == 0 && e.keepsCount() }
+
+// String describes the edit without its values, which may be secret.
+func (e *ObjectEdit) String() string {
+	const maxPathCount = 8
+	paths := slices.Clone(e.paths[:min(len(e.paths), maxPathCount)])
+	if len(e.paths) > maxPathCount {
+		paths = append(paths, fmt.Sprintf("%d more", len(e.paths)-maxPathCount))
+	}
+	switch {
+	case e.isCreation:
+		return "the creation of " + e.Object.String()
+	case e.isDeletion:
+		return "the deletion of " + e.Object.String()
+	case !e.keepsCount():
+		paths = append(paths, fmt.Sprintf("%s from %s to %s", replicasPath, cmp.Or(e.oldReplicas, "1"), cmp.Or(e.newReplicas, "1")))
+	}
+	return fmt.Sprintf("this edit of %s (%s)", e.Object, strings.Join(paths, ", "))
+}
+
+// Binding is an edit of one object that a reviewed change stands for. Servers store it with the rehearsal.
+type Binding struct {
+	// Key is Object.GetKey. Namespace is empty if neither the manifests nor the fleet state it.
+	Key       string `json:"key"`
+	Namespace string `json:"namespace,omitempty"`
+	// Digest is ObjectEdit.Digest.
+	Digest string `json:"digest"`
+	// Counts holds the values that spec.replicas may have afterwards, or keptCount.
+	Counts []string `json:"counts"`
+	// ConfigMaps holds the content digest of each of ObjectEdit.AddedConfigMaps that the manifests have, by name.
+	ConfigMaps map[string]string `json:"config_maps,omitempty"`
+	// Service is set for a workload. Paths then holds its edited fields, and ContentDigest covers their new values.
+	Service       string   `json:"service,omitempty"`
+	Paths         []string `json:"paths,omitempty"`
+	ContentDigest string   `json:"content_digest,omitempty"`
+}
+
+func (b *Binding) matchesNamespace(namespace string) bool {
+	return b.Namespace == "" || b.Namespace == namespace
+}
+
+// Covers reports whether edit is the reviewed one. configMaps holds those of its AddedConfigMaps that exist.
+func (b *Binding) Covers(edit *ObjectEdit, configMaps []*Object) bool {
+	isAltered := func(stored *Object) bool {
+		return b.ConfigMaps[stored.Name] != "" && b.ConfigMaps[stored.Name] != stored.ComputeContentDigest(nil)
+	}
+	hasCount := slices.Contains(b.Counts, cmp.Or(edit.newReplicas, "1")) || slices.Contains(b.Counts, keptCount) && edit.keepsCount()
+	return b.Digest == edit.Digest && b.matchesNamespace(edit.Object.Namespace) && hasCount && !slices.ContainsFunc(configMaps, isAltered)
+}
+
+// IsApplied reports whether a workload has the reviewed values.
+func (b *Binding) IsApplied(workload *Object) bool {
+	return b.Service != "" && b.Key == workload.GetKey() && b.matchesNamespace(workload.Namespace) &&
+		b.ContentDigest == workload.ComputeContentDigest(append([]string{}, b.Paths...))
+}

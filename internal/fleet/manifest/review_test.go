@@ -1,0 +1,133 @@
+package manifest
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
+)
+
+const reviewedDeployment = `{apiVersion: apps/v1, kind: Deployment, metadata: {name: cart}, spec: {replicas: 4, selector: {matchLabels: {app: cart}},
+  template: {metadata: {labels: {app: cart, version: v1}}, spec: {containers: [{name: cart, image: "cart:1", envFrom: [{configMapRef: {name: flags}}]}]}}}}`
+
+// convertToJSON returns a sequence of JSON documents for YAML ones.
+func convertToJSON(texts ...string) (converted string) {
+	for _, document := range testsupport.RequireValue(spec.ParseValues("", []byte(strings.Join(texts, "\n---\n")))) {
+		converted += string(testsupport.RequireValue(json.Marshal(document)))
+	}
+	return converted
+}
+
+// newFleet takes the namespace of each service.
+func newFleet(t *testing.T, namespaces map[string]string) *snapshot.Fleet {
+	description := snapshottest.Fleet{ConfigYAML: "imported:\n"}
+	for name, namespace := range namespaces {
+		description.Services = append(description.Services, snapshottest.Service{Name: name, HostCount: 4, CPU: 0.3})
+		description.ConfigYAML += fmt.Sprintf("  %s: {pod.namespace: %s}\n", name, namespace)
+	}
+	return &snapshottest.New(t, description).Fleet
+}
+
+func TestWorkloadIsTheServiceOfItsNamespace(t *testing.T) {
+	for _, test := range []struct {
+		services            map[string]string
+		namespace, expected string
+	}{
+		{map[string]string{"cart": "shop"}, "", "cart: image"},
+		{map[string]string{"cart": "shop"}, "shop", "cart: image"},
+		{map[string]string{"cart": "shop"}, "staging", "cart.staging: pod.workload_change"},
+		{map[string]string{"cart.shop": "shop"}, "", "cart.shop: image"},
+		{map[string]string{"cart.shop": "shop", "cart.blog": "blog"}, "blog", "cart.blog: image"},
+		{map[string]string{"cart.shop": "shop", "cart.blog": "blog"}, "", "state its namespace"},
+		{map[string]string{"deployment.cart": "shop", "cart": "shop"}, "shop", "deployment.cart: image"},
+		{map[string]string{"web": "shop"}, "", "cart: pod.workload_change"},
+	} {
+		base := strings.Replace(reviewedDeployment, "{name: cart}", "{name: cart, namespace: '"+test.namespace+"'}", 1)
+		change, _, err := ReviewObjects(convertToJSON(base), convertToJSON(strings.Replace(base, "cart:1", "cart:2", 1)), nil, nil, newFleet(t, test.services))
+		if err == nil && change.Name != test.expected || err != nil && !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("%+v gives %+v, %v", test, change, err)
+		}
+	}
+}
+
+func TestBindingCoversOnlyTheReviewedEdit(t *testing.T) {
+	head := strings.Replace(reviewedDeployment, "cart:1", "cart:2", 1)
+	_, bindings, err := ReviewObjects(convertToJSON(reviewedDeployment), convertToJSON(head), nil, nil, newFleet(t, map[string]string{"cart": "shop"}))
+	testsupport.RequireNoError(t, err)
+	// Each case alters the cluster's old object, its new one, or both.
+	for _, test := range []struct {
+		oldText, newText               string
+		altersOld, altersNew, expected bool
+	}{
+		{"", "", false, false, true},
+		{"namespace: shop", "namespace: staging", true, true, false},
+		{"replicas: 4", "replicas: 9", true, true, true},
+		{"replicas: 4", "replicas: 9", true, false, false},
+		{"replicas: 4", "replicas: 9", false, true, false},
+		{"cart:1", "cart:0", true, false, false},
+		{"containers:", "priorityClassName: high, containers:", true, true, true},
+		{"containers:", "priorityClassName: high, containers:", false, true, false},
+		{"containers:", "automountServiceAccountToken: false, containers:", false, true, false},
+		{"containers:", "terminationGracePeriodSeconds: 0, containers:", false, true, false},
+		{"containers:", "fieldOfALaterRelease: 1, containers:", false, true, false},
+		{"containers:", "terminationGracePeriodSeconds: 30, hostPID: false, containers:", false, true, true},
+		{"envFrom:", "imagePullPolicy: Always, envFrom:", true, true, true},
+		{"envFrom:", "imagePullPolicy: Always, envFrom:", false, true, false},
+		{"namespace: shop", "namespace: shop, annotations: {note: a}", false, true, true},
+		{"namespace: shop", "namespace: shop, annotations: {keel.sh/policy: all}", false, true, false},
+	} {
+		parse := func(text string, isAltered bool) *Object {
+			if text = strings.Replace(text, "{name: cart}", "{name: cart, namespace: shop}", 1); isAltered {
+				text = strings.Replace(text, test.oldText, test.newText, 1)
+			}
+			return testsupport.RequireValue(ParseObject(convertToJSON(text)))
+		}
+		edit := CompareObjects(parse(reviewedDeployment, test.altersOld), parse(head, test.altersNew))
+		testsupport.AssertEqual(t, fmt.Sprintf("%+v", test), bindings[0].Covers(&edit, nil), test.expected)
+	}
+}
+
+func TestSelectionHasTheContextOfAnEditAndNoOtherWorkload(t *testing.T) {
+	const flags = "{apiVersion: v1, kind: ConfigMap, metadata: {name: flags}, data: {search: a}}"
+	other := strings.NewReplacer("cart", "blog", "flags", "other", "version", "build").Replace(reviewedDeployment)
+	context := Rendering{"context", convertToJSON(reviewedDeployment, other,
+		formatObject("v1", "ResourceQuota", "hard: {pods: 9}"), formatObject("autoscaling/v2", "HorizontalPodAutoscaler", "scaleTargetRef: {name: cart}, maxReplicas: 9"),
+		"{apiVersion: v1, kind: Service, metadata: {name: blog}, spec: {selector: {app: blog}}}",
+		"{apiVersion: v1, kind: Service, metadata: {name: pinned}, spec: {selector: {version: v1}}}",
+		"{apiVersion: v1, kind: Secret, metadata: {name: unused}, data: {a: b}}")}
+	selection := testsupport.RequireValue(SelectObjects([]Rendering{context, {"flags", convertToJSON(flags)}},
+		[]Rendering{context, {"flags", convertToJSON(strings.Replace(flags, "search: a", "search: b", 1))}}))
+	var names []string
+	for _, selected := range testsupport.RequireValue(decodeJSONObjects("", selection.Head)) {
+		names = append(names, selected.formatName())
+	}
+	slices.Sort(names)
+	testsupport.AssertEqual(t, "objects", names, []string{"ConfigMap flags", "Deployment cart", "HorizontalPodAutoscaler cart", "ResourceQuota cart", "Service pinned"})
+	testsupport.AssertEqual(t, "changed", selection.ChangedObjects, []string{"ConfigMap flags"})
+}
+
+func TestUnreadMetadataNeedsNoEnvelope(t *testing.T) {
+	withContainerField := func(field string) string {
+		return strings.Replace(reviewedDeployment, "envFrom:", field+", envFrom:", 1)
+	}
+	for text, expected := range map[string]string{
+		reviewedDeployment: spec.InertMetadataPrefix + "labels.version",
+		strings.Replace(reviewedDeployment, "app: cart, version: v1}", "app: cart}, annotations: {example.com/commit: v1}", 1): spec.InertMetadataPrefix + "annotations.example.com/commit",
+		strings.Replace(reviewedDeployment, "app: cart, version: v1}", "app: cart}, annotations: {checksum/secret: v1}", 1):    "pod.metadata.annotations.checksum/secret",
+		strings.Replace(reviewedDeployment, "app: cart, version: v1}", "app: cart}, annotations: {mode: v1}", 1):               "pod.metadata.annotations.mode",
+		withContainerField(`env: [{name: A, valueFrom: {fieldRef: {fieldPath: "metadata.labels['version']"}}}]`):               "pod.metadata.labels.version",
+		withContainerField(`env: [{name: A, valueFrom: {fieldRef: {fieldPath: "metadata.labels['app']"}}}]`):                   spec.InertMetadataPrefix + "labels.version",
+		strings.Replace(reviewedDeployment, "matchLabels: {app: cart}", "matchLabels: {version: v0}", 1) + "\n---\n" +
+			"{apiVersion: v1, kind: Service, metadata: {name: cart}, spec: {selector: {version: v2}}}": "pod.metadata.labels.version",
+	} {
+		change := testsupport.RequireValue(computeDiff(t, text, strings.Replace(text, ": v1}", ": v2}", 1), ""))
+		testsupport.AssertEqual(t, "first key", change.ListKeys()[0], expected)
+		testsupport.AssertEqual(t, "has an envelope", len(new(spec.FleetConfig).ListOpaqueKeys(change)) > 0, !strings.HasPrefix(expected, spec.InertMetadataPrefix))
+	}
+}

@@ -1,0 +1,54 @@
+# The gate for Kubernetes
+
+## Problem
+
+twin imported Kubernetes fleets, but nothing stopped `kubectl apply`, a new service was an error, and the example script reviewed one unrendered file.
+The options below were decided by whether they can admit an unrehearsed edit, or refuse a reviewed one. Only those with numbers were measured.
+
+## Binding a verdict to objects
+
+| Option | Decision |
+|---|---|
+| A digest of the objects in the change, computed by the client | Rejected. A proposer could attach the digest of a harmful edit to a harmless change, and a suggestion would inherit it. |
+| Diff the webhook's two objects, and look for a rehearsed change with those keys | Rejected. A request has one object, but a key such as the autoscaler's target is a product over several. |
+| A digest of the whole new object | Rejected. Any field that another writer owns, such as an injected annotation, would refuse every later edit. |
+| The server derives the change from the objects, and stores a digest of each object's edit: the paths that differ, with both values | Chosen. The digests are not served, so they confirm no guess of a secret. |
+
+The old values are bound because a change holds factors. The count of replicas is bound only by its result, because a change sets it absolutely.
+
+| Normalization | Decision |
+|---|---|
+| Kubernetes' own defaulting functions | Rejected. They need k8s.io/kubernetes in the server, and the pull policy's default is sticky: an update keeps that of the old image. |
+| A round trip through the API types alone | Rejected. It hides an edit of a field that a later release has added. |
+| The round trip for spellings and zero values, with unknown fields kept, less a list of defaults | Chosen. A default that the list lacks refuses a reviewed edit, and admits nothing. test/kubernetes checks the list against the real API server. |
+
+A ConfigMap that no workload reads is not gated, or leader elections would need reviews. Its content is therefore checked when a workload first refers to it.
+
+## Asking the gate
+
+The endpoint runs the dry run of a start, with a function that submits the missing rehearsal instead of waiting for it. Admitting on the review's older recording
+would have avoided the retry, but is not what the gate would start. Status 429 with a delay makes client-go retry by itself.
+
+Exemptions are the webhook configuration's `matchConditions`. In the controller they would stop the autoscaler whenever no replica answers.
+
+## A new or removed workload
+
+| Option | Decision |
+|---|---|
+| An opaque key on the other services of the namespace | Rejected. There may be none, and they would be rehearsed with an envelope that nothing causes. |
+| Rehearse a removal as `replicas: 0` | Rejected for reviews. It fails whenever the recording has any load, and no approval opens a failure. The approval names the recorded callers. |
+| An inert key on a service that the fleet need not have | Chosen. Its value has a digest of the objects, so that an approval covers only those. |
+
+## Rendering
+
+Every source is rendered, because a ConfigMap of one may belong to a workload of another. A source whose inputs are unchanged is rendered once for both revisions,
+so a chart with random values does not differ in every review. Only the changed objects and their context go to the server.
+A kustomization that either revision includes is no source of its own: otherwise a base that an overlay drops would seem to be still applied.
+
+The shared case `diff-assigns-edit-to-other-service` ran the example script. `TestEditOfOneWorkloadIsRehearsedOnThatService` replaces that half of it.
+
+
+## Toward stages
+
+The controller has no state, and gets every decision from the server. To become the pods' agent it needs a watch of pods beside `workloadIndex`, and the admission must start
+the rollout instead of its dry run. `Binding.Service` and `Binding.IsApplied` already connect a workload's template to a rehearsal, and the controller's own account is exempt, for reversals.

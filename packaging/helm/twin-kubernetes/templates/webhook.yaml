@@ -1,0 +1,66 @@
+{{- if .Values.webhook.enabled }}
+{{- $name := printf "%s-webhook" .Release.Name }}
+{{- $tls := (lookup "v1" "Secret" .Release.Namespace (printf "%s-tls" $name)).data }}
+{{- if not $tls }}
+  {{- $host := printf "%s.%s.svc" $name .Release.Namespace }}
+  {{- with .Values.webhook.url }}{{ $host = (urlParse .).hostname }}{{ end }}
+  {{- $isAddress := regexMatch "^[0-9.]+$|:" $host }}
+  {{- $authority := genCA $name 3650 }}
+  {{- $certificate := genSignedCert $name (ternary (list $host) (list) $isAddress) (ternary (list) (list $host) $isAddress) 3650 $authority }}
+  {{- $tls = dict "ca.crt" (b64enc $authority.Cert) "tls.crt" (b64enc $certificate.Cert) "tls.key" (b64enc $certificate.Key) }}
+{{- end }}
+{{- $exemptUsers := concat .Values.webhook.exemptUsers (list
+  (printf "system:serviceaccount:%s:%s" .Release.Namespace $name)
+  "system:kube-controller-manager"
+  "system:serviceaccount:kube-system:generic-garbage-collector"
+  "system:serviceaccount:kube-system:namespace-controller"
+  "system:serviceaccount:kube-system:root-ca-cert-publisher") }}
+apiVersion: v1
+kind: Secret
+metadata: {name: {{ $name }}-tls, namespace: {{ .Release.Namespace }}}
+type: kubernetes.io/tls
+data: {{ toJson $tls }}
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingWebhookConfiguration
+metadata: {name: {{ $name }}}
+webhooks:
+{{- range $mode := list "enforce" "audit" }}
+  - name: {{ $mode }}.gate.twin.internal
+    admissionReviewVersions: [v1]
+    sideEffects: None
+    timeoutSeconds: 10
+    failurePolicy: {{ eq $mode "enforce" | ternary "Fail" "Ignore" }}
+    clientConfig:
+      caBundle: {{ index $tls "ca.crt" }}
+      {{- if $.Values.webhook.url }}
+      url: {{ printf "%s/%s" (trimSuffix "/" $.Values.webhook.url) $mode | quote }}
+      {{- else }}
+      service: {name: {{ $name }}, namespace: {{ $.Release.Namespace }}, path: /{{ $mode }}}
+      {{- end }}
+    namespaceSelector:
+      matchExpressions:
+        {{- if eq $mode "audit" }}
+        - {key: twin-gate, operator: In, values: [audit]}
+        {{- else }}
+        # A misspelled mode enforces.
+        - {key: twin-gate, operator: Exists}
+        - {key: twin-gate, operator: NotIn, values: [audit]}
+        {{- end }}
+        - {key: kubernetes.io/metadata.name, operator: NotIn, values: [{{ $.Release.Namespace | quote }}]}
+    # The API server evaluates these itself, so exempt callers also work while the webhook is down.
+    matchConditions:
+      - name: not-exempt
+        expression: {{ printf "!(request.userInfo.username in %s) && !(has(request.userInfo.groups) && request.userInfo.groups.exists(group, group in %s))" (toJson $exemptUsers) (toJson $.Values.webhook.exemptGroups) | quote }}
+      - name: not-an-autoscaler
+        expression: {{ printf "!(has(request.subResource) && request.subResource == 'scale' && request.userInfo.username in %s)" (toJson $.Values.webhook.scalers) | quote }}
+    rules:
+      {{- range list
+        (list "apps" "v1" (list "deployments" "deployments/scale" "statefulsets" "statefulsets/scale" "daemonsets"))
+        (list "argoproj.io" "v1alpha1" (list "rollouts" "rollouts/scale"))
+        (list "autoscaling" "v2" (list "horizontalpodautoscalers"))
+        (list "" "v1" (list "configmaps")) }}
+      - {apiGroups: [{{ index . 0 | quote }}], apiVersions: [{{ index . 1 }}], resources: {{ index . 2 | toJson }}, operations: [CREATE, UPDATE, DELETE]}
+      {{- end }}
+{{- end }}
+{{- end }}
