@@ -21,5 +21,5 @@ func readCSV(ctx context.Context, path string, samples *collector) error {
 		return err
 	}
 	defer reader.Close()
-	return parseRecords(ctx, &reader.Header, samples, func() recordSource { return &csvSource{reader: reader} })
+	return parseRecords(ctx, &reader.Header, samples, func(*recordParser) recordSource { return &csvSource{reader: reader} })
 }

@@ -115,3 +115,22 @@ func (c *collector) findHost(field []byte) (int32, error) {
 	}
 	return 0, fmt.Errorf("host %q is not in hosts.csv%s", name, spec.SuggestName(name, slices.Concat(c.options.Hosts, c.options.Spares)))
 }
+
+// getUtilizationScale returns the sample value of a 1 in a column of utilizations, and 0 for any other column.
+func (l *layout) getUtilizationScale(index int) float64 {
+	isPercent := false
+	switch position := slices.IndexFunc(l.hostColumns, func(column hostColumn) bool { return column.index == index }); {
+	case position >= 0:
+		isPercent = l.hostColumns[position].isPercent
+	case l.host >= 0 && index == l.cpu:
+		isPercent = l.isPercent
+	case l.host >= 0 && index == l.memory:
+		isPercent = l.isMemoryPercent
+	default:
+		return 0
+	}
+	if isPercent {
+		return CPUScale / 100
+	}
+	return CPUScale
+}

@@ -51,7 +51,7 @@ func (q *partQueue) recordFailure(part int, err error) {
 }
 
 // parseRecords parses a file on several goroutines, each with its own source.
-func parseRecords(ctx context.Context, header *csvtable.Header, samples *collector, newSource func() recordSource) error {
+func parseRecords(ctx context.Context, header *csvtable.Header, samples *collector, newSource func(*recordParser) recordSource) error {
 	columns, err := bindLayout(header, samples)
 	if err != nil {
 		return err
@@ -60,7 +60,8 @@ func parseRecords(ctx context.Context, header *csvtable.Header, samples *collect
 	var group sync.WaitGroup
 	for _, sink := range samples.sinks {
 		group.Go(func() {
-			source, parser := newSource(), &recordParser{layout: columns, sink: sink}
+			parser := &recordParser{layout: columns, sink: sink}
+			source := newSource(parser)
 			for {
 				part, isClaimed := queue.claimNext(ctx, source)
 				if !isClaimed {

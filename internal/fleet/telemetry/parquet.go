@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"math/big"
 	"net/url"
 	"os"
@@ -51,8 +52,8 @@ func readParquet(ctx context.Context, path string, samples *collector) error {
 	})
 }
 
-// readParquetFile formats Parquet values as text and parses them as CSV fields, so that both formats
-// accept the same columns and values. An error's line is the row number. Each of directories that has the
+// readParquetFile converts ordinary utilizations directly. It formats other values as text and parses them as CSV fields,
+// so that both formats accept the same columns and values. An error's line is the row number. Each of directories that has the
 // form name=value adds a column with one value.
 func readParquetFile(ctx context.Context, path string, directories []string, samples *collector) (err error) {
 	defer recoverParquetPanic(path, &err)
@@ -83,7 +84,7 @@ func readParquetFile(ctx context.Context, path string, directories []string, sam
 			header.Columns, shared.partitionValues = append(header.Columns, name), append(shared.partitionValues, []byte(value))
 		}
 	}
-	return parseRecords(ctx, header, samples, func() recordSource { return &parquetSource{file: shared} })
+	return parseRecords(ctx, header, samples, func(parser *recordParser) recordSource { return newParquetSource(shared, parser) })
 }
 
 // recoverParquetPanic reports the panics of the Parquet library on corrupt files as input errors.
@@ -106,6 +107,18 @@ type parquetSource struct {
 	file     *parquetFile
 	rowGroup parquet.RowGroup
 	firstRow int
+	// readings is that of the source's parser. scales holds the result of getUtilizationScale for each column.
+	readings []reading
+	scales   []float64
+}
+
+func newParquetSource(file *parquetFile, parser *recordParser) *parquetSource {
+	source := &parquetSource{file: file, readings: slices.Repeat([]reading{noReading}, len(file.columns))}
+	for index := range file.columns {
+		source.scales = append(source.scales, parser.layout.getUtilizationScale(index))
+	}
+	parser.readings = source.readings
+	return source
 }
 
 func (s *parquetSource) claimPart() error {
@@ -123,7 +136,7 @@ func (s *parquetSource) visitPart(visit csvtable.RecordVisitor) (err error) {
 	batchRowCount := max(1, parquetBatchValueCount/len(s.file.columns))
 	columns := make([]parquetColumnReader, len(s.file.columns))
 	for i, column := range s.file.columns {
-		columns[i] = newParquetColumnReader(s.rowGroup.ColumnChunks()[column.Index()], batchRowCount)
+		columns[i] = newParquetColumnReader(s.rowGroup.ColumnChunks()[column.Index()], batchRowCount, s.scales[i])
 		defer columns[i].reader.Close()
 	}
 	record := append(make(csvtable.Record, len(columns)), s.file.partitionValues...)
@@ -136,7 +149,7 @@ func (s *parquetSource) visitPart(visit csvtable.RecordVisitor) (err error) {
 		}
 		for row := range count {
 			for i := range columns {
-				record[i] = columns[i].fields[row]
+				record[i], s.readings[i] = columns[i].fields[row], columns[i].readings[row]
 			}
 			if err := visit(s.firstRow+start+row, record); err != nil {
 				return spec.Errorf(s.file.path, s.firstRow+start+row, "%v", err)
@@ -151,13 +164,23 @@ type parquetColumnReader struct {
 	// decimalExponent is the suffix, such as "e-4", of the values of a DECIMAL column.
 	decimalExponent string
 	isFloat16       bool
-	values          []parquet.Value
-	text            []byte
-	fields          [][]byte
+	// scale is 0 unless the column holds utilizations as floating-point numbers.
+	scale  float64
+	values []parquet.Value
+	text   []byte
+	// A row has an element of fields if that of readings is noReading.
+	fields   [][]byte
+	readings []reading
 }
 
-func newParquetColumnReader(chunk parquet.ColumnChunk, batchRowCount int) parquetColumnReader {
-	column := parquetColumnReader{reader: parquet.NewColumnChunkValueReader(chunk), values: make([]parquet.Value, batchRowCount)}
+func newParquetColumnReader(chunk parquet.ColumnChunk, batchRowCount int, scale float64) parquetColumnReader {
+	column := parquetColumnReader{
+		reader: parquet.NewColumnChunkValueReader(chunk), values: make([]parquet.Value, batchRowCount),
+		fields: make([][]byte, batchRowCount), readings: slices.Repeat([]reading{noReading}, batchRowCount),
+	}
+	if kind := chunk.Type().Kind(); kind == parquet.Float || kind == parquet.Double {
+		column.scale = scale
+	}
 	if logical := chunk.Type().LogicalType(); logical != nil {
 		_, column.isFloat16 = logical.Value.(*format.Float16Type)
 		if decimal, isDecimal := logical.Value.(*format.DecimalType); isDecimal {
@@ -167,26 +190,59 @@ func newParquetColumnReader(chunk parquet.ColumnChunk, batchRowCount int) parque
 	return column
 }
 
-// readFields replaces fields with the text of the next count values.
+// readFields sets fields and readings for the next count rows.
 func (c *parquetColumnReader) readFields(count int) error {
-	c.text, c.fields = c.text[:0], c.fields[:0]
-	for len(c.fields) < count {
-		readCount, err := c.reader.ReadValues(c.values[:count-len(c.fields)])
-		for _, value := range c.values[:readCount] {
-			start := len(c.text)
-			if !value.IsNull() {
-				c.text = append(c.appendValue(c.text, value), c.decimalExponent...)
-			}
-			c.fields = append(c.fields, bytes.TrimSpace(c.text[start:]))
-		}
-		if err != nil && len(c.fields) < count {
+	c.text = c.text[:0]
+	for row := 0; row < count; {
+		readCount, err := c.reader.ReadValues(c.values[:count-row])
+		c.convertValues(c.values[:readCount], c.fields[row:], c.readings[row:])
+		if row += readCount; err != nil && row < count {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *parquetColumnReader) appendValue(text []byte, value parquet.Value) []byte {
+func (c *parquetColumnReader) convertValues(values []parquet.Value, fields [][]byte, readings []reading) {
+	for index := range values {
+		value, start := &values[index], len(c.text)
+		if c.scale > 0 {
+			if readings[index] = c.quantizeValue(value); readings[index] != noReading {
+				continue
+			}
+		}
+		switch kind := value.Kind(); {
+		case value.IsNull():
+		// Timestamps and flags repeat in consecutive rows.
+		case index > 0 && (kind == parquet.Int64 || kind == parquet.Boolean) && values[index-1].Kind() == kind && values[index-1].Int64() == value.Int64():
+			fields[index] = fields[index-1]
+			continue
+		default:
+			c.text = append(c.appendValue(c.text, value), c.decimalExponent...)
+		}
+		fields[index] = bytes.TrimSpace(c.text[start:])
+	}
+}
+
+// quantizeValue returns noReading for a value that is missing or out of range, and for one near a tie, which its decimal text decides.
+func (c *parquetColumnReader) quantizeValue(value *parquet.Value) reading {
+	const maxDistance = 0.49
+	var scaled float64
+	switch value.Kind() {
+	case parquet.Float:
+		scaled = float64(value.Float()) * c.scale
+	case parquet.Double:
+		scaled = value.Double() * c.scale
+	default:
+		return noReading
+	}
+	if nearest := math.RoundToEven(scaled); scaled >= 0 && scaled < CPUScale && math.Abs(scaled-nearest) < maxDistance {
+		return reading(nearest)
+	}
+	return noReading
+}
+
+func (c *parquetColumnReader) appendValue(text []byte, value *parquet.Value) []byte {
 	switch value.Kind() {
 	case parquet.Boolean, parquet.Int64:
 		return strconv.AppendInt(text, value.Int64(), 10)

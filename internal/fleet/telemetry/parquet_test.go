@@ -2,6 +2,7 @@ package telemetry
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/deprecated"
+	"pgregory.net/rapid"
 )
 
 func encodeParquet[T any](t *testing.T, createRow func(at time.Time, host string, cpu float64) T) string {
@@ -83,4 +85,25 @@ func TestParquetDatasetDirectory(t *testing.T) {
 	actual, err := ReadFile(t.Context(), dataset, Options{Hosts: testHosts, LatestTime: getTestTime(testSampleCount)})
 	testsupport.RequireNoError(t, err)
 	testsupport.AssertEqual(t, "series", actual.Series, testsupport.RequireValue(readContent(t, "telemetry.csv", cleanContent)).Series)
+}
+
+func TestParquetNumbersGiveTheSamplesOfTheirText(t *testing.T) {
+	type row struct {
+		Timestamp     int64   `parquet:"timestamp"`
+		Host          string  `parquet:"host"`
+		CPU           float32 `parquet:"cpu"`
+		MemoryPercent float64 `parquet:"memory_percent"`
+	}
+	rapid.Check(t, func(drawer *rapid.T) {
+		text := "timestamp,host,cpu,memory_percent\n"
+		encoded := encodeParquet(t, func(at time.Time, host string, _ float64) row {
+			// Multiples of 50 are ties, and the ends of the range are clamped.
+			millionths := 50*rapid.IntRange(-100, 20100).Draw(drawer, "step") + rapid.IntRange(-1, 1).Draw(drawer, "offset")
+			drawn := row{at.Unix(), host, float32(millionths) / 1e6, float64(millionths) / 1e4}
+			text += fmt.Sprintf("%d,%s,%v,%v\n", drawn.Timestamp, host, drawn.CPU, drawn.MemoryPercent)
+			return drawn
+		})
+		expected := testsupport.RequireValue(readContent(t, "telemetry.csv", text))
+		testsupport.AssertEqual(t, "recording", testsupport.RequireValue(readContent(t, "telemetry.parquet", encoded)), expected)
+	})
 }

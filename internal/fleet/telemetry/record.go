@@ -16,10 +16,16 @@ const CPUTolerance = 0.05
 
 const memoryColumnName = "memory"
 
+// noReading is no value of a reading.
+const noReading = ^reading(0)
+
 // recordParser converts the records of one goroutine to samples.
 type recordParser struct {
 	layout *layout
 	sink   *sampleSink
+	// readings is nil unless the source converts numbers itself. It is parallel to the current record, whose field holds
+	// the value wherever the element is noReading.
+	readings []reading
 
 	// Sorted files repeat a timestamp in consecutive rows.
 	previousTimestamp []byte
@@ -46,7 +52,7 @@ func (p *recordParser) parseRecord(_ int, record csvtable.Record) error {
 	if err != nil {
 		return err
 	}
-	value, isPresent, err := p.parseUtilization(columns.cpuName, record[columns.cpu], columns.isPercent)
+	value, isPresent, err := p.parseUtilization(columns.cpuName, record, columns.cpu, columns.isPercent)
 	if err != nil {
 		return err
 	}
@@ -83,14 +89,14 @@ func (p *recordParser) parseMemory(record csvtable.Record) uint16 {
 	if p.layout.memory < 0 || p.sink.hasInvalidMemory {
 		return 0
 	}
-	memory, _, err := p.parseUtilization(memoryColumnName, record.GetField(p.layout.memory), p.layout.isMemoryPercent)
+	memory, _, err := p.parseUtilization(memoryColumnName, record, p.layout.memory, p.layout.isMemoryPercent)
 	p.sink.hasInvalidMemory = err != nil
 	return uint16(memory)
 }
 
 func (p *recordParser) parseHostColumns(unixMilli int64, record csvtable.Record) error {
 	for _, column := range p.layout.hostColumns {
-		value, isPresent, err := p.parseUtilization(column.name, record.GetField(column.index), column.isPercent)
+		value, isPresent, err := p.parseUtilization(column.name, record, column.index, column.isPercent)
 		if err != nil {
 			return err
 		}
@@ -118,7 +124,11 @@ func (p *recordParser) parseTime(field []byte) (int64, error) {
 	return unixMilli, nil
 }
 
-func (p *recordParser) parseUtilization(column string, field []byte, isPercentColumn bool) (value reading, isPresent bool, err error) {
+func (p *recordParser) parseUtilization(column string, record csvtable.Record, index int, isPercentColumn bool) (value reading, isPresent bool, err error) {
+	if index < len(p.readings) && p.readings[index] != noReading {
+		return p.readings[index], true, nil
+	}
+	field := record.GetField(index)
 	if len(field) == 0 || (field[0] < '0' || field[0] > '9') && csvtable.IsMissingValue(field) {
 		return 0, false, nil
 	}
