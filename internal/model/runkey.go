@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -16,8 +17,13 @@ import (
 // A change and a snapshot's mix reach a shard only through compiled parameters. A RunKey covers those by reflection, so
 // it includes a new parameter without an edit here. It omits what the compiler has consumed, such as an opaque value.
 
-// planDigestCacheSize covers the changes, modes and bad values of a burst.
-const planDigestCacheSize = 4096
+const (
+	// planDigestCacheSize covers the changes, modes and bad values of a burst.
+	planDigestCacheSize = 4096
+	// If faults push values to more targets than maxCompiledCount, the key covers the change itself instead of their configs.
+	// Those differ in each replicate, and would take a tenth of its run.
+	maxCompiledCount = 128
+)
 
 // RunKey identifies what the model reads in a run and in its control. Runs with equal keys have equal results, on any
 // snapshots and workers.
@@ -35,8 +41,8 @@ type digestCache struct {
 	// getServices is parallel to Prepared.baseParameters. Derived snapshots share its elements, as they share those.
 	getServices []func() serviceDigests
 	getConfig   func() deephash.Digest
-	// plans caches computePlanDigest by the digest of its argument.
-	plans *lru.Cache[deephash.Digest, deephash.Digest]
+	// plans caches the digests of compiled plans by those of their inputs.
+	plans *lru.Cache[deephash.Digest, func() (deephash.Digest, error)]
 }
 
 // newDigestCache takes the digests of equal services from previous.
@@ -59,7 +65,7 @@ func newDigestCache(p, previous *Prepared) *digestCache {
 		}
 		return sha256.Sum256(encoded)
 	})
-	plans, _ := lru.New[deephash.Digest, deephash.Digest](planDigestCacheSize) // Fails only for a size below 1.
+	plans, _ := lru.New[deephash.Digest, func() (deephash.Digest, error)](planDigestCacheSize) // Fails only for a size below 1.
 	return &digestCache{getServices, getConfig, plans}
 }
 
@@ -71,63 +77,85 @@ func (p *parameters) computeDigests() serviceDigests {
 	return serviceDigests{deephash.Compute(p), deephash.Compute(edits)}
 }
 
-// ComputeRunKey returns the key of a run, or the error that its execution would return before the first tick.
+// ComputeRunKey returns the key of a run. An error means that the run is invalid.
 func (p *Prepared) ComputeRunKey(run RunSpec) (RunKey, error) {
-	change, changeErr := json.Marshal(run.Change)
-	candidate, candidateErr := p.getPlanDigest(run, change)
-	run.Change = nil
-	control, controlErr := p.getPlanDigest(run, nil)
-	encoded, err := json.Marshal(run)
-	return deephash.Compute(p.digests.getConfig(), candidate, control, encoded), cmp.Or(changeErr, candidateErr, controlErr, err)
-}
-
-// getPlanDigest compiles the part of run from which configs result. Every other field is independent of the change.
-func (p *Prepared) getPlanDigest(run RunSpec, encodedChange []byte) (digest deephash.Digest, err error) {
-	configured := RunSpec{Faults: slices.DeleteFunc(slices.Clone(run.Faults), func(fault Fault) bool {
-		return faultKinds[fault.Kind] != nil && !faultKinds[fault.Kind].hasLayer
-	})}
+	// Configs result from the change and from the faults that push values. Every other field is independent of the change.
+	changed := RunSpec{Change: run.Change}
 	if run.Change != nil {
-		configured.Mode, configured.IsChangeHeld = run.Mode, run.IsChangeHeld || run.Change.IsHeld
+		changed.Mode, changed.IsChangeHeld = run.Mode, run.IsChangeHeld || run.Change.IsHeld
 	}
-	encoded, err := json.Marshal(configured)
-	if err != nil {
-		return digest, err
+	pushing := slices.DeleteFunc(slices.Clone(run.Faults), func(fault Fault) bool {
+		return faultKinds[fault.Kind] != nil && !faultKinds[fault.Kind].hasLayer
+	})
+	run.Change = nil
+	encodedChange, changeErr := json.Marshal(changed)
+	encodedFaults, faultErr := json.Marshal(pushing)
+	encodedRun, runErr := json.Marshal(run)
+	changeDigest, err := p.getPlanDigest(encodedChange, nil, func() (deephash.Digest, error) { return p.computePlanDigest(changed, nil) })
+	var faultDigest deephash.Digest
+	if err == nil && len(pushing) > 0 {
+		changed.Faults = pushing
+		faultDigest, err = p.getPlanDigest(encodedChange, encodedFaults, func() (deephash.Digest, error) { return p.computeFaultDigest(changed, encodedChange) })
 	}
-	key := deephash.Compute(encoded, encodedChange)
-	if cached, isCached := p.digests.plans.Get(key); isCached {
-		return cached, nil
-	}
-	configured.Change = run.Change
-	if digest, err = p.computePlanDigest(configured); err == nil {
-		p.digests.plans.Add(key, digest)
-	}
-	return digest, err
+	return deephash.Compute(p.digests.getConfig(), changeDigest, faultDigest, encodedRun), cmp.Or(changeErr, faultErr, runErr, err)
 }
 
-// computePlanDigest compiles only the platform and the targets of the change. For the other services that a fault
-// selects, it covers the inputs of the compiler instead.
-func (p *Prepared) computePlanDigest(run RunSpec) (deephash.Digest, error) {
-	uncompiled := &runParameters{runSpec: RunSpec{Faults: run.Faults}, services: p.baseParameters, sources: p.baseParameters}
-	compiled, err := newPlan(p, run, uncompiled)
+func (p *Prepared) getPlanDigest(encodedChange, encodedFaults []byte, compute func() (deephash.Digest, error)) (deephash.Digest, error) {
+	key := deephash.Compute(encodedChange, encodedFaults)
+	if cached, isCached := p.digests.plans.Get(key); isCached {
+		return cached()
+	}
+	// The scenarios of a change ask at the same time.
+	getDigest := sync.OnceValues(compute)
+	if previous, isCached, _ := p.digests.plans.PeekOrAdd(key, getDigest); isCached {
+		return previous()
+	}
+	return getDigest()
+}
+
+// computeFaultDigest takes a run whose faults all push values. For the services that they select, it covers the pushes on top of
+// which those values are resolved, and the configs that result with the change.
+func (p *Prepared) computeFaultDigest(run RunSpec, encodedChange []byte) (deephash.Digest, error) {
+	faults, err := compileFaults(run.Faults)
 	if err != nil {
 		return deephash.Digest{}, err
 	}
-	faults, _ := compileFaults(run.Faults) // newPlan has reported an error.
+	var edits []byte
+	isCompiled, compiledCount := make([]bool, len(p.baseParameters)), 0
+	for index, base := range p.baseParameters {
+		if slices.ContainsFunc(faults, func(fault compiledFault) bool { return matchesSelector(fault.Services, index) }) {
+			digest := p.digests.getServices[index]().edits
+			edits, isCompiled[index] = append(edits, digest[:]...), run.Change != nil && run.Change.TargetsService(base.name)
+			compiledCount += int(encodeBool(isCompiled[index]))
+		}
+	}
+	if compiledCount > maxCompiledCount {
+		clear(isCompiled)
+		edits = append(edits, encodedChange...)
+		// The stage decides which hosts get the change.
+		edits = fmt.Append(edits, p.Snapshot.Manifest.Mix.StageChunks)
+	}
+	candidate, candidateErr := p.computePlanDigest(run, isCompiled)
+	control, controlErr := p.computePlanDigest(RunSpec{Faults: run.Faults}, make([]bool, len(isCompiled)))
+	return deephash.Compute(edits, candidate, control), cmp.Or(candidateErr, controlErr)
+}
+
+// computePlanDigest compiles the platform, and the targets of the change in isInScope. A nil isInScope marks all.
+func (p *Prepared) computePlanDigest(run RunSpec, isInScope []bool) (deephash.Digest, error) {
+	uncompiled := &runParameters{runSpec: RunSpec{Faults: run.Faults}, services: p.baseParameters, sources: p.baseParameters}
+	compiled, err := newScopedPlan(p, run, uncompiled, isInScope)
+	if err != nil {
+		return deephash.Digest{}, err
+	}
 	var indexes []int
 	var digests []byte
 	for index, service := range compiled.services {
-		var digest deephash.Digest
-		switch {
-		case service != p.baseParameters[index]:
+		if service != p.baseParameters[index] {
 			changed := *service
 			changed.reference = nil // It is that of the base parameters.
-			digest = deephash.Compute(&changed)
-		case slices.ContainsFunc(faults, func(fault compiledFault) bool { return matchesSelector(fault.Services, index) }):
-			digest = p.digests.getServices[index]().edits
-		default:
-			continue
+			digest := deephash.Compute(&changed)
+			indexes, digests = append(indexes, index), append(digests, digest[:]...)
 		}
-		indexes, digests = append(indexes, index), append(digests, digest[:]...)
 	}
 	rest := compiled.runParameters
 	rest.services, rest.sources, rest.runSpec = nil, nil, RunSpec{}

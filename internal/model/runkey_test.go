@@ -5,12 +5,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 // keyedInput is a run on a mix of some recording.
@@ -142,5 +144,21 @@ func TestRunKeyCoversThePushesBelowABadValue(t *testing.T) {
 	}
 	if faultFreeKeys[0] != faultFreeKeys[1] || digests[0] == digests[1] || keys[0] == keys[1] {
 		t.Errorf("keys without the fault: %x; keys with it: %x; digests: %v", faultFreeKeys, keys, digests)
+	}
+}
+
+func TestRunKeyOfManyTargetsCoversTheChangeBelowABadValue(t *testing.T) {
+	for _, serviceCount := range []int{2, 130} {
+		description := snapshottest.Fleet{Duration: time.Hour, ConfigYAML: "{keys: {threads: {effects: {cpu_cost: value}}}, defaults: {threads: 1}}"}
+		for index := range serviceCount {
+			description.Services = append(description.Services, snapshottest.Service{Name: fmt.Sprint("s", index), HostCount: 1, CPU: 0.3})
+		}
+		fleet, fault := newTestFleet(t, description), model.Fault{Kind: spec.FaultBadValue, At: minute, Set: spec.Settings{"threads": "1"}}
+		undone := model.RunSpec{Change: parseChange(t, "services: all\nset: {threads: 2}"), Faults: []model.Fault{fault}}
+		kept := model.RunSpec{Change: parseChange(t, "services: all\nset: {cpu_cost: 2}"), Faults: undone.Faults}
+		if fleet.executeRun(undone).Digest == fleet.executeRun(kept).Digest ||
+			testsupport.RequireValue(fleet.ComputeRunKey(undone)) == testsupport.RequireValue(fleet.ComputeRunKey(kept)) {
+			t.Errorf("%d services: expected the runs to differ in their results and in their keys", serviceCount)
+		}
 	}
 }
