@@ -54,10 +54,17 @@ func findDefect(o outcome, expectedVerdicts []api.Verdict) string {
 	return ""
 }
 
-// isAnswerToChange compares the edits of an opaque change, because the server adds an envelope to its digest.
+// isAnswerToChange adds the envelope and the stages that the server chose to the submitted change. The verdicts of an opaque
+// change share their runs with others, and must still have its own value.
 func isAnswerToChange(o outcome) bool {
+	pinned := o.change
+	pinned.Envelope = *cmp.Or(o.result.Envelope, &pinned.Envelope)
+	pinned.ServiceEnvelopes, pinned.Rollout, pinned.Fitted = o.result.ServiceEnvelopes, o.result.Rollout, o.result.Fitted
+	if o.result.Change != pinned.Digest() {
+		return false
+	}
 	if !slices.ContainsFunc(o.change.ListKeys(), func(key string) bool { return slices.Contains(opaqueKeys[:], key) }) {
-		return o.result.Change == o.change.Digest()
+		return true
 	}
 	return !slices.ContainsFunc(o.result.Verdicts, func(v api.Verdict) bool {
 		edits := cmp.Or(v.Assessment, &verdict.AssessmentPart{}).Edits

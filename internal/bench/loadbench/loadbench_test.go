@@ -51,6 +51,7 @@ func TestOpaqueShareScalesTheOtherKinds(t *testing.T) {
 func TestVerdictOfAnotherVersionIsAWrongAnswer(t *testing.T) {
 	o := newPassingOutcome()
 	o.change = *spec.NewChange(spec.ServiceSet{Names: []string{"a"}}, spec.Edit{Set: spec.Settings{"image": "v2"}})
+	o.result.Change = o.change.Digest()
 	for value, expectedCount := range map[spec.Value]int{"v1": 1, "v2": 0} {
 		o.result.Verdicts[0].Assessment = &verdict.AssessmentPart{Edits: []verdict.KeyEdit{{Service: "a", Key: "image", New: value}}}
 		if found := checkOutcomes([]outcome{o}); len(found) != expectedCount {
