@@ -33,6 +33,8 @@ type Options struct {
 	Recorder *Recorder
 	// RecordsMessages replaces Recorder for any engine and placement. Only BuildLog can decode the outcome.
 	RecordsMessages bool
+	// Prefix, unless it is nil, lets an only shard fork from one of its checkpoints, and receives further ones.
+	Prefix *Prefix
 }
 
 func (o Options) withDefaults() Options {
@@ -67,6 +69,9 @@ func NewSimulation(prepared *Prepared, runSpec RunSpec, options Options) (sim.Si
 			}
 			if options.Recorder != nil {
 				options.Recorder.attachShard(created, index)
+			}
+			if options.Prefix != nil && options.ShardCount == 1 {
+				return &forkingShard{shard: created, prefix: options.Prefix, sharedCount: prepared.CountSharedCheckpoints(runSpec)}, nil
 			}
 			return created, nil
 		},

@@ -92,9 +92,13 @@ func writeRecord[T anyRecord](s *shard, record *T) {
 // reserveRecords grows the output to its likely final size at once. Appending would allocate five times as much.
 func (s *shard) reserveRecords() {
 	if s.now == 0 {
-		const bytesPerSpan = 20 // with its activities
-		s.output.Records = slices.Grow(s.output.Records, (s.serviceCount+2)*int(s.tickCount/spanTicks+3)*bytesPerSpan)
+		s.output.Records = slices.Grow(s.output.Records, s.estimateRecordBytes())
 	}
+}
+
+func (s *shard) estimateRecordBytes() int {
+	const bytesPerSpan = 20 // with its activities
+	return (s.serviceCount + 2) * int(s.tickCount/spanTicks+3) * bytesPerSpan
 }
 
 func readRecord[T anyRecord](data []byte) (record T) {

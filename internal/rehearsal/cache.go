@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,10 +18,12 @@ import (
 
 const (
 	// maxFetchedCount bounds the stored results of other workers, which are cheap to fetch again.
-	maxFetchedCount  = 4
-	pairShareDivisor = 3
-	// otherRecordingRetention is how long an unused control stays once controls of another recording are stored.
-	otherRecordingRetention = time.Minute
+	maxFetchedCount    = 4
+	prefixShareDivisor = 6
+	pairShareDivisor   = 3
+	// otherRecordingRetention is how long an unused control stays once controls of another recording are stored. It
+	// exceeds the warming of that recording.
+	otherRecordingRetention = 90 * time.Second
 )
 
 // RunID identifies a run on one recording. The snapshots that derive from the recording share it.
@@ -36,9 +39,9 @@ type storedControl struct {
 	cost RunCost
 
 	// The cache sets the remaining fields.
-	key       controlKey
-	sizeBytes int64
-	lastUse   time.Time
+	key               controlKey
+	sizeBytes         int64
+	storedAt, lastUse time.Time
 }
 
 // measureSize estimates the memory of the control, without what it shares with its base.
@@ -74,8 +77,11 @@ type ControlCache struct {
 	fetchedKeys []controlKey
 	// lastSweep is when the controls of other recordings were last looked for.
 	lastSweep time.Time
+	// recordingID is that of the control that was stored last, and previousRecordingID that of the last other one.
+	recordingID, previousRecordingID string
 
-	// pairs takes up to one part in pairShareDivisor of maxBytes, which the controls then lack.
+	// pairs and prefixes each take up to a share of maxBytes, which the controls then lack.
+	prefixes     *engine.PrefixStore
 	pairs        *pairStore
 	runningPairs singleflight.Group
 }
@@ -95,7 +101,7 @@ type sharedRun struct {
 // NewControlCache returns a cache that holds at most maxBytes.
 func NewControlCache(maxBytes int64) *ControlCache {
 	cache := &ControlCache{maxBytes: maxBytes, latestLogs: map[RunID]*storedControl{}, running: map[controlKey]*sharedRun{}}
-	cache.pairs = newPairStore(maxBytes / pairShareDivisor)
+	cache.pairs, cache.prefixes = newPairStore(maxBytes/pairShareDivisor), engine.NewPrefixStore(maxBytes/prefixShareDivisor)
 	// NewLRU fails only for a size below 1.
 	cache.controls, _ = simplelru.NewLRU(math.MaxInt, func(key controlKey, evicted *storedControl) {
 		cache.sizeBytes -= evicted.sizeBytes
@@ -109,11 +115,11 @@ func NewControlCache(maxBytes int64) *ControlCache {
 	return cache
 }
 
-// SizeBytes returns the estimated memory of the stored controls and pairs.
+// SizeBytes returns the estimated memory of the stored controls, pairs and checkpoints.
 func (c *ControlCache) SizeBytes() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.sizeBytes + c.pairs.getSizeBytes()
+	return c.sizeBytes + c.pairs.getSizeBytes() + c.prefixes.SizeBytes()
 }
 
 // HasLog reports whether the cache has the log of a run, for any snapshot of its recording.
@@ -206,7 +212,7 @@ func (c *ControlCache) finishRun(key controlKey, control *storedControl) {
 	if control.log != nil {
 		c.latestLogs[key.run] = control
 	}
-	control.key, control.sizeBytes, control.lastUse = key, control.measureSize(), time.Now()
+	control.key, control.sizeBytes, control.storedAt, control.lastUse = key, control.measureSize(), time.Now(), time.Now()
 	c.sizeBytes += control.sizeBytes
 	c.evictSuperseded(key)
 	c.evictExcess()
@@ -221,12 +227,21 @@ func (c *ControlCache) evictSuperseded(newKey controlKey) {
 		c.controls.Remove(c.fetchedKeys[0])
 		c.fetchedKeys = c.fetchedKeys[1:]
 	}
+	if newKey.recordingID != c.recordingID {
+		c.recordingID, c.previousRecordingID = newKey.recordingID, c.recordingID
+	}
 	if time.Since(c.lastSweep) < time.Second {
 		return
 	}
 	c.lastSweep = time.Now()
-	for _, stored := range c.controls.Values() {
-		if stored.key.recordingID != newKey.recordingID && time.Since(stored.lastUse) > otherRecordingRetention {
+	controls := c.controls.Values()
+	hasEndedWarming := slices.ContainsFunc(controls, func(stored *storedControl) bool {
+		return stored.key.recordingID == newKey.recordingID && time.Since(stored.storedAt) > otherRecordingRetention
+	})
+	for _, stored := range controls {
+		// The controls of the current recording may be unused for any time before the next one is warmed.
+		isRetained := !hasEndedWarming && stored.key.recordingID == c.previousRecordingID
+		if stored.key.recordingID != newKey.recordingID && !isRetained && time.Since(stored.lastUse) > otherRecordingRetention {
 			c.controls.Remove(stored.key)
 		}
 	}
@@ -248,7 +263,7 @@ func (c *ControlCache) touchBase(control *storedControl) bool {
 }
 
 func (c *ControlCache) evictExcess() {
-	for limit := c.maxBytes - c.pairs.getSizeBytes(); c.sizeBytes > max(limit, 0); {
+	for limit := c.maxBytes - c.pairs.getSizeBytes() - c.prefixes.SizeBytes(); c.sizeBytes > max(limit, 0); {
 		c.controls.RemoveOldest()
 	}
 }
@@ -259,6 +274,7 @@ func (c *ControlCache) Resize(maxBytes int64) {
 	defer c.mutex.Unlock()
 	c.maxBytes = maxBytes
 	c.pairs.setLimit(maxBytes / pairShareDivisor)
+	c.prefixes.Resize(maxBytes / prefixShareDivisor)
 	c.evictExcess()
 }
 

@@ -115,6 +115,11 @@ func TestCacheFreesOldRecordingsAndOldFetchedResultsBelowItsLimit(t *testing.T) 
 		useControl(unused)
 		useControl(used)
 		time.Sleep(2 * otherRecordingRetention)
+		useControl(controlKey{recordingID: "new", run: RunID{255}, isFetched: true})
+		if !cache.contains(unused) {
+			t.Error("the warming of a recording has evicted a control of the current one")
+		}
+		time.Sleep(2 * otherRecordingRetention)
 		useControl(used)
 		for index := range byte(2 * maxFetchedCount) {
 			useControl(controlKey{recordingID: "new", run: RunID{index}, isFetched: true})

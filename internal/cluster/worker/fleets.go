@@ -24,11 +24,12 @@ const maxFleetCount = 32
 // fleetCache holds decoded snapshots, by the ID of their recording. It always keeps the most recently used one.
 type fleetCache struct {
 	// ctx bounds loads, which outlive a canceled caller because they are shared.
-	ctx        context.Context
-	chunks     *chunkFetcher
-	limitBytes int64
-	logger     *slog.Logger
-	loads      sharedCalls[*rehearsal.Fleet]
+	ctx    context.Context
+	chunks *chunkFetcher
+	// The cache holds any number of recordings within limitBytes, and two within twoFleetsLimitBytes.
+	limitBytes, twoFleetsLimitBytes int64
+	logger                          *slog.Logger
+	loads                           sharedCalls[*rehearsal.Fleet]
 	// These limits and the directory determine a snapshot's model.Storage.
 	maxUnmappedBytes, maxUndividedBytes int64
 	spillDirectory                      string
@@ -54,7 +55,7 @@ func newFleetCache(ctx context.Context, chunks *chunkFetcher, config Config) *fl
 	cache := &fleetCache{
 		ctx: ctx, chunks: chunks, logger: config.Logger, limitBytes: config.ComputeMemoryShare(fleetCachePercent),
 		maxUnmappedBytes: config.ComputeMemoryShare(mappedFleetPercent), maxUndividedBytes: config.ComputeMemoryShare(dividedFleetPercent),
-		spillDirectory: config.DataDirectory,
+		spillDirectory: config.DataDirectory, twoFleetsLimitBytes: config.ComputeMemoryShare(twoFleetsPercent),
 	}
 	chunks.spillsSamples = cache.spillsSamples
 	// NewLRU fails only for a size below 1.
@@ -129,7 +130,8 @@ func (c *fleetCache) loadFleet(ctx context.Context, snapshotID string, sources *
 	c.fleets.Add(fleet.GetRecordingID(), cachedFleet{fleet, derived, unpinChunks, sizeBytes})
 	c.totalBytes += sizeBytes
 	c.mutex.Unlock()
-	c.evictDownTo(c.limitBytes, 1)
+	c.evictDownTo(c.limitBytes, 2)
+	c.evictDownTo(c.twoFleetsLimitBytes, 1)
 	return fleet, nil
 }
 
@@ -165,8 +167,12 @@ func (c *fleetCache) deriveFleet(ctx context.Context, snapshotID string, manifes
 
 func (c *fleetCache) decodeFleet(ctx context.Context, snapshotID string, manifest *snapshot.Manifest, sources *twinv1.ChunkSources) (*rehearsal.Fleet, error) {
 	// Evicting first lets a worker replace a snapshot that does not fit in its memory twice.
-	const preparedSizeFactor = 4
-	c.evictDownTo(c.limitBytes-preparedSizeFactor*estimateSnapshotBytes(manifest), 0)
+	sizeBytes := estimateUnmappedBytes(manifest)
+	if !c.mapsColumns(manifest) {
+		sizeBytes += estimateColumnBytes(manifest)
+	}
+	c.evictDownTo(c.limitBytes-sizeBytes, 1)
+	c.evictDownTo(c.twoFleetsLimitBytes-sizeBytes, 0)
 	startTime := time.Now()
 	if err := c.chunks.downloadSnapshot(ctx, snapshotID, sources); err != nil {
 		return nil, err
@@ -213,9 +219,13 @@ func (c *fleetCache) spillsSamples(manifest *snapshot.Manifest) bool {
 	return estimateUnmappedBytes(manifest) > c.maxUndividedBytes*3/5
 }
 
+func (c *fleetCache) mapsColumns(manifest *snapshot.Manifest) bool {
+	return c.spillsSamples(manifest) || estimateUnmappedBytes(manifest)+estimateColumnBytes(manifest) > c.maxUnmappedBytes
+}
+
 func (c *fleetCache) selectStorage(manifest *snapshot.Manifest) (storage model.Storage) {
 	storage.IsDivided = c.isDivided(manifest)
-	if c.spillsSamples(manifest) || estimateUnmappedBytes(manifest)+estimateColumnBytes(manifest) > c.maxUnmappedBytes {
+	if c.mapsColumns(manifest) {
 		storage.File = spill.NewFile(c.spillDirectory, c.logger)
 	}
 	return storage

@@ -23,7 +23,7 @@ func TestNextWindowFetchesOnlyItsNewChunks(t *testing.T) {
 	// The leader serves the chunks of its input.
 	maps.Copy(first.Chunks(), next.Chunks())
 	worker := leader.startWorker()
-	worker.fleets.limitBytes = 0 // The first window is evicted before the next is downloaded.
+	worker.fleets.limitBytes, worker.fleets.twoFleetsLimitBytes = 0, 0 // The first window is evicted before the next is downloaded.
 	for _, id := range []string{first.ID, next.ID} {
 		testsupport.RequireValue(worker.fleets.getFleet(t.Context(), id, nil))
 	}
@@ -40,7 +40,7 @@ func TestDerivedSnapshotDoesNotEvictItsBase(t *testing.T) {
 	derived := snapshottest.CommitChange(t, base, &leader.input.change)
 	maps.Copy(base.Chunks(), derived.Chunks())
 	worker := leader.startWorker()
-	worker.fleets.limitBytes = 0
+	worker.fleets.limitBytes, worker.fleets.twoFleetsLimitBytes = 0, 0
 	testsupport.RequireValue(worker.fleets.getFleet(t.Context(), derived.ID, nil))
 	if worker.fleets.findFleet(base.ID) == nil || worker.fleets.findFleet(derived.ID) == nil {
 		t.Error("the worker does not hold both snapshots")

@@ -9,12 +9,14 @@ import (
 
 // Percentages of the memory limit.
 const (
-	controlCachePercent    = 35
-	fleetCachePercent      = 15
+	controlCachePercent = 35
+	fleetCachePercent   = 15
+	// The two latest recordings may take more, because the next one is warmed while rehearsals use the current one.
+	twoFleetsPercent       = 40
 	checkpointStorePercent = 10
 	boundaryLogPercent     = 10
 	// A snapshot that would take more than mappedFleetPercent keeps the model's telemetry in a temporary file.
-	mappedFleetPercent = 35
+	mappedFleetPercent = twoFleetsPercent / 2
 	// If it would still take more than dividedFleetPercent, its runs are divided among workers.
 	dividedFleetPercent = 50
 	// Chunks that await their write to disk mostly belong to a loaded snapshot, and then cost nothing more.

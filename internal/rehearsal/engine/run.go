@@ -37,6 +37,8 @@ type run struct {
 
 	// recorder is nil unless a full run keeps its log.
 	recorder *model.Recorder
+	// prefix is nil unless a full run may fork.
+	prefix *model.Prefix
 
 	cores        coreClaim
 	lastPollTime time.Time
@@ -73,6 +75,7 @@ func (r *run) executeFully() (outcome Outcome, err error) {
 	}
 	r.cores = coreClaim{claim: r.options.ClaimCores, account: r.options.Account}
 	defer r.cores.release()
+	storePrefix := r.findPrefix()
 	var executed distributed.Outcome
 	engine, shardCount := Sequential, 1
 	if r.options.Engine == Sequential {
@@ -87,6 +90,7 @@ func (r *run) executeFully() (outcome Outcome, err error) {
 	if err != nil {
 		return outcome, err
 	}
+	storePrefix()
 	var file *spill.File
 	if r.fleet.IsDivided() && r.engine.Node != nil {
 		file = r.engine.Node.NewSpillFile()
@@ -162,7 +166,7 @@ func limitShardCount(requested, workerCount int) int {
 
 func (r *run) executeShards(config distributed.RunConfig, shardCount int) (_ distributed.Outcome, err error) {
 	options := newModelOptions(r.session, shardCount)
-	options.Recorder, options.RecordsMessages = r.recorder, r.options.RequireLog
+	options.Recorder, options.RecordsMessages, options.Prefix = r.recorder, r.options.RequireLog, r.prefix
 	config.Simulation, err = model.NewSimulation(r.fleet, r.spec, options)
 	if err != nil {
 		return distributed.Outcome{}, err
