@@ -89,6 +89,9 @@ func (x *execution) executePair(ctx context.Context, run model.RunSpec, isFirst 
 
 func (p *pairExecution) executeControl(ctx context.Context) (err error) {
 	p.control, err = p.getControl(ctx, p.Ticket, p.controlRun, p.controlPlan)
+	if errors.Is(err, engine.ErrSpread) {
+		return &SpreadError{Run: p.run, FullRuns: FullRuns{Control: true, Candidate: p.FullRuns.Candidate || !p.isDifferential(p.run)}}
+	}
 	return err
 }
 
@@ -109,9 +112,6 @@ func (p *pairExecution) executeCandidate(ctx context.Context) (err error) {
 // executeAfterControl starts the candidate from the log of its control.
 func (p *pairExecution) executeAfterControl(ctx context.Context) error {
 	err := p.executeControl(ctx)
-	if errors.Is(err, engine.ErrSpread) {
-		return &SpreadError{Run: p.run, FullRuns: FullRuns{Control: true}}
-	}
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,86 @@
+package rehearsal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
+)
+
+// newConeFleet returns a fleet in which web calls api, api calls db, 100 services call hub, and batch has no calls.
+func newConeFleet(t *testing.T, config string) *Fleet {
+	t.Helper()
+	description := snapshottest.Fleet{
+		Calls:         []snapshottest.Call{{Caller: "web", Callee: "api", Share: 0.9}, {Caller: "api", Callee: "db", Share: 0.9}},
+		SparesPerZone: 8, ConfigYAML: config,
+	}
+	for _, name := range []string{"web", "api", "db", "hub", "batch"} {
+		description.Services = append(description.Services, snapshottest.Service{Name: name, HostCount: 12, CPU: 0.5})
+	}
+	for index := range 100 {
+		name := fmt.Sprintf("caller-%d", index)
+		description.Services = append(description.Services, snapshottest.Service{Name: name, HostCount: 2, CPU: 0.2})
+		description.Calls = append(description.Calls, snapshottest.Call{Caller: name, Callee: "hub", Share: 0.009})
+	}
+	return testsupport.RequireValue(NewFleet(snapshottest.New(t, description)))
+}
+
+// listViolatedServices returns the names of the services with a score above 1.
+func listViolatedServices(fleet *Fleet, pair *verdict.PairResult) (names []string) {
+	for _, m := range pair.Measurements {
+		if m.ComputeScore() > spec.One {
+			names = append(names, fleet.Snapshot.Services[m.Service].Name)
+		}
+	}
+	return slices.Compact(names)
+}
+
+func TestAConeOfTheTargetsFindsTheHarmOfAnExactPair(t *testing.T) {
+	const batchSurge = "faults: [{kind: traffic_surge, services: [batch], factor: 3, at: 2h, duration: 2h}]"
+	for _, test := range []struct {
+		name, config, change, scenario, victim string
+		coneSize                               int
+	}{
+		{name: "none", change: "services: [db], multiply: {cpu_cost: 1.02}", coneSize: 1},
+		{name: "a distant caller", config: "defaults: {repair.enabled: false, autoscaler.enabled: false}", change: "services: [db], set: {crash: always}", victim: "web", coneSize: 3},
+		{
+			name: "a distant callee", config: "defaults: {autoscaler.enabled: false}\nservices: {db: {replicas: 8}}",
+			change: "services: [web], set: {call_factor: 1.7}", victim: "db", coneSize: 3,
+		},
+		{name: "too many callers", change: "services: [hub], set: {crash: always}", victim: "caller-7"},
+		{name: "the spares", change: "services: [web], set: {autoscaler.min_hosts: 36, autoscaler.max_hosts: 36}", scenario: batchSurge, victim: "batch"},
+		{name: "an idle push queue", change: "services: [hub], set: {autoscaler.min_hosts: 13}", coneSize: 1},
+		{name: "the push queue", config: "defaults: {platform.push_rate: 1}", change: "services: [hub], set: {autoscaler.min_hosts: 13}"},
+	} {
+		fleet := newConeFleet(t, test.config)
+		change, source := parseInput(t, test.change, test.scenario)
+		run := testsupport.RequireValue(fleet.PlanCandidate(change, source)).RunSpec
+		exact, _, err := Executor{}.ExecutePair(t.Context(), fleet, run)
+		testsupport.RequireNoError(t, err)
+		target, _ := fleet.Snapshot.FindService(change.Services.Names[0])
+		run.Cone = &model.Cone{Services: []int{target}, Faults: run.Faults}
+		cone, _, err := Executor{}.ExecutePair(t.Context(), fleet, run)
+		testsupport.RequireNoError(t, err)
+		testsupport.AssertEqual(t, "size of the cone for harm through "+test.name, cone.ConeSize, test.coneSize)
+		testsupport.AssertEqual(t, "victims of harm through "+test.name, listViolatedServices(fleet, cone), listViolatedServices(fleet, exact))
+		if test.victim != "" && !slices.Contains(listViolatedServices(fleet, cone), test.victim) {
+			t.Errorf("harm through %s does not reach %s", test.name, test.victim)
+		}
+	}
+}
+
+func TestAWidePairWhoseControlSpreadsNamesItsFullRuns(t *testing.T) {
+	fleet := newConeFleet(t, "")
+	change, source := parseInput(t, "services: all, multiply: {cpu_cost: 1.01}", "faults: [{kind: errors, services: [hub], rate: 0.5, at: 1h, duration: 5m}]")
+	run := testsupport.RequireValue(fleet.PlanCandidate(change, source)).RunSpec
+	_, _, err := Executor{Cache: NewControlCache(1 << 30), StopsOnSpread: true}.ExecutePair(t.Context(), fleet, run)
+	if spread, hasSpread := errors.AsType[*SpreadError](err); !hasSpread || spread.FullRuns != (FullRuns{Control: true, Candidate: true}) {
+		t.Errorf("the error is %#v; expected a SpreadError with both full runs", err)
+	}
+}
