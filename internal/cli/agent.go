@@ -15,6 +15,7 @@ import (
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/rpc/pushlink"
+	"github.com/kobaltline/twin/internal/rpc/trustlink"
 )
 
 const agentHelp = `Run the agent of one host. Under a permit it writes a rollout's keys into
@@ -34,6 +35,7 @@ type agentFlags struct {
 	standIn                                 agent.StandInOptions
 	fleetDirectory, shard                   string
 	credentialsDirectory, monitoringAddress string
+	enrollmentTokenPath                     string
 }
 
 func newAgentCommand() *cobra.Command {
@@ -45,6 +47,7 @@ func newAgentCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.config.DataDirectory, "data-dir", "", "directory of the agent's state and events.jsonl")
 	flags.StringVar(&options.credentialsDirectory, "credentials", "", "directory of the agent's credentials")
+	flags.StringVar(&options.enrollmentTokenPath, "enroll-token-file", "", "file with a token of twin certificate token, with which the agent gets a certificate if --credentials has only ca.pem")
 	flags.StringSliceVar(&options.config.Relays, "relays", nil, "addresses of the relays; each host uses two")
 	flags.StringVar(&options.monitoringAddress, "metrics-listen", "", monitoringFlagUsage)
 	flags.StringVar(&options.host.Name, "host", "", "the host's name in hosts.csv; MACHINE/NAME for a machine's further services (default: the certificate's host, or the machine's name)")
@@ -64,12 +67,13 @@ func newAgentCommand() *cobra.Command {
 	flags.DurationVar(&options.config.ClockOffset, "clock-offset", 0, "error of the stand-in hosts' wall clock")
 	cobra.CheckErr(cmp.Or(command.MarkFlagRequired("data-dir"), command.MarkFlagRequired("credentials"), command.MarkFlagRequired("relays")))
 	command.MarkFlagsOneRequired("service", "stand-in")
-	for _, name := range []string{"host", "service", "config-file", "reload-command", "health-command", "cgroup", "controller"} {
+	for _, name := range []string{"host", "service", "config-file", "reload-command", "health-command", "cgroup", "controller", "enroll-token-file"} {
 		command.MarkFlagsMutuallyExclusive("stand-in", name)
 	}
 	for _, name := range []string{"shard", "unhealthy", "clock-offset"} {
 		command.MarkFlagsMutuallyExclusive("service", name)
 	}
+	command.MarkFlagsMutuallyExclusive("controller", "enroll-token-file")
 	return command
 }
 
@@ -86,6 +90,9 @@ func (f *agentFlags) buildConfig() (config agent.Config, err error) {
 		return config, err
 	}
 	subject := config.Identity.Subject()
+	if subject.IsEnrolled && config.IsController {
+		return config, spec.Errorf("", 0, "--controller needs a certificate from `twin certificate issue`; that in --credentials is an enrolled one")
+	}
 	if f.fleetDirectory != "" {
 		err = f.selectStandInHosts(&config)
 	} else {
@@ -127,11 +134,25 @@ func (f *agentFlags) selectRealHost(config *agent.Config, subject pki.Peer) (err
 }
 
 func (f *agentFlags) runAgent(command *cobra.Command) error {
+	enrollment := trustlink.Enrollment{
+		CredentialsDirectory: f.credentialsDirectory, TokenPath: f.enrollmentTokenPath, Service: f.host.Service, Relays: f.config.Relays, Logger: newLogger(command),
+	}
+	if f.enrollmentTokenPath != "" {
+		machineName, _ := os.Hostname() // The server rejects an empty name.
+		enrollment.Host = cmp.Or(f.host.Name, machineName)
+		if err := validateAddresses("relays", f.config.Relays); err != nil {
+			return err
+		}
+		if err := enrollment.EnsureCertificate(command.Context()); err != nil {
+			return err
+		}
+	}
 	config, err := f.buildConfig()
 	if err != nil {
 		return err
 	}
-	config.Logger = newLogger(command)
+	config.Logger, enrollment.Host = enrollment.Logger, f.host.Name
+	go enrollment.RenewUntilDone(command.Context())
 	running, err := agent.Open(config)
 	if err != nil {
 		return err

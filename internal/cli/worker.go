@@ -13,6 +13,7 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/worker"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/internal/rpc/trustlink"
 )
 
 type workerFlags struct {
@@ -87,6 +88,7 @@ func (f *workerFlags) runWorker(command *cobra.Command) error {
 		return err
 	}
 	defer running.Close()
+	go trustlink.FollowServers(command.Context(), config.Identity, config.Servers, config.Logger, func(trustlink.Update) {})
 	stopMonitoring, err := serveMonitoring(f.monitoringAddress, running.NewMonitoringHandler())
 	if err != nil {
 		return err

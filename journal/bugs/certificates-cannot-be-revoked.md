@@ -1,4 +1,4 @@
-# certificates-cannot-be-revoked (open)
+# certificates-cannot-be-revoked (fixed)
 
 Found by a reviewer (a model). A leaked certificate is valid until it expires.
 
@@ -8,4 +8,6 @@ the other, because the processes of a role share a name by default. After the se
 Only the operator knows that a key has leaked, and no input says so. Revocation needs a command, and a list that relays and agents get without a majority: a new feature.
 The limit breaks no promise, because docs/promises.md excludes someone with a cluster key. Replacing the authority has the same effect without an interruption, and closes the open connections.
 
-Test: `TestReplacedCertificateIsRefused`, an expected failure.
+Fix: `twin certificate revoke`; see [enrollment](../enrollment.md).
+
+Tests: `TestARevocationEndsOnlyTheEarlierCertificatesThatItNames`, `TestARevokedWorkerOrRelayLosesItsConnectionsUntilItsRenewal`.

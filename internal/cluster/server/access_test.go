@@ -69,14 +69,14 @@ var expectedCallers = []struct{ expression, callers, callersWithTeams string }{
 	{`^GET /v1/identity$`, "importer " + viewers, "importer " + viewers},
 	{`^GET /v1/backup$|^\w+ /v1/tokens|^GET /debug/`, "operator", "operator"},
 	{`^GET /(v1/|metrics$)|^/v1/$`, viewers, viewers},
-	{`^POST /v1/(config/\w+|rollouts/resume|leadership)$`, "operator", "operator"},
-	{`^POST /v1/(rehearsals/\{id\}/approve|rollouts/\{id\}/(resume|abort|revert))$`, "operator", "owner operator"},
+	{`^POST /v1/(config/\w+|rollouts/resume|leadership|revocations)$`, "operator", "operator"},
+	{`^POST /v1/(rehearsals/\{id\}/approve|rollouts/\{id\}/(resume|abort|revert)|enrollment-tokens)$`, "operator", "owner operator"},
 	{`^POST /v1/rollouts$`, proposers, "owner operator"},
 	{`^POST /v1/rehearsals/(\{id\}/)?cancel$`, "operator", "operator"}, // The submitter may too.
 	{`^POST /v1/(rehearsals|rehearsals/\{id\}/suggestions|halts|scans|kubernetes/\w+)$`, proposers, proposers},
 	{`^(POST|PUT) /v1/(chunks|snapshots)`, "importer operator", "importer operator"},
 	{`^(PUT /v1/policy|DELETE /v1/snapshots/)`, "operator", "operator"},
-	{`^GET /relay/v1/(watch|leader-watch|permits)$`, "relay", "relay"},
+	{`^GET /relay/v1/(watch|leader-watch|permits|trust|enrollment)$`, "relay", "relay"},
 	{`^GET /relay/v1/forwarded-watch$|^(GET )?/peer/`, "server", "server"},
 	{`^GET /worker/`, "worker", "worker"},
 }
@@ -136,6 +136,7 @@ func TestEveryRouteEnforcesItsRoleAndItsTeam(t *testing.T) {
 	rolloutID := testsupport.RequireValue(client.Call[api.Rollout](t.Context(), c.operator, http.MethodPost, "/v1/rollouts", api.RolloutRequest{Rehearsal: rehearsalID})).ID
 	bodies := map[string]string{
 		"POST /v1/rollouts": `{"dry_run": true, "rehearsal": "` + rehearsalID + `"}`, "POST /v1/rehearsals/cancel": `{"submitter": "author"}`,
+		"POST /v1/enrollment-tokens": `{"service": "checkout"}`,
 	}
 	identifiers := strings.NewReplacer("rehearsals/{id}", "rehearsals/"+rehearsalID, "rollouts/{id}", "rollouts/"+rolloutID)
 	wildcard := regexp.MustCompile(`\{\w+(\.\.\.)?\}`)

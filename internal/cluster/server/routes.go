@@ -10,6 +10,7 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/web"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/rpc/pushlink"
+	"github.com/kobaltline/twin/internal/rpc/trustlink"
 	"github.com/kobaltline/twin/internal/rpc/workerlink"
 	"github.com/kobaltline/twin/internal/store/blobstore"
 	"github.com/kobaltline/twin/internal/store/ledger"
@@ -122,6 +123,8 @@ func (s *Server) listClientRoutes() []route {
 		{"GET /v1/tokens", operatorAccess, serveJSON(s.listTokens)},
 		{"DELETE /v1/tokens/{id}", operatorAccess, s.refuseReusedKey(serveJSON(s.revokeTokens))},
 
+		{"POST /v1/enrollment-tokens", ownerAccess, s.refuseReusedKey(serveJSON(s.createEnrollmentToken))},
+		{"POST /v1/revocations", operatorAccess, s.refuseReusedKey(serveOnLeader(s, (*leaderState).revokeCertificate))},
 		{"POST /v1/leadership", operatorAccess, serveOnLeader(s, (*leaderState).transferLeadership)},
 		{"GET /v1/backup", operatorAccess, http.HandlerFunc(s.serveBackup)},
 
@@ -156,6 +159,9 @@ func (s *Server) listNodeRoutes() []route {
 		{"GET " + pushlink.LeaderWatchPath, relayAccess, s.serveRelayLink(s.forwardWatch)},
 		{"GET " + pushlink.ForwardedWatchPath, serverAccess, s.serveRelayLink(s.hub.ServeWatch)},
 		{"GET " + pushlink.PermitPath, relayAccess, s.serveRelayLink(s.hub.ServePermits)},
+		{"GET " + trustlink.RelayPath, relayAccess, s.serveTrustLink(s.sendTrust)},
+		{"GET " + trustlink.WorkerPath, workerAccess, s.serveTrustLink(s.sendTrust)},
+		{"GET " + trustlink.EnrollmentPath, relayAccess, s.serveTrustLink(s.answerEnrollment)},
 		{"GET " + workerAddressesPath, serverAccess, serveOnLeader(s, (*leaderState).listWorkerAddresses)},
 		{ledger.PeerPathPrefix, serverAccess, s.ledger.PeerHandler()},
 		{blobstore.PeerPathPrefix, serverAccess, s.blobs.PeerHandler()},

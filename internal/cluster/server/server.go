@@ -70,6 +70,7 @@ type Server struct {
 
 	topologies       *topologyCache
 	rateLimits       rateLimits
+	trust            trustFeed
 	signInCodes      signInCodes
 	providers        *signin.Providers
 	exchangeLimiter  *rate.Limiter
@@ -113,6 +114,7 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 	background.Go(func() { s.followLeadership(ctx) })
 	background.Go(func() { s.followWorkerAddresses(ctx) })
 	background.Go(func() { s.followProviders(ctx) })
+	background.Go(func() { s.followTrust(ctx) })
 	s.logger.Info("server started", "address", config.Address, "peers", config.Peers)
 
 	select {

@@ -235,6 +235,11 @@ func (g *hostGroup) closeStreams(linkIndex int) {
 
 func (g *hostGroup) handleMessage(linkIndex int, message *twinv1.RelayMessage) error {
 	wakeup.Send(g.linkAnswered)
+	if signed := message.GetRevocations(); len(signed) > 0 {
+		if err := g.agent.config.Identity.AddSignedRevocations(signed); err != nil {
+			g.agent.config.Logger.Warn("ignoring a relay's list of revoked certificates", "error", err)
+		}
+	}
 	if message.GetResetClearedHalts() {
 		g.resetClearedHalts()
 		for _, h := range g.hosts {

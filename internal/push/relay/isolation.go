@@ -11,6 +11,7 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/rpc/pushlink"
+	"github.com/kobaltline/twin/internal/rpc/trustlink"
 )
 
 const (
@@ -64,7 +65,11 @@ func (r *Relay) newTLSConfig() *tls.Config {
 		if isolation := r.getIsolation(); slices.Contains(hello.SupportedProtos, pushlink.FormatRefusedIsolation(isolation)) {
 			return nil, fmt.Errorf("the agent refuses a relay with %s", isolation)
 		}
-		return getHandshakeConfig(hello)
+		handshakeConfig, err := getHandshakeConfig(hello)
+		if err == nil && slices.Contains(hello.SupportedProtos, trustlink.EnrollmentHelloName) {
+			handshakeConfig.ClientAuth = tls.NoClientCert
+		}
+		return handshakeConfig, err
 	}
 	return config
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/rpc/pushlink"
+	"github.com/kobaltline/twin/internal/rpc/trustlink"
 )
 
 const (
@@ -41,9 +42,10 @@ type Config struct {
 
 // Relay connects agents to the servers.
 type Relay struct {
-	config   Config
-	metrics  *metrics
-	requests *queue[*stream]
+	config            Config
+	metrics           *metrics
+	requests          *queue[*stream]
+	enrollmentLimiter *rate.Limiter
 	// These record any message of a server, one of a server that knows a leader, and one of the leader on a direct link.
 	serverContact, majorityContact, leaderContact contact
 	agentWarnings, serverWarnings                 rate.Sometimes
@@ -54,6 +56,8 @@ type Relay struct {
 	connections map[*connection]bool
 	// watches holds the direct links to the servers.
 	watches map[*link.Conn]bool
+	// revocations is the latest trustlink.Update.ForAgents.
+	revocations []byte
 
 	presence presenceTable
 }
@@ -62,8 +66,9 @@ type Relay struct {
 func New(config Config) *Relay {
 	r := &Relay{
 		config: config, requests: newQueue[*stream](), connections: map[*connection]bool{}, watches: map[*link.Conn]bool{},
-		presence:      presenceTable{hosts: map[string][]*stream{}, subscribers: map[*presenceQueue]bool{}},
-		agentWarnings: rate.Sometimes{Interval: warningInterval}, serverWarnings: rate.Sometimes{Interval: warningInterval},
+		presence:          presenceTable{hosts: map[string][]*stream{}, subscribers: map[*presenceQueue]bool{}},
+		enrollmentLimiter: newEnrollmentLimiter(),
+		agentWarnings:     rate.Sometimes{Interval: warningInterval}, serverWarnings: rate.Sometimes{Interval: warningInterval},
 	}
 	r.metrics = newMetrics(r)
 	r.serverContact.recordMessage()
@@ -84,6 +89,9 @@ func (r *Relay) Serve(ctx context.Context, listener net.Listener) {
 	running.Go(func() { r.maintainLeaderWatch(ctx) })
 	running.Go(func() { r.forwardRequests(ctx) })
 	running.Go(func() { r.reportIsolation(ctx) })
+	running.Go(func() {
+		trustlink.FollowServers(ctx, r.config.Identity, r.config.Servers, r.config.Logger, r.publishRevocations)
+	})
 	tlsConfig := r.newTLSConfig()
 	r.config.Logger.Info("relay started", "address", r.config.Address, "servers", r.config.Servers)
 	handshakeSlots := make(chan struct{}, handshakesPerCore*runtime.GOMAXPROCS(0))
@@ -106,7 +114,7 @@ func (r *Relay) Serve(ctx context.Context, listener net.Listener) {
 			if err == nil {
 				err = r.serveConnection(ctx, conn)
 			}
-			if ctx.Err() == nil {
+			if ctx.Err() == nil && err != nil {
 				r.agentWarnings.Do(func() {
 					r.config.Logger.Warn("agent connection ended", "peer", accepted.RemoteAddr().String(), "error", err)
 				})

@@ -4,6 +4,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -52,6 +53,8 @@ const (
 	authorityValidity = 20 * DefaultValidity
 	hostURIScheme     = "twin-host"
 	serviceURIScheme  = "twin-service"
+	// issuedURIScheme has the Unix milliseconds of the signature, because NotBefore is 1970 for machines with slow clocks.
+	issuedURIScheme = "twin-issued"
 )
 
 // Authority signs certificates.
@@ -75,16 +78,16 @@ func CreateAuthority(directory string) (*Authority, error) {
 	if _, err := os.Stat(filepath.Join(directory, AuthorityFile)); err == nil {
 		return nil, fmt.Errorf("certificate authority in %s: %w", directory, os.ErrExist)
 	}
-	template := &x509.Certificate{
-		Subject:  pkix.Name{CommonName: "twin certificate authority"},
-		KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
-	}
-	keyPair, err := signCertificate(template, authorityValidity, nil)
+	keyPair, err := signCertificate(newAuthorityTemplate("twin certificate authority"), authorityValidity, nil)
 	if err != nil {
 		return nil, err
 	}
 	authority := &Authority{keyPair}
 	return authority, authority.writeKeyPair(directory, AuthorityFile, keyPair)
+}
+
+func newAuthorityTemplate(name string) *x509.Certificate {
+	return &x509.Certificate{Subject: pkix.Name{CommonName: name}, KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true}
 }
 
 // LoadAuthority reads the authority in directory.
@@ -99,6 +102,14 @@ func LoadAuthority(directory string) (*Authority, error) {
 // Issue writes a credentials directory for Load. Issuing into the directory of a
 // running process renews its certificate.
 func (a *Authority) Issue(directory string, request Request) error {
+	keyPair, err := signCertificate(newTemplate(request), cmp.Or(request.Validity, DefaultValidity), &a.keyPair)
+	if err != nil {
+		return err
+	}
+	return a.writeKeyPair(directory, IdentityFile, keyPair)
+}
+
+func newTemplate(request Request) *x509.Certificate {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: request.Name, OrganizationalUnit: []string{string(request.Role)}},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
@@ -117,14 +128,7 @@ func (a *Authority) Issue(directory string, request Request) error {
 	for _, service := range request.Services {
 		template.URIs = append(template.URIs, &url.URL{Scheme: serviceURIScheme, Path: "/" + service})
 	}
-	if request.Validity == 0 {
-		request.Validity = DefaultValidity
-	}
-	keyPair, err := signCertificate(template, request.Validity, &a.keyPair)
-	if err != nil {
-		return err
-	}
-	return a.writeKeyPair(directory, IdentityFile, keyPair)
+	return template
 }
 
 // RenewIfExpiring issues the certificate in directory again, with the same subject and addresses,
@@ -152,21 +156,31 @@ func signCertificate(template *x509.Certificate, validity time.Duration, signer 
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	// A machine with a slow clock must accept the certificate.
-	template.NotBefore, template.NotAfter = time.Unix(0, 0), time.Now().Add(validity)
 	if signer == nil {
 		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	encoded, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, &key.PublicKey, signer.PrivateKey)
-	if err != nil {
-		return tls.Certificate{}, err
-	}
-	leaf, err := x509.ParseCertificate(encoded)
+	leaf, err := certifyKey(template, validity, &key.PublicKey, signer)
 	return tls.Certificate{Leaf: leaf, PrivateKey: key}, err
 }
 
+func certifyKey(template *x509.Certificate, validity time.Duration, publicKey any, signer *tls.Certificate) (*x509.Certificate, error) {
+	// A machine with a slow clock must accept the certificate.
+	template.NotBefore, template.NotAfter = time.Unix(0, 0), time.Now().Add(validity)
+	template.URIs = append(template.URIs, &url.URL{Scheme: issuedURIScheme, Path: fmt.Sprint("/", time.Now().UnixMilli())})
+	encoded, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, publicKey, signer.PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	return x509.ParseCertificate(encoded)
+}
+
+func encodeKey(key any) ([]byte, error) {
+	encoded, err := x509.MarshalPKCS8PrivateKey(key)
+	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), err
+}
+
 func (a *Authority) writeKeyPair(directory, fileName string, keyPair tls.Certificate) error {
-	key, err := x509.MarshalPKCS8PrivateKey(keyPair.PrivateKey)
+	key, err := encodeKey(keyPair.PrivateKey)
 	if err != nil {
 		return err
 	}
@@ -176,8 +190,7 @@ func (a *Authority) writeKeyPair(directory, fileName string, keyPair tls.Certifi
 	if err := a.ensureTrusted(filepath.Join(directory, CAFile)); err != nil {
 		return err
 	}
-	content := append(encodeCertificate(keyPair.Leaf), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
-	return durable.WriteFile(filepath.Join(directory, fileName), content, 0o600)
+	return durable.WriteFile(filepath.Join(directory, fileName), append(encodeCertificate(keyPair.Leaf), key...), 0o600)
 }
 
 // ensureTrusted writes the CA file at path, unless it already lists the authority:

@@ -25,10 +25,16 @@ type trackedConnection struct {
 	notAfter time.Time
 	// peer is the client of an accepted connection, if it sent a certificate.
 	peer Peer
-	// authority signed the other side's certificate. It is nil for a client without one.
+	// authority signed the other side's certificate, and subjects describes both. They are nil for a client without one.
 	authority *x509.Certificate
+	subjects  []Peer
 	// redialTimer is nil for an accepted connection.
 	redialTimer *redialTimer
+}
+
+func (c *trackedConnection) setChain(chain []*x509.Certificate) {
+	c.authority = chain[len(chain)-1]
+	c.subjects = []Peer{parseSubject(chain[0]), parseSubject(c.authority)}
 }
 
 // redialTimer ends a dialed connection whose client certificate is expiring and has been renewed.
@@ -39,7 +45,7 @@ type redialTimer struct {
 }
 
 func (t *redialTimer) advanceTimer(current *x509.Certificate, now time.Time) (isDue bool) {
-	if t == nil || t.presentedNotAfter.Sub(now) > RenewalPeriod || current.NotAfter.Sub(now) <= RenewalPeriod {
+	if t == nil || t.presentedNotAfter.Sub(now) > RenewalPeriod || !current.NotAfter.After(t.presentedNotAfter) {
 		return false
 	}
 	t.remainingCheckCount--
@@ -47,11 +53,13 @@ func (t *redialTimer) advanceTimer(current *x509.Certificate, now time.Time) (is
 }
 
 func newDialedConnection(socket net.Conn, presented *x509.Certificate, peerChain []*x509.Certificate) trackedConnection {
-	return trackedConnection{
-		socket: socket, authority: peerChain[len(peerChain)-1],
+	connection := trackedConnection{
+		socket:      socket,
 		notAfter:    slices.MinFunc([]time.Time{presented.NotAfter, peerChain[0].NotAfter}, time.Time.Compare),
 		redialTimer: &redialTimer{presentedNotAfter: presented.NotAfter, remainingCheckCount: rand.IntN(maxRedialDelayCheckCount)},
 	}
+	connection.setChain(peerChain)
+	return connection
 }
 
 // connectionTable holds the open connections. TLS checks certificates only in the handshake, so
@@ -84,12 +92,12 @@ func (i *Identity) closeInvalidConnections() {
 			_ = connection.socket.Close() // The owner of the connection dials again.
 			return true
 		}
-		isExpired := now.After(connection.notAfter)
-		if !isExpired && (connection.authority == nil || authorities.contains(connection.authority)) {
+		isExpired, isRevoked := now.After(connection.notAfter), i.trust.checkChain(connection.subjects) != nil
+		if !isExpired && !isRevoked && (connection.authority == nil || connection.peer.IsEnrolled || authorities.contains(connection.authority)) {
 			return false
 		}
-		slog.Warn("closing a connection whose certificate expired or whose authority was replaced",
-			"peer", connection.socket.RemoteAddr().String(), "expired", isExpired)
+		slog.Warn("closing a connection whose certificate expired or was revoked, or whose authority was replaced",
+			"peer", connection.socket.RemoteAddr().String(), "expired", isExpired, "revoked", isRevoked)
 		_ = connection.socket.Close() // The owner of the connection sees the error.
 		return true
 	})
@@ -119,7 +127,7 @@ func (i *Identity) ListExpiring(deadline time.Time) []Peer {
 		}
 	}
 	i.open.mutex.Unlock()
-	peers = slices.DeleteFunc(peers, func(peer Peer) bool { return !peer.NotAfter.Before(deadline) })
+	peers = slices.DeleteFunc(peers, func(peer Peer) bool { return !peer.NotAfter.Before(deadline) || peer.IsRenewedInTime() })
 	slices.SortFunc(peers, comparePeers)
 	return slices.CompactFunc(peers, func(a, b Peer) bool { return comparePeers(a, b) == 0 })
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -21,6 +22,7 @@ type Identity struct {
 	keyPair     watchedFile[*tls.Certificate]
 	authorities watchedFile[*authoritySet]
 	open        connectionTable
+	trust       trustTable
 }
 
 // Peer is the subject of a verified certificate.
@@ -30,6 +32,12 @@ type Peer struct {
 	Hosts    []string // sorted
 	Services []string
 	NotAfter time.Time
+	// IssuedAt is zero for a certificate of release 0.4.0 or earlier.
+	IssuedAt time.Time
+	// Serial is hexadecimal.
+	Serial string
+	// IsEnrolled is true for a certificate of the online issuer.
+	IsEnrolled bool
 }
 
 // Load reads a credentials directory that Authority.Issue wrote.
@@ -47,7 +55,7 @@ func (i *Identity) Subject() Peer { return parseSubject(i.keyPair.getValue().Lea
 // ServerTLS returns a listener configuration. With no clientRoles a client
 // certificate is optional, and handlers authorize with PeerIdentity; otherwise
 // the handshake requires a certificate with one of the roles.
-// A connection is closed when one of its certificates expires or its authority is replaced.
+// A connection is closed when one of its certificates expires or is revoked, or its authority is replaced.
 func (i *Identity) ServerTLS(clientRoles ...Role) *tls.Config {
 	// A resumed session would not present the current certificates.
 	config := &tls.Config{MinVersion: tls.VersionTLS13, ClientAuth: tls.VerifyClientCertIfGiven, SessionTicketsDisabled: true}
@@ -64,7 +72,7 @@ func (i *Identity) newHandshakeConfig(base *tls.Config, socket net.Conn, clientR
 	keyPair := i.keyPair.getValue()
 	config := base.Clone()
 	config.Certificates = []tls.Certificate{*keyPair}
-	config.ClientCAs = i.authorities.getValue().pool
+	config.ClientCAs = i.trust.addIssuers(i.authorities.getValue().pool)
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		connection := trackedConnection{socket: socket, notAfter: keyPair.Leaf.NotAfter}
 		if len(state.VerifiedChains) > 0 {
@@ -72,7 +80,11 @@ func (i *Identity) newHandshakeConfig(base *tls.Config, socket net.Conn, clientR
 			if err := checkRole(chain[0], clientRoles); err != nil && len(clientRoles) > 0 {
 				return err
 			}
-			connection.peer, connection.authority = parseSubject(chain[0]), chain[len(chain)-1]
+			connection.setChain(chain)
+			if err := i.trust.checkChain(connection.subjects); err != nil {
+				return err
+			}
+			connection.peer = connection.subjects[0]
 			if chain[0].NotAfter.Before(connection.notAfter) {
 				connection.notAfter = chain[0].NotAfter
 			}
@@ -96,8 +108,12 @@ func (i *Identity) ClientTLS(expectedRoles ...Role) *tls.Config {
 			GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return keyPair, nil },
 			VerifyConnection: func(state tls.ConnectionState) error {
 				chain, err := verifyServer(state, i.authorities.getValue(), config.Time(), expectedRoles)
-				if err == nil {
-					i.trackConnection(newDialedConnection(hello.Conn, keyPair.Leaf, chain))
+				if err != nil {
+					return err
+				}
+				connection := newDialedConnection(hello.Conn, keyPair.Leaf, chain)
+				if err = i.trust.checkChain(connection.subjects); err == nil {
+					i.trackConnection(connection)
 				}
 				return err
 			},
@@ -159,6 +175,9 @@ func PeerIdentity(state tls.ConnectionState) (Peer, bool) {
 // CoversHost reports whether the peer is an agent that may act for host.
 func (p Peer) CoversHost(host string) bool {
 	_, isListed := slices.BinarySearch(p.Hosts, host)
+	if p.IsEnrolled {
+		return p.Role == RoleAgent && isListed
+	}
 	// The further services of a machine are hosts with the names MACHINE/NAME.
 	machine, _, _ := strings.Cut(host, "/")
 	_, isMachineListed := slices.BinarySearch(p.Hosts, machine)
@@ -175,6 +194,7 @@ func parseSubject(certificate *x509.Certificate) Peer {
 	peer := Peer{
 		Role: Role(strings.Join(certificate.Subject.OrganizationalUnit, ",")),
 		Name: certificate.Subject.CommonName, NotAfter: certificate.NotAfter,
+		Serial: certificate.SerialNumber.Text(16), IsEnrolled: certificate.Issuer.CommonName == IssuerName,
 	}
 	for _, uri := range certificate.URIs {
 		switch name := strings.TrimPrefix(uri.Path, "/"); uri.Scheme {
@@ -182,6 +202,9 @@ func parseSubject(certificate *x509.Certificate) Peer {
 			peer.Hosts = append(peer.Hosts, name)
 		case serviceURIScheme:
 			peer.Services = append(peer.Services, name)
+		case issuedURIScheme:
+			milliseconds, _ := strconv.ParseInt(name, 10, 64) // A malformed time counts as the earliest.
+			peer.IssuedAt = time.UnixMilli(milliseconds)
 		}
 	}
 	slices.Sort(peer.Hosts)

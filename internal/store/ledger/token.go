@@ -21,8 +21,11 @@ const (
 	RoleOperator = "operator"
 )
 
-// RoleImporter only stores recordings. It needs version4.
-const RoleImporter = "importer"
+// Roles that need version4. RoleImporter only stores recordings, and RoleEnroller only enrolls the agents of one service.
+const (
+	RoleImporter = "importer"
+	RoleEnroller = "enroller"
+)
 
 // Kinds of the events of tokens.
 const (
@@ -57,7 +60,7 @@ type Token struct {
 	// ExpiresAt is zero for a token that is valid until it is revoked.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	TokenOrigin
-	// Hash is set only for the token of a sign-in, which is deleted after it has expired.
+	// Hash is set only for the token of a sign-in or of enrollments, which is deleted after it has expired.
 	Hash string `json:"hash,omitempty"`
 }
 
@@ -65,6 +68,8 @@ type Token struct {
 type TokenOrigin struct {
 	Teams     []string `json:"teams,omitempty"`
 	CreatedBy string   `json:"created_by,omitempty"`
+	// Service is that of RoleEnroller.
+	Service string `json:"service,omitempty"`
 	// Issuer is the identity provider of a sign-in. Such a token has the role and the teams that the current policy gives to Groups.
 	Issuer string   `json:"issuer,omitempty"`
 	Groups []string `json:"groups,omitempty"`
@@ -74,6 +79,9 @@ func (t Token) describe() string {
 	text := fmt.Sprintf("token %s of %q with the role %s", t.ID, t.Name, t.Role)
 	if len(t.Teams) > 0 {
 		text += " in the teams " + strings.Join(t.Teams, ", ")
+	}
+	if t.Service != "" {
+		text += " for the service " + t.Service
 	}
 	if !t.ExpiresAt.IsZero() {
 		text += ", valid until " + t.ExpiresAt.Format(time.RFC3339)
@@ -126,7 +134,7 @@ func (l *Ledger) CreateToken(ctx context.Context, requestID, name, role string, 
 	computeID := func(requestID string) string {
 		return hashSecret(requestID + keySeparator + name + keySeparator + role)[:tokenIDLength]
 	}
-	id, needsVersion4 := computeID(keyDigest), role == RoleImporter || len(origin.Teams) > 0 || origin.Issuer != ""
+	id, needsVersion4 := computeID(keyDigest), role == RoleImporter || role == RoleEnroller || len(origin.Teams) > 0 || origin.Issuer != ""
 	err = l.ReadUnrecovered(func(view *View) error {
 		if !needsVersion4 && !view.HasVersion4() {
 			origin = TokenOrigin{}
@@ -158,7 +166,7 @@ func applyCreateToken(tx *transaction, input createTokenInput) (Token, error) {
 	if err := checkIdentifiers("token name", input.Name); err != nil {
 		return Token{}, err
 	}
-	if roles := []string{RoleViewer, RoleProposer, RoleOperator}; !slices.Contains(roles, input.Role) && (input.Role != RoleImporter || !tx.HasVersion4()) {
+	if roles := []string{RoleViewer, RoleProposer, RoleOperator}; !slices.Contains(roles, input.Role) && (input.Role != RoleImporter && input.Role != RoleEnroller || !tx.HasVersion4()) {
 		return Token{}, newRefusal(ErrInvalid, "token role %q must be one of %q", input.Role, roles)
 	}
 	token, found := getRecord[Token](tx.View, TableTokens, input.ID)
@@ -167,10 +175,11 @@ func applyCreateToken(tx *transaction, input createTokenInput) (Token, error) {
 		if input.Validity != 0 {
 			token.ExpiresAt = tx.now.Add(input.Validity)
 		}
-		if token.Issuer != "" {
+		if token.Issuer != "" || token.Service != "" {
 			token.Hash = input.Hash
-			tx.deleteExpiredSignIns()
-		} else if token.CreatedBy != "" {
+			tx.deleteExpiredTokens()
+		}
+		if token.CreatedBy != "" {
 			tx.recordEvent(Event{Kind: EventTokenCreated, Actor: token.CreatedBy, Detail: token.describe()})
 		}
 		tx.putRecord(TableTokens, token.ID, token)
@@ -179,10 +188,10 @@ func applyCreateToken(tx *transaction, input createTokenInput) (Token, error) {
 	return token, nil
 }
 
-// deleteExpiredSignIns keeps each for a week, so that its user learns that it has expired.
-func (tx *transaction) deleteExpiredSignIns() {
+// deleteExpiredTokens keeps each for a week, so that its user learns that it has expired.
+func (tx *transaction) deleteExpiredTokens() {
 	for _, token := range tx.ListTokens() {
-		if token.Issuer != "" && token.IsExpired(tx.now.Add(-7*24*time.Hour)) {
+		if token.Hash != "" && token.IsExpired(tx.now.Add(-7*24*time.Hour)) {
 			tx.batch.Delete(TableTokens, token.ID)
 			tx.batch.Delete(tableTokenHashes, token.Hash)
 		}

@@ -1,0 +1,189 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/rpc/link"
+	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/internal/rpc/trustlink"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+const defaultEnrollmentTokenValidity, maxEnrollmentTokenValidity = spec.Hour, 24 * spec.Hour
+
+func (s *Server) createEnrollmentToken(r *http.Request) (document api.Token, err error) {
+	request, err := decodeBody[api.EnrollmentTokenRequest](r)
+	if err != nil {
+		return document, err
+	}
+	validity, caller := cmp.Or(request.Validity, defaultEnrollmentTokenValidity), getCaller(r)
+	if validity < 0 || validity > maxEnrollmentTokenValidity {
+		return document, api.Errorf(api.CodeInvalidInput, "validity %v must be between 0 and %v", validity, maxEnrollmentTokenValidity)
+	}
+	if request.Service == "" || rollout.ValidateMember(rollout.Member{Name: "host", Service: request.Service}) != nil {
+		return document, api.Errorf(api.CodeInvalidInput, "%.200q is not the name of a service", request.Service)
+	}
+	rules, err := s.readRules()
+	if err = cmp.Or(err, rules.CheckOwner(convertCaller(caller), "enroll agents", []string{request.Service})); err != nil {
+		return document, err
+	}
+	err = s.callLedger(r.Context(), func(ctx context.Context) error {
+		if _, _, err := s.ensureIssuer(ctx); err != nil { // The relays then know the issuer before its first certificate.
+			return err
+		}
+		origin := ledger.TokenOrigin{Service: request.Service, CreatedBy: caller.Name}
+		token, secret, err := s.ledger.CreateToken(ctx, getRequestID(r), "enroll "+request.Service, ledger.RoleEnroller, validity.Standard(), origin)
+		document = describeToken(token)
+		document.Token = secret
+		return err
+	})
+	return document, err
+}
+
+// ensureIssuer returns the newest issuer, and first adds one if there is none or it is revoked.
+func (s *Server) ensureIssuer(ctx context.Context) (issuer pki.Issuer, index int, err error) {
+	for {
+		isUsable := false
+		err = s.ledger.Read(ctx, func(view *ledger.View) (err error) {
+			issuers := view.ListIssuers()
+			if index = len(issuers) - 1; index >= 0 {
+				issuer, err = pki.ParseIssuer(issuers[index])
+				isUsable = err == nil && !issuer.Subject().IsRevoked(readRevocations(view)...)
+			}
+			return err
+		})
+		if err != nil || isUsable {
+			return issuer, index, err
+		}
+		content, err := pki.GenerateIssuer()
+		if err == nil {
+			err = s.ledger.AddIssuer(ctx, index+1, content)
+		}
+		if err != nil {
+			return issuer, index, err
+		}
+	}
+}
+
+func (s *Server) answerEnrollment(conn *link.Conn) {
+	request, err := trustlink.ReceiveDocument[trustlink.EnrollmentRequest](conn)
+	if err != nil {
+		return
+	}
+	var response trustlink.EnrollmentResponse
+	err = s.callLedger(conn.Context(), func(ctx context.Context) (err error) {
+		response.Certificate, err = s.enrollAgent(ctx, request)
+		return err
+	})
+	if errors.Is(err, ledger.ErrConflict) { // The agent's retry is judged on the new state.
+		err = api.Errorf(api.CodeUnavailable, "%v", err)
+	}
+	if err != nil {
+		response = trustlink.EnrollmentResponse{Error: api.ConvertError(err)}
+	}
+	trustlink.SendDocument(conn, response)
+}
+
+// enrollAgent renews the certificate of a host's key, or reserves the host's name for that key under a token.
+func (s *Server) enrollAgent(ctx context.Context, request trustlink.EnrollmentRequest) ([]byte, error) {
+	signing, err := pki.ParseSigningRequest(request.SigningRequest)
+	if err = cmp.Or(err, rollout.ValidateMember(rollout.Member{Name: signing.Host, Service: request.Service})); err != nil || signing.Host == pki.AllHosts {
+		return nil, api.Errorf(api.CodeInvalidInput, "the request for host %.200q is invalid: %v", signing.Host, err)
+	}
+	var previous ledger.Enrollment
+	var recording ledger.Snapshot
+	var revocationCount uint64
+	var isReserved bool
+	err = s.ledger.Read(ctx, func(view *ledger.View) error {
+		previous, _ = view.GetEnrollment(signing.Host)
+		recording, _ = view.GetLatestRecording()
+		revocationCount, isReserved = view.CountRevocations(), isEnrollmentValid(view, previous)
+		if isReserved && previous.KeyDigest == signing.KeyDigest && previous.Service == request.Service {
+			return nil
+		}
+		return checkEnrollmentToken(view, request, previous, signing, isReserved)
+	})
+	if err == nil && !isReserved {
+		err = s.checkNameIsFree(ctx, recording.ID, signing.Host, request.Service)
+	}
+	if err != nil {
+		return nil, err
+	}
+	issuer, issuerIndex, err := s.ensureIssuer(ctx)
+	if err != nil {
+		return nil, err
+	}
+	certificate, subject, err := issuer.CertifyAgent(signing, request.Service)
+	if err != nil {
+		return nil, api.Errorf(api.CodeInvalidInput, "certify the key: %v", err)
+	}
+	err = s.ledger.SaveEnrollment(ctx, ledger.Enrollment{
+		Host: signing.Host, Service: request.Service, KeyDigest: signing.KeyDigest, IssuerIndex: issuerIndex,
+		Serial: subject.Serial, IssuedAt: subject.IssuedAt.UTC(), ExpiresAt: subject.NotAfter,
+	}, previous.Serial, revocationCount)
+	if err == nil && !isReserved {
+		s.logger.Info("agent enrolled", "host", signing.Host, "service", request.Service, "serial", subject.Serial)
+	}
+	return certificate, err
+}
+
+func isEnrollmentValid(view *ledger.View, enrollment ledger.Enrollment) bool {
+	if !time.Now().Before(enrollment.ExpiresAt) {
+		return false
+	}
+	revocations := readRevocations(view)
+	issuer, err := pki.ParseIssuer(view.ListIssuers()[enrollment.IssuerIndex])
+	subject := pki.Peer{Name: string(pki.RoleAgent), Hosts: []string{enrollment.Host}, Serial: enrollment.Serial, IssuedAt: enrollment.IssuedAt}
+	return err == nil && !issuer.Subject().IsRevoked(revocations...) && !subject.IsRevoked(revocations...)
+}
+
+func checkEnrollmentToken(view *ledger.View, request trustlink.EnrollmentRequest, previous ledger.Enrollment, signing pki.SigningRequest, isReserved bool) error {
+	token, isValid := view.AuthenticateToken(request.Token)
+	switch {
+	case !isValid || token.Role != ledger.RoleEnroller || token.IsExpired(time.Now()):
+		return api.Errorf(api.CodeUnauthenticated, "host %q needs a valid token from `twin certificate token`", signing.Host)
+	case token.Service != request.Service:
+		return api.Errorf(api.CodeForbidden, "the token is for service %q, not %q", token.Service, request.Service)
+	case isReserved:
+		return api.Errorf(api.CodeForbidden, "host %q is enrolled with another key or service until %s; `twin certificate revoke --host` frees its name",
+			signing.Host, previous.ExpiresAt.Format(time.RFC3339))
+	}
+	// A machine whose key has leaked may still have its token.
+	subject := pki.Peer{Hosts: []string{signing.Host}, IssuedAt: token.CreatedAt}
+	if subject.IsRevoked(readRevocations(view)...) {
+		return api.Errorf(api.CodeForbidden, "host %q was revoked after the token's creation, so it needs a new token", signing.Host)
+	}
+	return nil
+}
+
+// checkNameIsFree protects the hosts whose certificates are the offline authority's.
+func (s *Server) checkNameIsFree(ctx context.Context, recordingID, host, service string) error {
+	if s.hub.Presence.Connected().HasMember(host) || s.hub.Presence.GetControllers().HasMember(host) {
+		return api.Errorf(api.CodeForbidden, "an agent with the name %q is connected", host)
+	}
+	if recordingID == "" {
+		return nil
+	}
+	topology, err := s.topologies.getTopology(ctx, recordingID)
+	if err != nil {
+		return err
+	}
+	for index := range topology.Services {
+		recorded := &topology.Services[index]
+		slot, found := slices.BinarySearchFunc(recorded.Slots, host, func(slot snapshot.Slot, name string) int { return strings.Compare(slot.Name, name) })
+		if found && recorded.Name != service && recorded.Slots[slot].LastSample == topology.SampleCount-1 {
+			return api.Errorf(api.CodeForbidden, "the latest recording lists host %q in service %q", host, recorded.Name)
+		}
+	}
+	return nil
+}

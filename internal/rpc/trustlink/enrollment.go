@@ -1,0 +1,142 @@
+package trustlink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/rpc/link"
+	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/internal/rpc/pushlink"
+)
+
+const (
+	// EnrollmentHelloName is the ALPN name for which a relay accepts a link without a certificate, and answers one EnrollmentRequest on it.
+	EnrollmentHelloName = "twin-enroll/1"
+	// EnrollmentTimeout bounds one attempt.
+	EnrollmentTimeout = 5 * time.Second
+
+	maxEnrollmentDelay   = 30 * time.Second
+	renewalCheckInterval = 10 * time.Minute
+)
+
+// EnrollmentRequest asks for an agent's certificate.
+type EnrollmentRequest struct {
+	// SigningRequest is the input of pki.ParseSigningRequest.
+	SigningRequest []byte `json:"signing_request"`
+	Service        string `json:"service"`
+	// Token is not needed for the key of a valid certificate.
+	Token string `json:"token,omitempty"`
+}
+
+// EnrollmentResponse has a DER certificate or an error.
+type EnrollmentResponse struct {
+	Certificate []byte     `json:"certificate,omitempty"`
+	Error       *api.Error `json:"error,omitempty"`
+}
+
+// ExchangeEnrollment tries each of addresses from a random one, until one gives a certificate or a final refusal.
+func ExchangeEnrollment(ctx context.Context, addresses []string, dial func(context.Context, string) (*link.Conn, error), request EnrollmentRequest) EnrollmentResponse {
+	var response EnrollmentResponse
+	for _, index := range rand.Perm(len(addresses)) {
+		conn, err := dial(ctx, addresses[index])
+		if err == nil {
+			timer := time.AfterFunc(EnrollmentTimeout, conn.Close)
+			SendDocument(conn, request)
+			response, err = ReceiveDocument[EnrollmentResponse](conn)
+			timer.Stop()
+			conn.Close()
+		}
+		if err != nil {
+			response.Error = api.Errorf(api.CodeUnavailable, "%s: %v", addresses[index], err)
+		}
+		if response.Error == nil || !isTransient(response.Error) {
+			break
+		}
+	}
+	return response
+}
+
+func isTransient(err error) bool {
+	refusal, isRefusal := errors.AsType[*api.Error](err)
+	return isRefusal && (refusal.Code == api.CodeUnavailable || refusal.Code == api.CodeOverloaded)
+}
+
+// Enrollment keeps the certificate of one host's agent valid.
+type Enrollment struct {
+	CredentialsDirectory string
+	// TokenPath is read for each attempt. It may be empty, or name no file, while the certificate is valid.
+	TokenPath     string
+	Host, Service string
+	Relays        []string
+	Logger        *slog.Logger
+}
+
+func (e Enrollment) requestCertificate(ctx context.Context) error {
+	enrollee := pki.Enrollee(e.CredentialsDirectory)
+	tlsConfig, err := enrollee.NewDialerConfig()
+	if err != nil {
+		return api.Errorf(api.CodeInvalidInput, "the credentials directory needs the cluster's %s: %v", pki.CAFile, err)
+	}
+	request := EnrollmentRequest{Service: e.Service}
+	if request.SigningRequest, err = enrollee.NewSigningRequest(e.Host); err != nil {
+		return api.Errorf(api.CodeInvalidInput, "write a key to the credentials directory: %v", err)
+	}
+	token, readError := os.ReadFile(e.TokenPath)
+	request.Token = strings.TrimSpace(string(token))
+	config := pushlink.AgentConfig
+	config.HelloNames = []string{EnrollmentHelloName}
+	response := ExchangeEnrollment(ctx, e.Relays, func(ctx context.Context, address string) (*link.Conn, error) {
+		return link.Dial(ctx, address, tlsConfig, config)
+	}, request)
+	switch {
+	case response.Error == nil:
+		return enrollee.SaveCertificate(response.Certificate)
+	case response.Error.Code == api.CodeUnauthenticated && readError != nil && e.TokenPath != "":
+		return api.Errorf(api.CodeUnauthenticated, "read the enrollment token: %v", readError)
+	}
+	return response.Error
+}
+
+// EnsureCertificate returns once the directory has an unexpired certificate. It waits for the relays and the servers.
+func (e Enrollment) EnsureCertificate(ctx context.Context) error {
+	if subject, err := pki.ReadSubject(e.CredentialsDirectory); err == nil && time.Now().Before(subject.NotAfter) {
+		return nil
+	}
+	for delay := minRetryDelay; ; delay = min(2*delay, maxEnrollmentDelay) {
+		err := e.requestCertificate(ctx)
+		if !isTransient(err) {
+			return err
+		}
+		e.Logger.Warn("cannot enroll yet", "error", err)
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("enroll: %w", err)
+		case <-time.After(delay/2 + rand.N(delay)):
+		}
+	}
+}
+
+// RenewUntilDone renews an enrolled certificate at the agent's start, and after each quarter of its validity. It leaves any other alone.
+func (e Enrollment) RenewUntilDone(ctx context.Context) {
+	for isDue := true; ; isDue = false {
+		subject, err := pki.ReadSubject(e.CredentialsDirectory)
+		if err == nil && subject.IsEnrolled && (isDue && time.Since(subject.IssuedAt) > EnrollmentTimeout || time.Until(subject.NotAfter) < pki.EnrolledValidity*3/4) {
+			err = e.requestCertificate(ctx)
+		}
+		if err != nil && ctx.Err() == nil {
+			e.Logger.Warn("cannot renew the certificate", "error", err, "expiry", subject.NotAfter)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(renewalCheckInterval/2 + rand.N(renewalCheckInterval)):
+		}
+	}
+}

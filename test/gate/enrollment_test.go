@@ -1,0 +1,99 @@
+package gate
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/internal/rpc/trustlink"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
+)
+
+// prepareMachine returns the flags of an agent whose image has only the authority's certificate, and a token.
+func (c *testCluster) prepareMachine(token string) []string {
+	directory := c.TempDir()
+	authority := testsupport.RequireValue(os.ReadFile(filepath.Join(c.Directory.AuthorityPath(), pki.CAFile)))
+	testsupport.RequireNoError(c, os.WriteFile(filepath.Join(directory, pki.CAFile), authority, 0o600))
+	testsupport.RequireNoError(c, os.WriteFile(filepath.Join(directory, "token"), []byte(token), 0o600))
+	return []string{"--credentials", directory, "--enroll-token-file", filepath.Join(directory, "token")}
+}
+
+func (c *testCluster) assertAgentExit(expectedExitCode int, expectedMessage, host, service string, flags ...string) {
+	c.Helper()
+	output := clustertest.RunCommand(c, nil, append([]string{
+		"agent", "--data-dir", c.TempDir(), "--relays", c.ListProcesses(pki.RoleRelay)[0].Address, "--host", host, "--service", service,
+	}, flags...)...)
+	if output.ExitCode != expectedExitCode || !strings.Contains(output.Stderr, expectedMessage) {
+		c.Errorf("the agent of %s gives %+v; expected exit code %d and %q", host, output, expectedExitCode, expectedMessage)
+	}
+}
+
+func (c *testCluster) waitForAgentCount(expected int) {
+	c.Helper()
+	c.waitUntil("the count of agents is the expected one", func() bool { return c.getStatus().AgentCount == expected })
+}
+
+func TestANewHostEnrollsRenewsAndIsRevoked(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	c.applyPolicy(teamsPolicy)
+	c.newMember("bob", "--team", "frontend").expectExit(4, "certificate", "token", "--service", "api")
+	token := c.newMember("ann", "--team", "backend").expectExit(0, "certificate", "token", "--service", "api")
+	member{c, []string{"TWIN_TOKEN=" + token}}.expectExit(4, "status")
+	c.waitForStatus(c.startRollout(c.rehearseChange("services: [api], set: {db_password: hunter2}", fastPlan).ID), api.RolloutComplete)
+	machine := c.prepareMachine(token)
+	c.startAgent("api-new", "api", machine...)
+	c.waitForValue("db_password", `"hunter2"`, "api-new")
+	if output := c.runCommand("status"); strings.Contains(output, "expires") {
+		t.Errorf("the status warns of a certificate that is renewed in time:\n%s", output)
+	}
+
+	c.assertAgentExit(4, "is enrolled with another key", "api-new", "api", c.prepareMachine(token)...)
+	c.assertAgentExit(4, "is connected", "api-0000", "api", c.prepareMachine(token)...)
+	c.assertAgentExit(4, `in service "web"`, "web-0000", "api", c.prepareMachine(token)...)
+	c.assertAgentExit(4, `the token is for service "api"`, "web-new", "web", c.prepareMachine(token)...)
+	c.assertAgentExit(4, "needs a valid token", "api-other", "api", c.prepareMachine(strings.TrimSpace(token)+"A")...)
+	c.assertAgentExit(2, "--controller needs", "api-new", "api", machine[0], machine[1], "--controller")
+	c.assertAgentExit(2, "does not cover host", "api-new/other", "api", machine...)
+
+	first := testsupport.RequireValue(pki.ReadSubject(machine[1]))
+	c.agents["api-new"].Kill()
+	c.waitForAgentCount(hostsPerService)
+	testsupport.RequireNoError(t, os.Remove(machine[3]))
+	time.Sleep(time.Until(first.IssuedAt.Add(trustlink.EnrollmentTimeout)))
+	c.startAgent("api-new", "api", machine...)
+	c.waitUntil("the agent has renewed its certificate without a token", func() bool {
+		return testsupport.RequireValue(pki.ReadSubject(machine[1])).Serial != first.Serial
+	})
+	c.waitForAgentCount(hostsPerService + 1)
+
+	c.runCommand("certificate", "revoke", machine[1])
+	c.waitForAgentCount(hostsPerService)
+	c.assertAgentExit(4, "needs a new token", "api-new", "api", c.prepareMachine(token)...)
+	c.agents["api-new"].Kill()
+	c.startAgent("api-new", "api", c.prepareMachine(c.runCommand("certificate", "token", "--service", "api"))...)
+	c.waitForAgentCount(hostsPerService + 1)
+	assertContains(t, c.runCommand("history"), "for the service api", "certificate_revoked")
+}
+
+func TestARevokedWorkerOrRelayLosesItsConnectionsUntilItsRenewal(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	clustertest.RunJSON[api.ErrorDocument](t, c.Cluster, api.CodeConflict.ExitCode(), "certificate", "revoke", c.Directory.CredentialsPath(pki.RoleServer))
+	for role, isConnected := range map[pki.Role]func(api.Status) bool{
+		pki.RoleWorker: func(status api.Status) bool { return len(status.Workers) > 0 },
+		pki.RoleRelay:  func(status api.Status) bool { return status.AgentCount > 0 },
+	} {
+		c.waitUntil("the process is connected", func() bool { return isConnected(c.getStatus()) })
+		c.runCommand("certificate", "revoke", "--name", string(role))
+		c.waitUntil("the revoked process is disconnected", func() bool { return !isConnected(c.getStatus()) })
+		time.Sleep(2 * time.Second)
+		testsupport.AssertEqual(t, "connection of the revoked "+string(role), isConnected(c.getStatus()), false)
+		c.runCommand("certificate", "issue", "--authority", c.Directory.AuthorityPath(), "--role", string(role), "--out", c.Directory.CredentialsPath(role))
+		c.waitUntil("the renewed process is connected", func() bool { return isConnected(c.getStatus()) })
+	}
+}
