@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// RelayPath and WorkerPath are the URL paths at which a server sends an Update, and another after each change.
-	RelayPath  = "/relay/v1/trust"
+	// RelayPath is the URL path at which a server sends a relay an Update, and another after each change.
+	RelayPath = "/relay/v1/trust"
+	// WorkerPath is RelayPath for a worker.
 	WorkerPath = "/worker/v1/trust"
 	// EnrollmentPath is the URL path at which a server answers one EnrollmentRequest that a relay passes on.
 	EnrollmentPath = "/relay/v1/enrollment"
