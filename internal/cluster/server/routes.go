@@ -4,11 +4,13 @@ import (
 	"net/http"
 	"net/http/pprof"
 	runtimepprof "runtime/pprof"
+	"slices"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/web"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/rpc/pushlink"
+	"github.com/kobaltline/twin/internal/rpc/trustlink"
 	"github.com/kobaltline/twin/internal/rpc/workerlink"
 	"github.com/kobaltline/twin/internal/store/blobstore"
 	"github.com/kobaltline/twin/internal/store/ledger"
@@ -54,17 +56,13 @@ var (
 )
 
 // listRoutes returns everything that the server's port serves.
-func (s *Server) listRoutes() []route { return append(s.listClientRoutes(), s.listNodeRoutes()...) }
+func (s *Server) listRoutes() []route {
+	return slices.Concat(s.listGateRoutes(), s.listClientRoutes(), s.listNodeRoutes())
+}
 
-func (s *Server) listClientRoutes() []route {
+// listGateRoutes returns the routes of rehearsals, rollouts and halts.
+func (s *Server) listGateRoutes() []route {
 	return []route{
-		{"GET /healthz", publicAccess, serveJSON(s.checkLiveness)},
-		{"GET /readyz", publicAccess, serveJSON(s.checkReadiness)},
-		{"GET /metrics", monitorAccess, s.metrics.newHandler()},
-		{"GET /debug/pprof/profile", operatorAccess, http.HandlerFunc(pprof.Profile)},
-		{"GET /debug/pprof/{name}", operatorAccess, http.HandlerFunc(serveProfile)},
-		{"GET /v1/status", monitorAccess, s.forwardIfUnrecovered(http.HandlerFunc(s.serveStatus))},
-
 		{"POST /v1/rehearsals", proposerAccess, serveOnLeader(s, (*leaderState).submitRehearsal)},
 		{"GET /v1/rehearsals", viewerAccess, serveOnLeader(s, (*leaderState).listRehearsals)},
 		{"POST /v1/rehearsals/cancel", proposerAccess, s.refuseReusedKey(serveOnLeader(s, (*leaderState).cancelRehearsals))},
@@ -94,6 +92,21 @@ func (s *Server) listClientRoutes() []route {
 		{"GET /v1/halts", monitorAccess, s.forwardIfUnrecovered(serveJSON(s.listHalts))},
 		{"GET /v1/halts/{id}", monitorAccess, s.forwardIfUnrecovered(serveJSON(s.getHalt))},
 
+		{"POST /v1/kubernetes/admissions", proposerAccess, serveOnLeader(s, (*leaderState).admitObject)},
+		{"POST /v1/kubernetes/steps", proposerAccess, serveOnLeader(s, (*leaderState).admitStep)},
+	}
+}
+
+// listClientRoutes returns the other routes that need no client certificate.
+func (s *Server) listClientRoutes() []route {
+	return []route{
+		{"GET /healthz", publicAccess, serveJSON(s.checkLiveness)},
+		{"GET /readyz", publicAccess, serveJSON(s.checkReadiness)},
+		{"GET /metrics", monitorAccess, s.metrics.newHandler()},
+		{"GET /debug/pprof/profile", operatorAccess, http.HandlerFunc(pprof.Profile)},
+		{"GET /debug/pprof/{name}", operatorAccess, http.HandlerFunc(serveProfile)},
+		{"GET /v1/status", monitorAccess, s.forwardIfUnrecovered(http.HandlerFunc(s.serveStatus))},
+
 		{"POST /v1/chunks/missing", importerAccess, serveJSON(s.findMissingChunks)},
 		{"PUT /v1/chunks/{digest}", importerAccess, serveJSON(s.putChunk)},
 		{"GET /v1/chunks/{digest}", viewerAccess, http.HandlerFunc(s.serveChunk)},
@@ -111,6 +124,8 @@ func (s *Server) listClientRoutes() []route {
 		{"GET /v1/tokens", operatorAccess, serveJSON(s.listTokens)},
 		{"DELETE /v1/tokens/{id}", operatorAccess, s.refuseReusedKey(serveJSON(s.revokeTokens))},
 
+		{"POST /v1/enrollment-tokens", ownerAccess, s.refuseReusedKey(serveJSON(s.createEnrollmentToken))},
+		{"POST /v1/revocations", operatorAccess, s.refuseReusedKey(serveOnLeader(s, (*leaderState).revokeCertificate))},
 		{"POST /v1/leadership", operatorAccess, serveOnLeader(s, (*leaderState).transferLeadership)},
 		{"GET /v1/backup", operatorAccess, http.HandlerFunc(s.serveBackup)},
 
@@ -145,6 +160,9 @@ func (s *Server) listNodeRoutes() []route {
 		{"GET " + pushlink.LeaderWatchPath, relayAccess, s.serveRelayLink(s.forwardWatch)},
 		{"GET " + pushlink.ForwardedWatchPath, serverAccess, s.serveRelayLink(s.hub.ServeWatch)},
 		{"GET " + pushlink.PermitPath, relayAccess, s.serveRelayLink(s.hub.ServePermits)},
+		{"GET " + trustlink.RelayPath, relayAccess, s.serveTrustLink(s.sendTrust)},
+		{"GET " + trustlink.WorkerPath, workerAccess, s.serveTrustLink(s.sendTrust)},
+		{"GET " + trustlink.EnrollmentPath, relayAccess, s.serveTrustLink(s.answerEnrollment)},
 		{"GET " + workerAddressesPath, serverAccess, serveOnLeader(s, (*leaderState).listWorkerAddresses)},
 		{ledger.PeerPathPrefix, serverAccess, s.ledger.PeerHandler()},
 		{blobstore.PeerPathPrefix, serverAccess, s.blobs.PeerHandler()},

@@ -27,6 +27,8 @@ type startAttempt struct {
 	rehearsedSnapshotID string
 	// admitted is nil until the request is queued.
 	admitted *plan.Rollout
+	// rehearse provides the verdicts that the start lacks.
+	rehearse func(context.Context, gateRehearsal) (ids []string, err error)
 
 	// edits and targets are those on the config of details.Snapshot. Only targets has secret values.
 	edits   mix.Edits
@@ -42,7 +44,7 @@ type startAttempt struct {
 
 // newStartAttempt reads a passed rehearsal, and refuses any other.
 func (l *leaderState) newStartAttempt(ctx context.Context, request api.RolloutRequest) (*startAttempt, error) {
-	a := &startAttempt{leaderState: l, request: request}
+	a := &startAttempt{leaderState: l, rehearse: l.runGateRehearsal, request: request}
 	var record *rehearsalRecord
 	err := l.readLedger(ctx, func(view *ledger.View) (err error) {
 		record, err = readRehearsal(view, request.Rehearsal)
