@@ -19,7 +19,7 @@ import (
 // gatePollInterval bounds the time in which a request that waits for the gate notices a lost majority.
 const gatePollInterval = time.Second
 
-// commitDecision is records.Store.CommitDecision within ledgerTimeout.
+// commitDecision is recordstore.Store.CommitDecision within ledgerTimeout.
 func (s *Server) commitDecision(ctx context.Context, requestID string, decide func(*ledger.View, *records.Mirror, *plan.Decision) error) error {
 	return s.callLedger(ctx, func(ctx context.Context) error {
 		_, err := s.push.CommitDecision(ctx, requestID, decide)

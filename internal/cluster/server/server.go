@@ -22,6 +22,7 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/cluster/signin"
 	"github.com/kobaltline/twin/internal/push/records"
+	"github.com/kobaltline/twin/internal/push/recordstore"
 	"github.com/kobaltline/twin/internal/push/supervisor"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/store/blobstore"
@@ -67,7 +68,7 @@ type Server struct {
 	logger *slog.Logger
 	ledger *ledger.Ledger
 	blobs  *blobstore.Store
-	push   *records.Store
+	push   *recordstore.Store
 	hub    *supervisor.Hub
 
 	topologies       *topologyCache
@@ -166,7 +167,7 @@ func openServer(config Config, draining <-chan struct{}) (s *Server, err error) 
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the chunk store: %w", err), s.close())
 	}
-	s.push = records.NewStore(s.ledger, getBuiltInReferences(), records.DefaultMaxReverseBake)
+	s.push = recordstore.New(s.ledger, getBuiltInReferences(), records.DefaultMaxReverseBake)
 	s.hub = supervisor.NewHub(s.ledger, s.push, s.logger)
 	s.topologies, s.metrics = newTopologyCache(s.blobs.Get), newMetrics(s)
 	s.hub.GetRecording = s.getRecording

@@ -17,7 +17,7 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// Reader builds documents within one read of a records.Store.
+// Reader builds documents within one read of a recordstore.Store.
 type Reader struct {
 	View   *ledger.View
 	Mirror *records.Mirror
@@ -129,11 +129,8 @@ func (r *Reader) countHosts(record *plan.Rollout, targetHostCount int, stages []
 func (r *Reader) describeWait(record *plan.Rollout) string {
 	_, targets := r.Mirror.State.GetRollout(record.ID)
 	if failures := r.getCatchUp(record.ID).Failures; len(failures) > 0 && !record.Status.IsOpen() {
-		remedy := "the recovery of its hosts, or `twin rollout resume " + record.ID + "`"
-		if failures[0].NeedsResume {
-			remedy = "`twin rollout resume " + record.ID + "`"
-		}
-		return remedy + ", because the catch-up has failed: " + cmp.Or(failures[0].Reason, "a host is unhealthy")
+		return fmt.Sprintf("recovery: %s; if the value is not the cause, `twin rollout resume %s` continues the catch-up",
+			cmp.Or(failures[0].Reason, "a host has failed its catch-up"), record.ID)
 	}
 	switch record.Status {
 	case plan.StatusQueued:

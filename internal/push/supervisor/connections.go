@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"
+	"github.com/kobaltline/twin/internal/push/recordstore"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -26,7 +27,7 @@ type trackedHost struct {
 	seenAt time.Time
 	// connection is zero unless the host was connected at seenAt. published is its last result.
 	connection plan.Presence
-	published  records.HostPresence
+	published  recordstore.HostPresence
 }
 
 // expectHost gives an unknown host the reconnect timeout to appear.
@@ -41,7 +42,7 @@ func (t *ConnectionTracker) expectHost(name, service string, now time.Time) *tra
 }
 
 // UpdatePresences returns the presences that have changed.
-func (t *ConnectionTracker) UpdatePresences(agents *rollout.Agents, controllers *rollout.Membership, recording *rollout.Recording, now time.Time) map[string]records.HostPresence {
+func (t *ConnectionTracker) UpdatePresences(agents *rollout.Agents, controllers *rollout.Membership, recording *rollout.Recording, now time.Time) map[string]recordstore.HostPresence {
 	if t.agents == agents && t.recording == recording && (t.nextExpiry.IsZero() || now.Before(t.nextExpiry)) {
 		return nil
 	}
@@ -59,9 +60,9 @@ func (t *ConnectionTracker) UpdatePresences(agents *rollout.Agents, controllers 
 		}
 	}
 	t.agents, t.recording, t.nextExpiry = agents, recording, time.Time{}
-	changes := map[string]records.HostPresence{}
+	changes := map[string]recordstore.HostPresence{}
 	for name, host := range t.hosts {
-		current, expiry := records.HostPresence{Service: host.service, Presence: host.connection}, host.seenAt.Add(rollout.ReconnectTimeout)
+		current, expiry := recordstore.HostPresence{Service: host.service, Presence: host.connection}, host.seenAt.Add(rollout.ReconnectTimeout)
 		switch {
 		case host.connection != 0:
 		case now.Before(expiry):

@@ -18,6 +18,7 @@ import (
 	"github.com/kobaltline/twin/internal/push/permit"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"
+	"github.com/kobaltline/twin/internal/push/recordstore"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/store/ledger"
@@ -36,7 +37,7 @@ type Hub struct {
 	IsRecordingLost atomic.Bool
 
 	ledger *ledger.Ledger
-	store  *records.Store
+	store  *recordstore.Store
 	// hasPresences is set once store has a presence of every host that is known.
 	hasPresences atomic.Bool
 	logger       *slog.Logger
@@ -55,7 +56,7 @@ type Hub struct {
 }
 
 // NewHub returns the hub of the server with the given replica.
-func NewHub(replica *ledger.Ledger, store *records.Store, logger *slog.Logger) *Hub {
+func NewHub(replica *ledger.Ledger, store *recordstore.Store, logger *slog.Logger) *Hub {
 	return &Hub{
 		Presence: newPresence(), ledger: replica, store: store, logger: logger, haltArrivals: make(chan struct{}, 1), stopped: make(chan struct{}),
 		uncommitted: map[string]rollout.HaltRecord{}, sessions: map[*relaySession]bool{},

@@ -7,6 +7,7 @@ import (
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/push/records"
+	"github.com/kobaltline/twin/internal/push/recordstore"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -20,7 +21,7 @@ func newTestHub(t *testing.T) *Hub {
 	mirror := records.NewMirror(0)
 	first := testsupport.RequireValue(mirror.EncodeDecision(mirror.State.BeginDecision(time.Now()), ledger.BuiltInScenarios{}))
 	testsupport.RequireNoError(t, server.Ledger.CommitDecision(ledgertest.NewContext(t), "", first))
-	return NewHub(server.Ledger, records.NewStore(server.Ledger, ledger.BuiltInScenarios{}, 0), slog.New(slog.DiscardHandler))
+	return NewHub(server.Ledger, recordstore.New(server.Ledger, ledger.BuiltInScenarios{}, 0), slog.New(slog.DiscardHandler))
 }
 
 func TestHostsAreNotAnsweredBeforeARecordingIsLoaded(t *testing.T) {

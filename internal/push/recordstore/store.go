@@ -1,4 +1,5 @@
-package records
+// Package recordstore gives the goroutines of one server their access to the records of the live push.
+package recordstore
 
 import (
 	"context"
@@ -8,22 +9,24 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
 // maxRetryDelay bounds the random delay after a conflict, which keeps concurrent commands from conflicting again.
 const maxRetryDelay = 20 * time.Millisecond
 
-// Store is one server's access to the live push: a Mirror that follows the ledger. It is safe for concurrent use.
+// Store is one server's access to the live push: a records.Mirror that follows the ledger. It is safe for concurrent use.
 //
 // A callback has exclusive access to the mirror, and delays permits and rollbacks while it runs. It must not block, call the Store,
 // or keep the mirror or its State. It may keep records, which are never modified.
 type Store struct {
-	ledger  *ledger.Ledger
-	builtIn ledger.BuiltInScenarios
+	ledger         *ledger.Ledger
+	builtIn        ledger.BuiltInScenarios
+	maxReverseBake time.Duration
 
 	mutex     sync.Mutex
-	mirror    *Mirror
+	mirror    *records.Mirror
 	recording plan.Recording
 	presences map[string]HostPresence
 }
@@ -34,9 +37,9 @@ type HostPresence struct {
 	Presence plan.Presence
 }
 
-// NewStore returns the store of the server with the given replica.
-func NewStore(replica *ledger.Ledger, builtIn ledger.BuiltInScenarios, maxReverseBake time.Duration) *Store {
-	return &Store{ledger: replica, builtIn: builtIn, mirror: NewMirror(maxReverseBake), presences: map[string]HostPresence{}}
+// New returns the store of the server with the given replica.
+func New(replica *ledger.Ledger, builtIn ledger.BuiltInScenarios, maxReverseBake time.Duration) *Store {
+	return &Store{ledger: replica, builtIn: builtIn, maxReverseBake: maxReverseBake, mirror: records.NewMirror(maxReverseBake), presences: map[string]HostPresence{}}
 }
 
 // Run syncs the mirror after each change of the ledger until ctx ends, so that no request has to load a backlog.
@@ -45,7 +48,7 @@ func (s *Store) Run(ctx context.Context) {
 	defer unsubscribe()
 	for {
 		// The next reader reports an error.
-		_ = s.ReadLocal(func(*ledger.View, *Mirror) error { return nil })
+		_ = s.ReadLocal(func(*ledger.View, *records.Mirror) error { return nil })
 		select {
 		case <-ctx.Done():
 			return
@@ -75,7 +78,7 @@ func (s *Store) SetPresences(changes map[string]HostPresence) {
 }
 
 // ReadLocal calls read with the local replica's view, which may be stale, and with the mirror of that view.
-func (s *Store) ReadLocal(read func(*ledger.View, *Mirror) error) error {
+func (s *Store) ReadLocal(read func(*ledger.View, *records.Mirror) error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var readError error
@@ -94,14 +97,14 @@ func (s *Store) ReadLocal(read func(*ledger.View, *Mirror) error) error {
 		return nil
 	})
 	if err != nil {
-		s.mirror = NewMirror(s.mirror.maxReverseBake)
+		s.mirror = records.NewMirror(s.maxReverseBake)
 		return err
 	}
 	return readError
 }
 
 // Read is ReadLocal with a view that includes every command acknowledged before the call.
-func (s *Store) Read(ctx context.Context, read func(*ledger.View, *Mirror) error) error {
+func (s *Store) Read(ctx context.Context, read func(*ledger.View, *records.Mirror) error) error {
 	if err := s.ledger.Read(ctx, func(*ledger.View) error { return nil }); err != nil {
 		return err
 	}
@@ -110,12 +113,12 @@ func (s *Store) Read(ctx context.Context, read func(*ledger.View, *Mirror) error
 
 // CommitDecision calls decide with an empty decision and commits the result, unless that is still empty. After a conflict with
 // another decision it calls decide again. It returns the committed decision, or nil if an earlier call with requestID has committed.
-func (s *Store) CommitDecision(ctx context.Context, requestID string, decide func(*ledger.View, *Mirror, *plan.Decision) error) (*plan.Decision, error) {
+func (s *Store) CommitDecision(ctx context.Context, requestID string, decide func(*ledger.View, *records.Mirror, *plan.Decision) error) (*plan.Decision, error) {
 	for {
 		var decision *plan.Decision
 		var command ledger.Decision
 		needsMigration := false
-		err := s.Read(ctx, func(view *ledger.View, mirror *Mirror) (err error) {
+		err := s.Read(ctx, func(view *ledger.View, mirror *records.Mirror) (err error) {
 			if isDecided, err := view.FindDecision(requestID); isDecided {
 				return err
 			}
