@@ -89,6 +89,7 @@ func (c *converter) convertRollout(old *oldRollout) {
 	c.decision.Rollouts[old.ID], c.decision.Targets[old.ID] = converted, targets
 	if converted.Status == plan.StatusForward {
 		converted.FixedServices = slices.DeleteFunc(slices.Clone(old.Services), func(service string) bool { return !old.getFixedSet().Contains(service) })
+		converted.Findings = convertFindings(&old.Checkpoint)
 		c.convertStages(old, converted, targets)
 	}
 	if old.HasFailedCatchUp() {
@@ -96,6 +97,18 @@ func (c *converter) convertRollout(old *oldRollout) {
 	} else if old.IsCatchingUp && converted.Status == plan.StatusComplete {
 		c.repeatCatchUpStage(old, targets)
 	}
+}
+
+// convertFindings returns what the stages before the last one have left for its judgement.
+func convertFindings(checkpoint *legacy.Checkpoint) plan.Findings {
+	findings := plan.Findings{IsRepeat: checkpoint.IsRepeat}
+	for _, suspect := range checkpoint.Suspects {
+		findings.Suspects = append(findings.Suspects, plan.Suspect(suspect))
+	}
+	if checkpoint.Absences != nil {
+		findings.ExcessLosses = checkpoint.Absences.Excess
+	}
+	return findings
 }
 
 func (s *serviceConverter) listUnknownPaths(old *oldRollout, edit legacy.RolloutEdit) (paths revision.Paths) {

@@ -63,6 +63,9 @@ func ConvertRollout(old *legacy.Rollout) *plan.Rollout {
 		Status:  plan.Status(old.Outcome), Reason: old.Reason, Snapshot: old.Snapshot, StartedAt: old.StartedAt, EndedAt: old.EndedAt,
 		StageCount: old.CountStages(), IsReversed: old.IsReversing, EndCounts: plan.HostCounts{Updated: old.UpdatedHostCount, Unhealthy: old.UnhealthyHostCount},
 	}
+	for _, measurement := range old.Checkpoint.Measurements {
+		converted.Checks = append(converted.Checks, plan.Check{Name: measurement.Check, Service: measurement.Service, Measured: measurement.Measured, Allowed: measurement.Allowed})
+	}
 	if !old.HasEnded() {
 		converted.Status = map[bool]plan.Status{false: plan.StatusForward, true: plan.StatusReversing}[old.IsReversing]
 	}
