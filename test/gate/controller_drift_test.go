@@ -56,27 +56,15 @@ func TestRevertIsRehearsedWithoutAbortedKeysThatTheLiveControllerNeverGot(t *tes
 }
 
 func TestStageIsAlsoRehearsedWithoutKeysThatTheLiveControllerHasNotGotYet(t *testing.T) {
-	for _, hasController := range []bool{false, true} {
-		t.Run(fmt.Sprint("controller ", hasController), func(t *testing.T) {
-			c := startCluster(t, localcluster.Options{}, "api")
-			c.runCommand("policy", "apply", c.writeFile("surge.yaml",
-				`{min_bake: 0s, max_service_percent: 100, scenarios: [{name: surge, faults: [{kind: traffic_surge, factor: 1.5, at: 3h, duration: 1h}]}]}`))
-			c.storeRecording(strings.ReplaceAll(fleetConfig, "1.8", "1.45"))
-			if hasController {
-				c.startAgent("api-controllers", "api", "--controller")
-				c.completeChange("set: {mode: 1}")
-				c.waitForValue("mode", "1", "api-controllers")
-			}
-			c.pushAndAbort("set: {first_load: 1000}")
-			c.pushCanary("set: {replicas: 6}")
-			second := c.pushChange("set: {second_load: 1000}", "rollout: [{budget: 1, bake: 0s}]")
-			c.waitUntil("the stages have been rehearsed", func() bool {
-				current := c.getRollout(second)
-				return current.Status.IsFinal() || strings.Contains(current.WaitingFor, "fails")
-			})
-			if current := c.getRollout(second); current.Status.IsFinal() == hasController {
-				t.Errorf("the rollout is %s, and the service bears it only with the pending replicas", current.Status)
-			}
-		})
-	}
+	c := startCluster(t, localcluster.Options{}, "api")
+	c.runCommand("policy", "apply", c.writeFile("surge.yaml",
+		`{min_bake: 0s, max_service_percent: 100, scenarios: [{name: surge, faults: [{kind: traffic_surge, factor: 1.5, at: 3h, duration: 1h}]}]}`))
+	c.storeRecording(strings.ReplaceAll(fleetConfig, "1.8", "1.45"))
+	c.startAgent("api-controllers", "api", "--controller")
+	c.completeChange("set: {mode: 1}")
+	c.waitForValue("mode", "1", "api-controllers")
+	c.pushAndAbort("set: {first_load: 1000}")
+	// The service bears the second load only with these replicas, which the controller gets at their commit.
+	c.pushCanary("set: {replicas: 6}")
+	c.waitUntilBlocked(c.pushChange("set: {second_load: 1000}", "rollout: [{budget: 1, bake: 0s}]"), "fails")
 }

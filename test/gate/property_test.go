@@ -19,6 +19,7 @@ import (
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 var (
@@ -82,7 +83,7 @@ func TestEveryForwardStageHasPassingVerdictsForWhatTheHostsHold(t *testing.T) {
 				testCluster: startCluster(t, localcluster.Options{}, services...), random: rand.New(rand.NewPCG(seed, 0)),
 				stages: map[int64]stageRecord{}, counts: map[string]int{}, variants: map[[2]string]map[[2]string]string{},
 			}
-			r.storeRecording(propertyConfig)
+			r.storeConnectedRecording()
 			for index := 0; index < *operationCount || len(r.stages) < *operationCount/6; index++ {
 				r.sendCommand(index)
 				time.Sleep(time.Duration(r.random.IntN(400)) * time.Millisecond)
@@ -94,6 +95,16 @@ func TestEveryForwardStageHasPassingVerdictsForWhatTheHostsHold(t *testing.T) {
 			t.Log(r.counts)
 		})
 	}
+}
+
+// storeConnectedRecording lets web call api, because a stage's mix has only the services that can affect its own.
+func (r *randomRun) storeConnectedRecording() {
+	r.recordingEnd = r.recordingEnd.Add(30 * time.Second)
+	testsupport.RequireValue(r.Client.UploadSnapshot(r.Context(), snapshottest.New(r, snapshottest.Fleet{
+		ConfigYAML: propertyConfig, SparesPerZone: 1, End: r.recordingEnd,
+		Calls:    []snapshottest.Call{{Caller: "web", Callee: "api", Kind: snapshot.CallAsync, Share: 1}},
+		Services: []snapshottest.Service{{Name: "api", HostCount: hostsPerService, CPU: 0.4}, {Name: "web", HostCount: hostsPerService, CPU: 0.4}},
+	})))
 }
 
 func (r *randomRun) sendCommand(index int) {
@@ -114,7 +125,7 @@ func (r *randomRun) sendCommand(index int) {
 	case 11, 12, 13:
 		r.attemptCommand("rollout", "revert", id)
 	case 14, 15:
-		r.storeRecording(propertyConfig)
+		r.storeConnectedRecording()
 		r.counts["snapshot create"]++
 	case 16, 17:
 		r.attemptCommand("config", "adopt", services[r.random.IntN(len(services))])
