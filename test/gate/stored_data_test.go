@@ -99,7 +99,7 @@ func TestStoredDataOfEachReleaseOpensWhole(t *testing.T) {
 						delete(expected, "health")
 					}
 					if missing := findMissingValue(expected, actual); missing != "" {
-						t.Errorf("GET %s: %s in %v", path, missing, actual["overrides"])
+						t.Errorf("GET %s: %s", path, missing)
 					}
 				}
 				testsupport.AssertEqual(t, "status of a new rehearsal", c.rehearseChange("services: all, set: {banner_text: new}").Status, api.StatusPass)

@@ -13,6 +13,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/document"
+	"github.com/kobaltline/twin/internal/push/migration"
 	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"
@@ -49,6 +50,12 @@ func (l *leaderState) getConfig(r *http.Request) (api.Config, error) {
 		return config, err
 	}
 	err = l.readDocuments(ctx, func(reader *document.Reader) error {
+		if !reader.View.HasPushRecords() {
+			state, err := migration.ReadState(reader.View, reader.Recording)
+			if reader.Mirror = (&records.Mirror{State: state}); err != nil {
+				return err
+			}
+		}
 		for _, service := range slices.Sorted(maps.Keys(config.Services)) {
 			config.Overrides = append(config.Overrides, reader.ListOverrides(service)...)
 			reader.CompareHosts(service, &config.HostDifferences)

@@ -157,7 +157,8 @@ func (s *Server) readCommitted() (config plan.FleetConfig, err error) {
 		return config, err
 	}
 	err = s.ledger.ReadLocal(func(view *ledger.View) (err error) {
-		config, err = migration.ReadCommittedConfig(view, s.getRecording())
+		state, err := migration.ReadState(view, s.getRecording())
+		config = state.GetCommittedConfig()
 		return err
 	})
 	return config, err

@@ -33,6 +33,9 @@ type serviceConverter struct {
 func (c *converter) getService(name string) *serviceConverter {
 	if c.services[name] == nil {
 		config := c.view.OpenLegacy().GetServiceConfig(name)
+		if !c.view.HasVersion3() { // Its migration removes them.
+			config.Committed = slices.DeleteFunc(config.Committed, legacy.IsControllerCorrection)
+		}
 		c.services[name] = &serviceConverter{
 			converter: c, record: &plan.Service{Name: name, Number: c.decision.Progress.Number}, config: config,
 			resolver: legacy.NewHostResolver(&c.recording.Config, c.recording.Zones, name, config), pushedValues: map[string][]legacy.Value{},
