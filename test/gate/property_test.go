@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -93,6 +94,11 @@ func TestEveryForwardStageHasPassingVerdictsForWhatTheHostsHold(t *testing.T) {
 			r.checkAppliedValues()
 			r.checkRehearsedMixes()
 			t.Log(r.counts)
+			for _, startedAt := range slices.Sorted(maps.Keys(r.stages)) {
+				if stage := r.stages[startedAt]; t.Failed() {
+					t.Logf("%s: %s %s=%s on %v; catch-up: %t; lost: %t", stage.StartedAt.Format(time.StampMilli), stage.Direction, stage.key, stage.value, stage.Hosts, stage.CatchUp, stage.isLost)
+				}
+			}
 		})
 	}
 }
