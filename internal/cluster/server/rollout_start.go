@@ -91,7 +91,7 @@ func (a *startAttempt) passGate(ctx context.Context) error {
 	if err := a.readDocuments(ctx, a.checkAdmission); err != nil || a.describeLockWait() != "" {
 		return err
 	}
-	rehearsals, err := a.runGateRehearsal(ctx, gateRehearsal{
+	rehearsals, err := a.rehearse(ctx, gateRehearsal{
 		change: a.change, snapshotID: a.details.Snapshot, submitter: a.queued.Actor, attempt: a.queued.ID, needsRollback: true,
 	})
 	if err == nil {
