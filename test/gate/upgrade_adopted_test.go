@@ -34,7 +34,7 @@ func TestRevertAfterAnUpgradeLosesNoAdoptedSecret(t *testing.T) {
 	u := startWithAdoptedValue(t, "db_password")
 	id := u.completeOnWeb("set: {db_password: second}", false)
 	u.upgradeAll()
-	u.assertRefusal("db_password on host "+u.hosts["web"][0], "rollout", "revert", id)
+	u.assertRefusal("the ledger lacks the old values of db_password", "rollout", "revert", id)
 }
 
 func TestRevertAfterAnUpgradeLosesNoAdoptedValueThatLooksLikeDrift(t *testing.T) {
@@ -42,7 +42,7 @@ func TestRevertAfterAnUpgradeLosesNoAdoptedValueThatLooksLikeDrift(t *testing.T)
 	u.editWebHost(1, "mode", "drift")
 	id := u.completeOnWeb("set: {mode: second}", true)
 	u.upgradeAll()
-	u.assertRefusal("mode on host "+u.hosts["web"][0], "rollout", "revert", id)
+	u.assertRefusal("the ledger lacks the old values of mode", "rollout", "revert", id)
 }
 
 func TestRevertAfterAnUpgradeLosesNoAdoptedValueOfADeletedSnapshot(t *testing.T) {
@@ -53,5 +53,5 @@ func TestRevertAfterAnUpgradeLosesNoAdoptedValueOfADeletedSnapshot(t *testing.T)
 	testsupport.RequireNoError(t, u.runReleased("snapshot", "prune", "--older-than", "0s", "--ended-rollouts"))
 	u.upgradeAll()
 	u.revertRollout(third)
-	u.assertRefusal("mode on single hosts of web", "rollout", "revert", second)
+	u.assertRefusal("the ledger lacks the old values of mode", "rollout", "revert", second)
 }

@@ -24,7 +24,7 @@ func startVersion2Cluster(t *testing.T) *rollingUpgrade {
 	return u
 }
 
-// upgradeAll restarts every process with this release, and waits for ledger version 3, without which no host is reconciled.
+// upgradeAll restarts every process with this release, and waits for the migration of the live push.
 func (u *rollingUpgrade) upgradeAll() {
 	for _, process := range slices.Backward(u.Processes) {
 		process.Stop()
@@ -33,11 +33,7 @@ func (u *rollingUpgrade) upgradeAll() {
 		process.Argv[0] = clustertest.BuildExecutable(u)
 		testsupport.RequireNoError(u, process.Start())
 	}
-	u.writeHostConfig("probe", `{"threads": 1}`)
-	u.startAgent("probe", "probe")
-	u.waitForDriftCount(1)
-	u.writeHostConfig("probe", initialConfig)
-	u.waitForDriftCount(0)
+	u.waitUntil("a command can be decided", func() bool { return clustertest.RunCommand(u, u.Cluster, "config", "adopt", "catalog").ExitCode == 0 })
 	u.waitUntil("all processes are connected", func() bool {
 		status := u.getStatus()
 		return status.AgentCount == len(u.agents) && len(status.Workers) == len(u.ListProcesses(pki.RoleWorker))
@@ -48,22 +44,17 @@ func (u *rollingUpgrade) pushToWeb(edit, plan string) string {
 	return u.startRollout(u.rehearseChange("services: [web]", edit, plan).ID)
 }
 
-func TestRevertAfterAnUpgradeRestoresAdoptedHostValues(t *testing.T) {
+func TestRevertAfterAnUpgradeLosesNoAdoptedHostValue(t *testing.T) {
 	const plan = "rollout: [{budget: 50%, bake: 0s}]"
 	u := startVersion2Cluster(t)
-	host, other := u.hosts["web"][0], u.hosts["web"][1]
+	host := u.hosts["web"][0]
 	u.waitForStatus(u.pushToWeb("set: {mode: first}", plan), api.RolloutComplete)
 	u.writeHostConfig(host, `{"threads": 7, "mode": "8"}`)
 	u.waitForDriftCount(1)
 	testsupport.RequireNoError(t, u.runReleased("config", "adopt", "web"))
 	id := u.waitForStatus(u.pushToWeb("set: {mode: second, threads: 12}", plan), api.RolloutComplete).ID
 	u.upgradeAll()
-	u.revertRollout(id)
-	testsupport.AssertEqual(t, "adopted values", u.readValue(host, "mode")+u.readValue(host, "threads"), `"8"7`)
-	testsupport.AssertEqual(t, "committed values", u.readValue(other, "mode")+u.readValue(other, "threads"), `"first"16`)
-	if !t.Failed() {
-		u.waitUntil("no host has drift or is behind", func() bool { return u.getStatus().DriftCount+u.getStatus().BehindCount == 0 })
-	}
+	u.assertRefusal("the ledger lacks the old values of mode", "rollout", "revert", id)
 }
 
 func TestReusedKeySkipsNoRequestAfterAnUpgrade(t *testing.T) {
