@@ -57,6 +57,10 @@ linters:
             - {pkg: github.com/kobaltline/twin/internal/cluster/scheduler, desc: simulation and inputs do not depend on the cluster}
             - {pkg: github.com/kobaltline/twin/internal/store/ledger, desc: simulation and inputs do not depend on the cluster}
             - {pkg: github.com/kobaltline/twin/internal/cluster/server, desc: simulation and inputs do not depend on the cluster}
+        store:
+          files: ["**/internal/store/**", "!$test"]
+          deny:
+            - {pkg: github.com/kobaltline/twin/internal/push, desc: the ledger stores the live push's records without knowing their rules}
         below-the-server:
           files: ["**/internal/{store,rpc,push,cluster/scheduler,cluster/worker}/**", "!$test"]
           deny:

@@ -2,16 +2,26 @@ package ledger
 
 import "github.com/kobaltline/twin/internal/store/ledger/schema"
 
-// The types of package schema that callers of the ledger use.
-type (
-	RefusalError      = schema.RefusalError
-	Event             = schema.Event
-	EventKind         = schema.EventKind
-	HaltRecord        = schema.HaltRecord
-	Approval          = schema.Approval
-	ScenarioReference = schema.ScenarioReference
-	BuiltInScenarios  = schema.BuiltInScenarios
-)
+// RefusalError is a command's deterministic refusal.
+type RefusalError = schema.RefusalError
+
+// Event is one entry of the history.
+type Event = schema.Event
+
+// EventKind is the type of an Event.
+type EventKind = schema.EventKind
+
+// HaltRecord is the record of one halt.
+type HaltRecord = schema.HaltRecord
+
+// Approval is an operator's consent to one start.
+type Approval = schema.Approval
+
+// ScenarioReference names a scenario and its digest.
+type ScenarioReference = schema.ScenarioReference
+
+// BuiltInScenarios is the proposer's built-in set.
+type BuiltInScenarios = schema.BuiltInScenarios
 
 // Refusal classes, for errors.Is.
 var (

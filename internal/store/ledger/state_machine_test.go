@@ -12,10 +12,6 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger/storage"
 )
 
-var (
-	testBuiltIn = BuiltInScenarios{Required: []ScenarioReference{{Name: "no-fault", Digest: "1"}}, Rollback: ScenarioReference{Name: "rollback", Digest: "2"}}
-)
-
 // stateMachine applies commands to an in-memory store, without replication.
 type stateMachine struct {
 	*testing.T
