@@ -37,32 +37,39 @@ func (e Executor) FitAndRehearse(
 func Fit(
 	fleet *Fleet, change *spec.Change, scenarios []spec.Scenario, rehearse func(*spec.Change, []spec.Scenario) ([]Outcome, error),
 ) (*spec.Change, []Outcome, error) {
-	input, outcomesByDigest := fitting.Input{Fleet: &fleet.Snapshot.Fleet, Change: change}, map[string][]Outcome{}
+	type requestKey struct {
+		digest     string
+		isDeployed bool
+	}
+	input, outcomesByKey := fitting.Input{Fleet: &fleet.Snapshot.Fleet, Change: change}, map[requestKey][]Outcome{}
 	for _, source := range scenarios {
 		input.Modes = append(input.Modes, source.Mode)
 	}
-	input.Evaluate = func(candidate *spec.Change, scenarioIndexes []int) (verdicts []*verdict.Verdict, err error) {
-		digest := candidate.Digest()
-		if outcomesByDigest[digest] == nil {
-			outcomesByDigest[digest] = make([]Outcome, len(scenarios))
+	input.Evaluate = func(request fitting.Request) (verdicts []*verdict.Verdict, err error) {
+		key := requestKey{request.Change.Digest(), request.IsDeployed}
+		if outcomesByKey[key] == nil {
+			outcomesByKey[key] = make([]Outcome, len(scenarios))
 		}
 		var missing []spec.Scenario
 		var destinations []*Outcome
-		for _, index := range scenarioIndexes {
-			outcome := &outcomesByDigest[digest][index]
+		for _, index := range request.ScenarioIndexes {
+			outcome, source := &outcomesByKey[key][index], scenarios[index]
+			if request.IsDeployed {
+				source.Mode = spec.ModeDeployed
+			}
 			if verdicts = append(verdicts, &outcome.Verdict); outcome.Verdict.Result == "" {
-				missing, destinations = append(missing, scenarios[index]), append(destinations, outcome)
+				missing, destinations = append(missing, source), append(destinations, outcome)
 			}
 		}
 		if len(missing) == 0 {
 			return verdicts, nil
 		}
-		outcomes, err := rehearse(candidate, missing)
+		outcomes, err := rehearse(request.Change, missing)
 		for index, outcome := range outcomes {
 			*destinations[index] = outcome
 		}
 		return verdicts, err
 	}
 	fitted, err := fitting.Fit(input)
-	return fitted, outcomesByDigest[fitted.Digest()], err
+	return fitted, outcomesByKey[requestKey{digest: fitted.Digest()}], err
 }

@@ -167,7 +167,8 @@ func (b *benchmark) rehearseCase(ctx context.Context, recorded *rehearsal.Fleet,
 			if err != nil {
 				return nil, err
 			}
-			if outcomes = append(outcomes, evaluated); evaluated.Verdict.Result == verdict.Fail && !fitting.CanAlterVerdict(submitted, missing[index].Mode) {
+			isRequested := len(missing) == len(scenarios) && missing[index].Mode == scenarios[index].Mode
+			if outcomes = append(outcomes, evaluated); isRequested && evaluated.Verdict.Result == verdict.Fail && !fitting.CanAlterVerdict(submitted, missing[index].Mode) {
 				return outcomes, errFinalFailure
 			}
 		}

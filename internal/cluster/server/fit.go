@@ -16,8 +16,8 @@ import (
 // missingVerdictsError interrupts fitting.Fit, which is repeated once the verdicts are saved. So the ledger's verdicts are the only state
 // of a fit, and any leader can continue it.
 type missingVerdictsError struct {
-	change     *spec.Change
-	references []ledger.ScenarioReference
+	change    *spec.Change
+	scenarios []scheduler.Scenario
 }
 
 func (*missingVerdictsError) Error() string { return "a candidate of the fit has no verdicts yet" }
@@ -68,43 +68,64 @@ func (l *leaderState) fitChange(ctx context.Context, record *rehearsalRecord) (*
 		return nil, err
 	}
 	return fitting.Fit(fitting.Input{Fleet: &topology.Fleet, Change: change, Modes: modes,
-		Evaluate: func(candidate *spec.Change, scenarioIndexes []int) ([]*verdict.Verdict, error) {
-			return l.readCandidateVerdicts(record, candidate, scenarioIndexes)
+		Evaluate: func(request fitting.Request) ([]*verdict.Verdict, error) {
+			return l.readCandidateVerdicts(record, request)
 		},
 	})
 }
 
-func (l *leaderState) readCandidateVerdicts(record *rehearsalRecord, candidate *spec.Change, scenarioIndexes []int) ([]*verdict.Verdict, error) {
+func (l *leaderState) readCandidateVerdicts(record *rehearsalRecord, request fitting.Request) ([]*verdict.Verdict, error) {
 	var saved map[string]ledger.Verdict
-	digest, missing := candidate.Digest(), &missingVerdictsError{change: candidate}
+	digest, missing := request.Change.Digest(), &missingVerdictsError{change: request.Change}
 	if err := l.ledger.ReadLocal(func(view *ledger.View) error {
 		saved = view.GetVerdicts(digest, record.Snapshot)
 		return nil
 	}); err != nil {
 		return nil, err
 	}
-	verdicts := make([]*verdict.Verdict, len(scenarioIndexes))
-	for index, scenarioIndex := range scenarioIndexes {
-		reference := record.Scenarios[scenarioIndex]
-		if encoded := saved[reference.Digest].Canonical; encoded == nil {
-			missing.references = append(missing.references, reference)
+	verdicts := make([]*verdict.Verdict, len(request.ScenarioIndexes))
+	for index, scenarioIndex := range request.ScenarioIndexes {
+		requested, err := record.getScenario(record.Scenarios[scenarioIndex])
+		if err == nil && request.IsDeployed {
+			requested, err = convertToDeployed(requested)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if encoded := saved[requested.Digest].Canonical; encoded == nil {
+			missing.scenarios = append(missing.scenarios, requested)
 		} else if err := decodeWorkerJSON(encoded, &verdicts[index]); err != nil {
 			return nil, err
 		}
 	}
-	if len(missing.references) > 0 {
+	if len(missing.scenarios) > 0 {
 		return nil, missing
 	}
 	return verdicts, nil
 }
 
+func convertToDeployed(staged scheduler.Scenario) (scheduler.Scenario, error) {
+	var definition spec.Scenario
+	if err := json.Unmarshal(staged.JSON, &definition); err != nil {
+		return staged, err
+	}
+	definition.Mode = spec.ModeDeployed
+	encoded, err := encodeScenarios([]spec.Scenario{definition})
+	if err != nil {
+		return staged, err
+	}
+	return encoded[0].Scenario, nil
+}
+
 // planCandidate takes a copy of the record. Options.NoReuse applies only to the submitted and the fitted change.
 func planCandidate(record rehearsalRecord, missing *missingVerdictsError) (plan plannedRehearsal) {
-	record.Change, record.Scenarios, record.request.Options.NoReuse = missing.change.Digest(), missing.references, false
+	record.Change, record.Scenarios, record.request.Options.NoReuse = missing.change.Digest(), nil, false
 	if record.request.Change, plan.err = json.Marshal(missing.change); plan.err != nil {
 		return plan
 	}
-	return record.planMissingVerdicts(nil)
+	plan = record.planMissingVerdicts(nil)
+	plan.Scenarios = missing.scenarios
+	return plan
 }
 
 // saveFit returns the work that remains for the fitted change, which is none unless the rehearsal forbids reuse.

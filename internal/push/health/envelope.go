@@ -115,9 +115,15 @@ func (j *judge) decideFactor(group *comparison, surprise, threshold int64) Decis
 }
 
 // GetMinEnvelope returns the narrowest factors that the stages of a rollout to hostCount hosts
-// can tell from noise: two standard errors of a stage with a quarter of those hosts.
+// can tell from noise: two standard errors of a stage with a quarter of those hosts, or
+// multiStageFactor if that is lower and the rollout has enough stages.
 func GetMinEnvelope(hostCount int) spec.Envelope {
 	variance := factorDeviation * factorDeviation * 2 / int64(max(1, hostCount/4))
 	factor := max(convertLogToFactor(2*computeSquareRoot(variance)), spec.One+spec.One/100)
+	// Evidence adds up over the stages. journal/fitting.md has the rates of detection and of false reversals.
+	const minMultiStageHostCount, multiStageFactor = 4, spec.One * 107 / 100
+	if hostCount >= minMultiStageHostCount {
+		factor = min(factor, multiStageFactor)
+	}
 	return spec.Envelope{CPUCost: factor, StartupTime: factor}
 }

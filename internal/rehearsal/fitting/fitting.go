@@ -23,8 +23,16 @@ type Input struct {
 	Change *spec.Change
 	// Modes has the mode of each scenario.
 	Modes []spec.ChangeMode
-	// Evaluate returns the verdicts of a candidate in the scenarios with the given indexes. Fit repeats requests, so it should cache them.
-	Evaluate func(candidate *spec.Change, scenarioIndexes []int) ([]*verdict.Verdict, error)
+	// Evaluate returns the verdicts of a request, parallel to its ScenarioIndexes. Fit repeats requests, so it should cache them.
+	Evaluate func(Request) ([]*verdict.Verdict, error)
+}
+
+// Request asks for the verdicts of one candidate.
+type Request struct {
+	Change          *spec.Change
+	ScenarioIndexes []int
+	// IsDeployed gives each of those scenarios the mode spec.ModeDeployed.
+	IsDeployed bool
 }
 
 // CanAlterVerdict reports whether Fit may replace a failure of change in a scenario of the given mode.
@@ -74,7 +82,7 @@ type fitter struct {
 	tolerated severity
 	// err is the first error of Evaluate. No candidate has an objection after it, which ends every loop.
 	err error
-	// evaluated is the last argument of Evaluate.
+	// evaluated is the change of the last request.
 	evaluated *spec.Change
 }
 
@@ -89,8 +97,9 @@ func Fit(input Input) (*spec.Change, error) {
 	}
 	current := f.getWidest()
 	for objections := f.listObjections(current, allIndexes); len(objections) > 0; objections = f.listObjections(current, allIndexes) {
-		probes, smallest := f.selectProbes(objections), current
-		if isStaged(f.Modes[probes[0]]) {
+		probes, isCausedByPush := f.selectProbes(current, objections)
+		smallest := current
+		if isCausedByPush {
 			smallest.stageStep = len(f.plans) - 1
 		}
 		if own := f.listObjections(f.removeEffect(smallest), probes); len(own) > 0 {
@@ -106,18 +115,22 @@ func Fit(input Input) (*spec.Change, error) {
 }
 
 // listObjections returns the most severe first.
-func (f *fitter) listObjections(current candidate, scenarioIndexes []int) (objections []objection) {
+func (f *fitter) listObjections(current candidate, scenarioIndexes []int) []objection {
+	return f.evaluateRequest(Request{Change: f.buildChange(current), ScenarioIndexes: scenarioIndexes})
+}
+
+func (f *fitter) evaluateRequest(request Request) (objections []objection) {
 	var verdicts []*verdict.Verdict
 	if f.err == nil {
-		f.evaluated = f.buildChange(current)
-		verdicts, f.err = f.Evaluate(f.evaluated, scenarioIndexes)
+		f.evaluated = request.Change
+		verdicts, f.err = f.Evaluate(request)
 	}
 	if f.err != nil {
 		return nil
 	}
 	for index, result := range verdicts {
 		if getSeverity(result) > f.tolerated {
-			objections = append(objections, objection{scenarioIndexes[index], result})
+			objections = append(objections, objection{request.ScenarioIndexes[index], result})
 		}
 	}
 	slices.SortFunc(objections, func(a, b objection) int {
@@ -127,15 +140,26 @@ func (f *fitter) listObjections(current candidate, scenarioIndexes []int) (objec
 	return objections
 }
 
-// selectProbes returns the worst scenarios on which the stages have no effect or, if there are none, the worst of the others.
-func (f *fitter) selectProbes(objections []objection) (probes []int) {
-	hasDeployed := slices.ContainsFunc(objections, func(current objection) bool { return !isStaged(f.Modes[current.scenarioIndex]) })
-	for _, current := range objections {
-		if isStaged(f.Modes[current.scenarioIndex]) != hasDeployed && len(probes) < maxProbeCount {
-			probes = append(probes, current.scenarioIndex)
+// selectProbes returns the worst scenarios in which the change's values cause the harm or, if there are none, the worst in which its push does.
+func (f *fitter) selectProbes(current candidate, objections []objection) (probes []int, isCausedByPush bool) {
+	var staged []int
+	for _, result := range objections {
+		if isStaged(f.Modes[result.scenarioIndex]) {
+			staged = append(staged, result.scenarioIndex)
+		} else {
+			probes = append(probes, result.scenarioIndex)
 		}
 	}
-	return probes
+	// With smaller stages a fault meets fewer updated hosts, which would only hide the harm of their values.
+	if len(probes) == 0 && current.stageStep < len(f.plans)-1 {
+		for _, result := range f.evaluateRequest(Request{Change: f.buildChange(current), ScenarioIndexes: staged, IsDeployed: true}) {
+			probes = append(probes, result.scenarioIndex)
+		}
+	}
+	if isCausedByPush = len(probes) == 0; isCausedByPush {
+		probes = staged
+	}
+	return probes[:min(len(probes), maxProbeCount)], isCausedByPush
 }
 
 // narrowEnvelopes returns a candidate without an objection in probes. f.removeEffect(start) must be one.

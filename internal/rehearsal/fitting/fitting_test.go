@@ -37,9 +37,12 @@ func fitFields(t *testing.T, fleet *snapshot.Fleet, fields string, judge func(*s
 	t.Helper()
 	stated, isJudged := testsupport.RequireValue(spec.ParseChange("change", []byte("{"+fields+"}"))), map[string]bool{}
 	fitted, err := Fit(Input{Fleet: fleet, Change: fleet.Config.StartFit(&stated, spec.NewDefaultPolicy().Envelope), Modes: modes,
-		Evaluate: func(change *spec.Change, scenarioIndexes []int) (verdicts []*verdict.Verdict, _ error) {
-			for _, index := range scenarioIndexes {
-				verdicts, isJudged[fmt.Sprint(change.Digest(), index)] = append(verdicts, judge(change, index)), true
+		Evaluate: func(request Request) (verdicts []*verdict.Verdict, _ error) {
+			for _, index := range request.ScenarioIndexes {
+				if request.IsDeployed {
+					index = deployedIndex
+				}
+				verdicts, isJudged[fmt.Sprint(request.Change.Digest(), index)] = append(verdicts, judge(request.Change, index)), true
 			}
 			return verdicts, nil
 		},
@@ -175,12 +178,12 @@ func TestFitReturnsTheFirstError(t *testing.T) {
 	for maxCallCount, err := 0, expected; err != nil; maxCallCount++ {
 		callCount := 0
 		_, err = Fit(Input{Fleet: fleet, Change: fleet.Config.StartFit(change, newEnvelope(1200, 1250)), Modes: modes,
-			Evaluate: func(candidate *spec.Change, scenarioIndexes []int) (verdicts []*verdict.Verdict, _ error) {
+			Evaluate: func(request Request) (verdicts []*verdict.Verdict, _ error) {
 				if callCount++; callCount > maxCallCount {
 					return nil, expected
 				}
-				for _, index := range scenarioIndexes {
-					verdicts = append(verdicts, judge.buildVerdict(candidate, index))
+				for _, index := range request.ScenarioIndexes {
+					verdicts = append(verdicts, judge.buildVerdict(request.Change, index))
 				}
 				return verdicts, nil
 			},

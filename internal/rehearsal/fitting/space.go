@@ -8,7 +8,7 @@ import (
 )
 
 // allowancePermille holds the share of the policy's allowance that each step of an envelope keeps. For the default of 20% more CPU,
-// steps 1 to 5 are the narrowest that the stages can measure on 8, 12, 24, 72 and 300 hosts.
+// steps 3 to 5 are the narrowest that the stages can measure on 4, 72 and 300 hosts.
 var allowancePermille = [...]spec.Ratio{1000, 650, 500, 350, 200, 100, 50, 0}
 
 const lastEnvelopeStep = len(allowancePermille) - 1
