@@ -55,11 +55,12 @@ type pendingWork struct {
 	// overloadedLanes have an overloadReason, and delayedLanes need delaySignals.
 	overloadedLanes, delayedLanes vec.LaneSet
 	// reloadLanes reload in this tick, and bootLanes have booting callers.
-	reloadLanes, bootLanes, previousReloadLanes, previousBootLanes vec.LaneSet
+	reloadLanes, bootLanes, previousBootLanes vec.LaneSet
 	// loadLanes need updateLoads.
 	loadLanes vec.LaneSet
 	// changingLanes is empty if the latest tick left the traffic steady, and no service executed after it.
 	changingLanes vec.LaneSet
+	_             vec.LaneSet // completes a word
 }
 
 // hasPendingWork is faster than a comparison with the zero value, which is a call.
@@ -82,8 +83,6 @@ type blockLaneData struct {
 type blockState struct {
 	// externalLoads is the load if every caller follows its recording.
 	externalLoads vec.Column
-	// reloadFactors holds the mean of the live hosts' hostConfig.reloadFactor.
-	reloadFactors vec.Column
 	bootDemands   [vec.LaneCount]int64
 	// signalDelays holds the telemetryDelay of each service.
 	signalDelays [vec.LaneCount]tick
@@ -190,13 +189,8 @@ func (b *block) applyTransients() {
 		b.BootDemand[lane], b.bootDemands[lane] = vec.Float(b.bootDemands[lane]), 0
 		b.MarkChanged(1 << lane)
 	}
-	for lane := range b.previousReloadLanes.All() {
-		b.SetReloadFactor(lane, 1)
-	}
-	for lane := range b.reloadLanes.All() {
-		b.SetReloadFactor(lane, b.reloadFactors[lane])
-	}
-	b.previousReloadLanes, b.previousBootLanes, b.reloadLanes, b.bootLanes = b.reloadLanes, b.bootLanes, 0, 0
+	b.StartReloads(b.reloadLanes)
+	b.previousBootLanes, b.reloadLanes, b.bootLanes = b.bootLanes, 0, 0
 }
 
 // reactToTraffic probes the hosts, publishes the values that changed, and calls the controllers.

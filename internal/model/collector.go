@@ -13,7 +13,7 @@ import (
 // service: its encoded spans, then its activities and its checksum, and then its tick records.
 type recordCollector struct {
 	serviceCount, spanCount int
-	// onService receives the digest of the service's spans, activities and checksum, in the order of time.
+	// onService receives the digest of all but the tick records.
 	onService func(service int32, records ServiceRecords, digest sim.Digest)
 
 	rolloutRecords ServiceRecords
@@ -25,16 +25,11 @@ type recordCollector struct {
 	offsets, starts []int
 	// services has the order of the encoded spans.
 	services []int32
-	spans    []encodedSpans
+	// spans holds, for each span, the encoded ones of the services that have not been collected.
+	spans [][]byte
 
 	// These are reusable buffers.
-	hashed, encoded, activities, ticks []byte
-}
-
-// encodedSpans holds one span of the services that have not been collected.
-type encodedSpans struct {
-	at        tick
-	remaining []byte
+	encoded, ticks []byte
 }
 
 func (c *recordCollector) collectShard(output []byte) error {
@@ -57,7 +52,7 @@ func (c *recordCollector) collectShard(output []byte) error {
 // prefetchSpans starts to load the spans of the next services, which are too many streams for the processor to follow.
 func (c *recordCollector) prefetchSpans() {
 	for _, spans := range c.spans {
-		vec.Prefetch(spans.remaining[:min(len(spans.remaining), 6*vec.CacheLineSize)])
+		vec.Prefetch(spans[:min(len(spans), 4*vec.CacheLineSize)])
 	}
 }
 
@@ -72,7 +67,7 @@ func (c *recordCollector) indexOutput() (isValid bool) {
 			failure := &sim.Failure{Entity: int(record.service), Time: record.at.toTime(), Message: string(rest[:record.value])}
 			c.failure = chooseEarlierFailure(c.failure, failure)
 		case record.kind == recordSpan:
-			c.spans = append(c.spans, encodedSpans{record.at, rest[:record.value]})
+			c.spans = append(c.spans, rest[:record.value])
 		case record.service == NoService:
 			c.rolloutRecords = appendRecord(c.rolloutRecords, &record)
 		default:
@@ -116,29 +111,29 @@ func chooseEarlierFailure(a, b *sim.Failure) *sim.Failure {
 }
 
 func (c *recordCollector) collectService(service int32) (isValid bool) {
-	c.activities, c.ticks = c.activities[:0], c.ticks[:0]
+	const usualLength = 24 // A copy of a constant length needs no call.
+	encoded, ticks := c.encoded[:0], c.ticks[:0]
+	for index, spans := range c.spans {
+		length := measureEncodedSpan(spans)
+		switch {
+		case length > len(spans):
+			return false
+		case length <= usualLength && len(spans) >= usualLength && cap(encoded)-len(encoded) >= usualLength:
+			*(*[usualLength]byte)(encoded[len(encoded):cap(encoded)]) = [usualLength]byte(spans)
+			encoded = encoded[:len(encoded)+length]
+		default:
+			encoded = append(encoded, spans[:length]...)
+		}
+		c.spans[index] = spans[length:]
+	}
 	for _, offset := range c.offsets[c.starts[service]:c.starts[service+1]] {
 		if record := readRecord[valueRecord](c.output[offset:]); record.kind == recordTick {
-			c.ticks = appendRecord(c.ticks, &record)
+			ticks = appendRecord(ticks, &record)
 		} else {
-			c.activities = appendRecord(c.activities, &record)
+			encoded = appendRecord(encoded, &record)
 		}
 	}
-	hashed, encoded, activities := c.hashed[:0], c.encoded[:0], c.activities
-	for index := range c.spans {
-		spans := &c.spans[index]
-		// The checksum is the last record, and the at of a recordSlots is 0.
-		for len(activities) > recordSize && readRecord[valueRecord](activities).at <= spans.at {
-			hashed, activities = append(hashed, activities[:recordSize]...), activities[recordSize:]
-		}
-		span := spanRecord{recordHeader: recordHeader{service: service, at: spans.at, kind: recordSpan}}
-		spans.remaining, isValid = span.cutEncoded(spans.remaining)
-		if !isValid {
-			return false
-		}
-		hashed, encoded = appendRecord(hashed, &span), span.appendEncoded(encoded, false)
-	}
-	c.hashed, c.encoded = append(hashed, activities...), encoded
-	c.onService(service, slices.Concat(encoded, c.activities, c.ticks), sha256.Sum256(c.hashed))
+	c.encoded, c.ticks = encoded, ticks
+	c.onService(service, slices.Concat(encoded, ticks), sha256.Sum256(encoded))
 	return true
 }

@@ -59,6 +59,17 @@ func TestResultDoesNotDependOnShardCount(t *testing.T) {
 	})
 }
 
+// A measured service computes its latency in every tick. Any other omits it while bounds show that it has no effect.
+func TestOmittedLatenciesHaveNoEffect(t *testing.T) {
+	forEachRandomRun(t, func(t *testing.T, fleet testFleet, runSpec model.RunSpec) {
+		actual := fleet.executeRun(runSpec)
+		runSpec.MeasureTicks = true
+		if expected := fleet.executeRun(runSpec); actual.Digest != expected.Digest {
+			t.Errorf("the digest is %v: expected %v, as with every latency", actual.Digest, expected.Digest)
+		}
+	})
+}
+
 // interceptedShard calls beforeStep, which may replace the shard, before each step.
 type interceptedShard struct {
 	sim.Shard

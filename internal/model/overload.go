@@ -29,13 +29,13 @@ func (s *service) recordOverload() {
 }
 
 func (s *service) findOverloadReason() Reason {
-	b, lane := s.block, s.lane
+	b, lane := s.block, int(s.lane)
 	isLosing := b.Loss[lane] > overloadStartLoss || b.Loss[lane] > overloadEndLoss && s.overloadReason != ReasonNone
 	isQueueing := b.CPU[lane] > saturatedUtilization && b.Latency[lane] > b.InheritedWait[lane].Add(b.InjectedLatency[lane])
 	switch {
 	case !isLosing && !isQueueing:
 		return ReasonNone
-	case b.RetryLoad[lane] > minCallerLoad && b.OfferedCPU[lane].Mul(b.FirstLoad[lane]) < b.Load[lane].Mul(safeUtilization):
+	case b.RetryLoad[lane] > minCallerLoad && b.GetOfferedCPU(lane).Mul(b.FirstLoad[lane]) < b.GetLoad(lane).Mul(safeUtilization):
 		return ReasonRetries
 	default:
 		return s.findLoadReason(1, s.countProvisioned())
@@ -46,13 +46,13 @@ func (s *service) findOverloadReason() Reason {
 // would not do so with all of hostCount hosts ready and warm.
 func (s *service) findLoadReason(limit vec.Float, hostCount int32) Reason {
 	b, cost := s.block, s.getImageConfig().cost.Mul(s.costFactor)
-	hasEnoughHosts := b.Requests[s.lane].Mul(cost).Mul(vec.Divide(s.counts[classReady], max(hostCount, 1))) <= limit
+	hasEnoughHosts := b.GetRequests(int(s.lane)).Mul(cost).Mul(vec.Divide(s.counts[classReady], max(hostCount, 1))) <= limit
 	switch {
 	case hasEnoughHosts && s.counts[classReady] < s.countProvisioned():
 		return ReasonUnreadyHosts
 	case hasEnoughHosts && b.WarmingLanes&s.bit != 0:
 		return ReasonWarmup
-	case b.Load[s.lane].Sub(b.externalLoads[s.lane]) > minCallerLoad || b.BootDemand[s.lane] > 0:
+	case b.GetLoad(int(s.lane)).Sub(b.externalLoads[s.lane]) > minCallerLoad || b.BootDemand[s.lane] > 0:
 		return ReasonCallerLoad
 	default:
 		return ReasonDemand

@@ -97,12 +97,11 @@ func (b *block) prefetchTraffic() {
 		route := s.routeStarts[b.firstPosition+lane]
 		vec.Prefetch(s.effectEdges[s.edgeStarts[route]:min(s.edgeStarts[route+1], s.edgeStarts[route]+maxEdgeCount)])
 	}
-	if b.loadLanes|b.reloadLanes != 0 {
+	if b.loadLanes != 0 {
 		vec.Prefetch(viewBytes(unsafe.Slice(b.blockLaneData, 1))[:unsafe.Offsetof(blockState{}.bootDemands)])
 	}
 	b.PrefetchRetries(b.loadLanes | b.calleeLanes)
-	mayChangeLoad := s.clock.BeginsSample() || b.loadLanes|b.previousReloadLanes|b.reloadLanes != 0
-	b.PrefetchServe(b.sample, mayChangeLoad, b.calleeLanes != 0)
+	b.PrefetchServe(b.sample, s.clock.BeginsSample(), b.loadLanes|b.reloadLanes, b.calleeLanes)
 }
 
 // prefetchDistance is the count of messages whose handling takes about as long as a load from memory.

@@ -23,7 +23,7 @@ const (
 
 // startInitialHosts creates the hosts of tick 0. A leak that the recording already had is at a random point of its cycle.
 func (s *service) startInitialHosts() {
-	s.block.CallFactor[s.lane], s.block.reloadFactors[s.lane] = s.configs[0].policy.CallFactor, s.configs[0].reloadFactor
+	s.block.CallFactor[s.lane], s.block.ReloadFactors[s.lane] = s.configs[0].policy.CallFactor, s.configs[0].reloadFactor
 	for slot, recorded := range s.slots {
 		if !recorded.isInitial {
 			continue

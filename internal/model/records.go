@@ -67,11 +67,11 @@ type rolloutRecord struct {
 }
 
 type anyRecord interface {
-	activityRecord | spanRecord | valueRecord | rolloutRecord | tickRecord
+	activityRecord | valueRecord | rolloutRecord | tickRecord
 }
 
 var _ = [...][recordSize]byte{
-	[unsafe.Sizeof(activityRecord{})]byte{}, [unsafe.Sizeof(spanRecord{})]byte{},
+	[unsafe.Sizeof(activityRecord{})]byte{},
 	[unsafe.Sizeof(valueRecord{})]byte{}, [unsafe.Sizeof(rolloutRecord{})]byte{}, [unsafe.Sizeof(tickRecord{})]byte{},
 }
 

@@ -177,7 +177,7 @@ func (p *Prepared) DecodeServiceInto(service int, records ServiceRecords, report
 	report.Spans, report.Activities = append(report.Spans[:0], recorded...), report.Activities[:0]
 	report.Ticks, report.slots = report.Ticks[:0], report.slots[:0]
 	for index := range report.Spans {
-		span := spanRecord{recordHeader: recordHeader{at: min(tick(index+1)*spanTicks, p.tickCount) - 1}}
+		span := spanRecord{at: min(tick(index+1)*spanTicks, p.tickCount) - 1}
 		records, _ = span.cutEncoded(records)
 		report.Spans[index].decode(span)
 	}

@@ -45,7 +45,7 @@ func (s *service) observeMetrics() (metrics *controller.ServiceMetrics) {
 
 // getHostRequestRate returns the requests per second to a ready host.
 func (s *service) getHostRequestRate() vec.Float {
-	return s.block.Requests[s.lane].Mul(s.profile.Concurrency).Div(s.profile.ServiceTime).Min(maxMetric)
+	return s.block.GetRequests(int(s.lane)).Mul(s.profile.Concurrency).Div(s.profile.ServiceTime).Min(maxMetric)
 }
 
 func (s *service) getMedianLatency() vec.Float {

@@ -8,9 +8,10 @@ import (
 	"github.com/kobaltline/twin/internal/model/vec"
 )
 
-// spanRecord is the form in which a span is hashed. Spans are most of a run's output, so they are stored encoded.
+// spanRecord is a decoded span. Spans are most of a run's output, so they are stored and hashed encoded.
 type spanRecord struct {
-	recordHeader
+	// at is the last tick of the span. It is not encoded.
+	at        tick
 	hostTicks int64
 	// The sums are those of traffic.Sums.
 	demand, failedDemand, offeredDemand, cpu vec.Float
@@ -32,14 +33,15 @@ func cutFloat(data []byte) (value vec.Float, rest []byte) {
 	return decodeFloat(int32(binary.LittleEndian.Uint32(data))), data[4:]
 }
 
-// appendEncoded appends the span without its header. Only with keepsDemand can it be hashed afterwards.
-func (r *spanRecord) appendEncoded(buffer []byte, keepsDemand bool) []byte {
+// appendEncoded appends all but at.
+func (r *spanRecord) appendEncoded(buffer []byte) []byte {
 	flags := encodeBool(r.failedDemand != 0)*spanHasFailedDemand | encodeBool(r.offeredDemand != r.demand)*spanHasOfferedDemand
-	flags |= encodeBool(keepsDemand || flags != 0 || r.demand < 1) * spanHasDemand
+	flags |= (encodeBool(flags != 0) | encodeBool(r.demand < 1)) * spanHasDemand
 	buffer = appendFloat(binary.AppendUvarint(buffer, uint64(r.hostTicks)<<spanFlagCount|uint64(flags)), r.cpu)
-	if flags&spanHasDemand != 0 {
-		buffer = appendFloat(buffer, r.demand)
+	if flags == 0 {
+		return buffer
 	}
+	buffer = appendFloat(buffer, r.demand)
 	if flags&spanHasFailedDemand != 0 {
 		buffer = appendFloat(buffer, r.failedDemand)
 	}
@@ -49,7 +51,17 @@ func (r *spanRecord) appendEncoded(buffer []byte, keepsDemand bool) []byte {
 	return buffer
 }
 
-// cutEncoded overwrites all but the header with the span at the start of data. It reports false if that is incomplete.
+// measureEncodedSpan returns the length of the span at the start of data, which exceeds that of data if it is incomplete.
+func measureEncodedSpan(data []byte) int {
+	for index, value := range data {
+		if value < 0x80 { // the last byte of a varint
+			return index + 1 + 4 + 4*bits.OnesCount8(data[0]%(1<<spanFlagCount))
+		}
+	}
+	return len(data) + 1
+}
+
+// cutEncoded overwrites all but at with the span at the start of data. It reports false if that is incomplete.
 func (r *spanRecord) cutEncoded(data []byte) (rest []byte, isValid bool) {
 	flags, length := binary.Uvarint(data)
 	if length <= 0 || len(data) < length+4+4*bits.OnesCount64(flags%(1<<spanFlagCount)) {
@@ -95,7 +107,7 @@ func (s *shard) recordSpans() {
 				hostTicks: int64(b.hostTicks[lane]), cpu: sums.CPU[lane],
 				demand: sums.Demand[lane], failedDemand: sums.FailedDemand[lane], offeredDemand: sums.OfferedDemand[lane],
 			}
-			records = span.appendEncoded(records, true)
+			records = span.appendEncoded(records)
 			b.hostTicks[lane] = b.machineCounts[lane] * nextTickCount
 		}
 	}

@@ -244,11 +244,11 @@ func (s *service) blendConfigs() {
 	if s.liveByConfig == nil || liveCount == 0 {
 		return
 	}
-	b.CallFactor[s.lane], b.reloadFactors[s.lane] = 0, 0
+	b.CallFactor[s.lane], b.ReloadFactors[s.lane] = 0, 0
 	for index, count := range s.liveByConfig {
 		share, config := vec.Divide(count, liveCount), s.configs[index]
 		b.CallFactor[s.lane] = b.CallFactor[s.lane].Add(share.Mul(config.policy.CallFactor))
-		b.reloadFactors[s.lane] = b.reloadFactors[s.lane].Add(share.Mul(config.reloadFactor))
+		b.ReloadFactors[s.lane] = b.ReloadFactors[s.lane].Add(share.Mul(config.reloadFactor))
 	}
 	// Rounding the cumulative shares makes their sum exact.
 	var hostCount, assignedShare int32

@@ -7,13 +7,14 @@ import "github.com/kobaltline/twin/internal/model/vec"
 // kernelSet holds the kernels for one back end of package vec.
 type kernelSet struct {
 	warmRows          func(hosts *Hosts, progress *vec.Column, lanes vec.LaneSet) vec.LaneSet
-	weighRows         func(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet)
-	loadRows          func(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet)
+	weighRows         func(hosts *Hosts, inputs *hostInputs, sums *weightSums, corrections *weightCorrections, lanes vec.LaneSet)
+	sumLosses         func(hosts *Hosts, inputs *hostInputs, lost *vec.Column, lanes vec.LaneSet)
+	loadRows          func(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *queueSums, lanes vec.LaneSet)
 	commitRows        func(hosts *Hosts) vec.LaneSet
 	broadcastInputs   func(target, source *hostInputs, lane int)
 	deriveVariation   func(b *Block, lanes vec.LaneSet)
 	readMeanWeights   func(b *Block, sample *Sample)
-	scaleLoad         func(b *Block, sample *Sample, lanes vec.LaneSet) vec.LaneSet
+	scaleLoad         func(b *Block, sample *Sample, lanes vec.LaneSet) (changed, queued, lossy, slow vec.LaneSet)
 	deriveHealth      func(b *Block, sample *Sample, lanes vec.LaneSet) vec.LaneSet
 	deriveOutputs     func(b *Block, sample *Sample, lanes vec.LaneSet) vec.LaneSet
 	accumulateMetrics func(b *Block, end int32)

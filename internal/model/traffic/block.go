@@ -21,7 +21,7 @@ const (
 	TickSeconds = 10
 	// WindowTicks is the time over which the autoscaler's metric is averaged.
 	WindowTicks = 6
-	// LoadUnit is the value of Outputs.OutgoingLoad in the recording.
+	// LoadUnit is the value of RareState.OutgoingLoad in the recording.
 	LoadUnit = 256
 	// ToleratedWait is the wait for callees that blocks no worker. Each further second blocks as many as are running.
 	ToleratedWait = 0.25
@@ -67,6 +67,8 @@ type Inputs struct {
 	FirstLoad vec.Column
 	// These sum the capacities of the ready hosts, and Host.SampledCapacity.
 	ReadyCapacity, SampledCapacity vec.Column
+	// ReloadFactors multiplies the cost of every host in the tick of a reload. It is at least 1.
+	ReloadFactors vec.Column
 }
 
 // Disturbances holds the inputs that equal noDisturbances in most blocks and ticks. Call MarkChanged after a change.
@@ -83,34 +85,33 @@ type Disturbances struct {
 	LateShare vec.Column
 }
 
-// noDisturbances stays in the processor's cache, so the kernels read it in place of a block's equal copy.
-var noDisturbances = new(Disturbances{CallFactor: one})
+// These stay in the processor's cache, so the kernels read them in place of a block's equal copy.
+var (
+	noDisturbances = new(Disturbances{CallFactor: one})
+	noCorrections  = new(weightCorrections)
+	noQueues       = new(queueSums)
+	noErrors       = new(Errors)
+)
 
-// Outputs holds the results of the latest tick.
-type Outputs struct {
-	// Load is the sum of FirstLoad and RetryLoad.
-	Load vec.Column
+// Errors holds the error rates of the latest tick.
+type Errors struct {
 	// LocalErrors is the part of ErrorRate that fails before the request makes its calls, and Loss that which the queues reject.
-	Loss, LocalErrors, ErrorRate, Latency vec.Column
-	// CPU is the mean utilization of the ready hosts, OfferedCPU the same without its limit of 1, and Metric what the
-	// autoscaler measures.
-	CPU, OfferedCPU, Metric vec.Column
-	// Requests is the mean utilization that the ready hosts would have at the recorded cost.
-	Requests vec.Column
+	Loss, LocalErrors, ErrorRate vec.Column
 }
 
 // Metrics accumulates over ticks.
 type Metrics struct {
+	// CPU is the mean utilization of the ready hosts in the latest tick, and Metric what the autoscaler measures. They
+	// include a reload only where Latency is valid.
+	CPU, Metric vec.Column
 	// Signal is the mean of Metric over WindowTicks, in whole millionths.
 	Signal vec.Column
 	// A lane is due if its Signal is less than WakeBelow or exceeds WakeAbove, or if the tick exceeds WakeAfter.
 	WakeBelow, WakeAbove, WakeAfter vec.Column
-	// failedShare combines ErrorRate with LateShare.
-	failedShare vec.Column
 	// These are what one tick adds to sums.
-	demand, offeredDemand vec.Column
-	sums                  Sums
-	window                [WindowTicks]vec.Column
+	demand, offeredDemand, failedDemand vec.Column
+	sums                                Sums
+	window                              [WindowTicks]vec.Column
 }
 
 // IsDue reports whether a wake condition of lane holds in tick now.
@@ -120,7 +121,7 @@ func (m *Metrics) IsDue(lane, now int) bool {
 
 // Sums holds sums over ticks.
 type Sums struct {
-	// FailedDemand weights the recorded demand by failedShare, and OfferedDemand by FirstLoad.
+	// FailedDemand weights the recorded demand by ErrorRate and LateShare, and OfferedDemand by FirstLoad.
 	Demand, FailedDemand, OfferedDemand, CPU vec.Column
 }
 
@@ -129,11 +130,16 @@ type MetricFormula struct{ CPUWeight, RequestsWeight, ConcurrencyWeight, Offset 
 
 // State is the plain data of a Block that every sample needs, apart from its Hosts.
 type State struct {
-	serviceTime, latencyStep vec.Column
+	// Only lossyLanes read what precedes hostInputs.meanWeight. lost is the result of sumLosses.
+	Errors
+	lost vec.Column
 	hostInputs
-	hostSums hostSums
+	// threshold and waitExponent are those of the service's SettingsRow.
+	serviceTime, latencyStep, threshold, waitExponent vec.Column
+	// residualTime is the mean wait for the next idle worker. No host loses requests below the utilization lossThreshold.
+	residualTime, lossThreshold vec.Column
+	weightSums
 	Inputs
-	Outputs
 	Metrics
 	// accumulatedTicks counts the ticks that Metrics.sums and Metrics.window cover.
 	accumulatedTicks int32
@@ -141,6 +147,13 @@ type State struct {
 	staleLanes, changedLanes vec.LaneSet
 	// The queues of queueLanes must be computed again, even at the same load.
 	queueLanes vec.LaneSet
+	// lossyLanes may have a host above its lossThreshold, and backlogLanes one with a backlog. Only slowLanes have a valid
+	// Latency; that of the others is too low to have an effect. loadedLanes are those of them with a queue or a backlog.
+	lossyLanes, backlogLanes, slowLanes, loadedLanes vec.LaneSet
+	// The weightCorrections are 0 outside irregularLanes, and the Errors outside failingLanes.
+	irregularLanes, failingLanes vec.LaneSet
+	// reloadLanes reload in this tick. Outside slowLanes that is not part of CPU and Metric, so its end needs no evaluation.
+	reloadLanes vec.LaneSet
 	// WarmingLanes may have a cold host, and retriedLanes have callers that retry.
 	WarmingLanes, retriedLanes vec.LaneSet
 	// BurstingLanes need their bursts before the next tick.
@@ -161,12 +174,21 @@ type RareState struct {
 	inheritedWaits waitColumns
 	// The published values are quantized, so that small differences do not leave a service.
 	PublishedErrors, PublishedLatency, publishedDelayGap, publishedShape, OutgoingLoad vec.Column
+	// Latency is valid only for a service that is near saturation, publishes a latency or has had RequireLatency.
+	Latency vec.Column
+	// queueSums is 0 outside loadedLanes.
+	queueSums   queueSums
+	corrections weightCorrections
 	// WarmupProgress is the share of a tick by which cold hosts become warm.
 	WarmupProgress vec.Column
 	// LiveCount counts the backends with a running process.
 	LiveCount vec.Column
+	// These are those of the service's SettingsRow.
+	queueLimit, lossSlack vec.Column
 	// burstDeviation is the relative standard deviation of a Poisson count with a host's requests per tick.
 	burstDeviation, peakCost vec.Column
+	// servedBurst is the ArrivalBurst of the latest tick.
+	servedBurst vec.Column
 	// shortQueueTime is the wait behind a full short queue, at the recorded cost.
 	shortQueueTime                                             vec.Column
 	serviceVariation, blocksOnCalls, latencyP50                vec.Column
@@ -179,9 +201,11 @@ type Block struct {
 	*RareState
 	// burstyLanes serve so few requests per tick that their work varies noticeably.
 	activeLanes, burstyLanes vec.LaneSet
-	isWide                   bool
-	workspace                *Workspace
-	calls                    []CallTable
+	// The Latency of latencyLanes has an effect at any value.
+	latencyLanes vec.LaneSet
+	isWide       bool
+	workspace    *Workspace
+	calls        []CallTable
 	// Hosts has one element, whose lanes are the services. In a wide block it has one for each service.
 	Hosts       []Hosts
 	narrowHosts [1]Hosts
@@ -230,13 +254,18 @@ func (b *Block) AddService(lane int, profile Profile, settings *Settings, calls 
 	if hosts.settings == nil {
 		hosts.settings = new(SettingsRow)
 	}
-	rowLanes := vec.LaneSet(1) << lane
-	if b.isWide {
-		rowLanes = vec.AllLanes
-	}
+	rowLanes := b.getRowLanes(lane)
 	b.storeSettings(lane, hosts.settings, rowLanes, settings)
 	b.shortQueueTime[lane] = hosts.settings.shortLimit[rowLanes.First()].Mul(b.departureInterval[lane])
+	b.threshold[lane], b.waitExponent[lane] = hosts.settings.threshold[rowLanes.First()], hosts.settings.waitExponent[rowLanes.First()]
+	b.queueLimit[lane], b.lossSlack[lane] = settings.QueueLimit, hosts.settings.lossSlack[rowLanes.First()]
+	if calls.findMinTimeout() < b.latencyStep[lane].Mul(2) { // UpdateLateShare compares them.
+		b.RequireLatency(lane)
+	}
 }
+
+// RequireLatency keeps the Latency of a lane valid at any value. It affects no other result.
+func (b *Block) RequireLatency(lane int) { b.latencyLanes |= 1 << lane }
 
 // MarkChanged must follow a change to the Inputs or the Disturbances of lanes.
 func (b *Block) MarkChanged(lanes vec.LaneSet) {
@@ -247,11 +276,8 @@ func (b *Block) MarkChanged(lanes vec.LaneSet) {
 // MarkLoadChanged must follow a change to the FirstLoad of lanes.
 func (b *Block) MarkLoadChanged(lanes vec.LaneSet) { b.changedLanes |= lanes }
 
-// SetReloadFactor multiplies the cost of every host of the service in lane.
-func (b *Block) SetReloadFactor(lane int, factor vec.Float) {
-	b.reloadFactor[lane] = factor
-	b.queueLanes |= 1 << lane
-}
+// StartReloads applies the ReloadFactors of lanes to the next tick.
+func (b *Block) StartReloads(lanes vec.LaneSet) { b.reloadLanes = lanes }
 
 // SetMetric selects what the autoscaler of the service in lane measures.
 func (b *Block) SetMetric(lane int, formula MetricFormula) {
@@ -267,6 +293,49 @@ func (b *Block) getDisturbances() *Disturbances {
 		return &b.Disturbances
 	}
 	return noDisturbances
+}
+
+// getCorrections returns a value that equals b.corrections.
+func (b *Block) getCorrections() *weightCorrections {
+	if b.irregularLanes != 0 {
+		return &b.corrections
+	}
+	return noCorrections
+}
+
+// getQueueSums returns a value that equals b.queueSums.
+func (b *Block) getQueueSums() *queueSums {
+	if b.loadedLanes != 0 {
+		return &b.queueSums
+	}
+	return noQueues
+}
+
+// getErrors returns a value that equals b.Errors in activeLanes.
+func (b *Block) getErrors() *Errors {
+	if b.failingLanes != 0 {
+		return &b.Errors
+	}
+	return noErrors
+}
+
+// GetLoad returns the sum of a lane's FirstLoad and RetryLoad.
+func (b *Block) GetLoad(lane int) vec.Float {
+	return b.FirstLoad[lane].Add(b.getDisturbances().RetryLoad[lane]).Min(unreachable)
+}
+
+// GetRequests returns the mean utilization that the ready hosts of a lane would have at the recorded cost, without a burst.
+func (b *Block) GetRequests(lane int) vec.Float {
+	requests := b.scale[lane].Mul(b.liveWeight[lane]).Div(b.ReadyCapacity[lane].Max(1))
+	if b.burstyLanes.Contains(lane) {
+		return requests.Div(b.servedBurst[lane].Add(1))
+	}
+	return requests
+}
+
+// GetOfferedCPU returns the CPU of a lane without its limit of 1, and without a burst.
+func (b *Block) GetOfferedCPU(lane int) vec.Float {
+	return b.GetRequests(lane).Mul(computeMeanCost(b, lane, vec.Float(1).Div(b.liveWeight[lane].Max(1))))
 }
 
 // TakeSums returns the sums over the ticks from the previous call's end to this one's, which follows the latest Serve.
@@ -286,7 +355,9 @@ func (b *Block) MarkHostsChanged(lanes vec.LaneSet) { b.staleLanes |= lanes }
 func (b *Block) Serve(clock *Clock, sample *Sample) (changes Changes, crossings []HostID) {
 	b.workspace.crossings = b.workspace.crossings[:0]
 	b.prefetchCalls()
-	kernels.accumulateMetrics(b, clock.now)
+	if b.accumulatedTicks < clock.now {
+		kernels.accumulateMetrics(b, clock.now)
+	}
 	if b.hasNewInputs {
 		type memory = [unsafe.Sizeof(Disturbances{})]byte // compares faster than numbers
 		b.isDisturbed = *(*memory)(unsafe.Pointer(&b.Disturbances)) != *(*memory)(unsafe.Pointer(noDisturbances))
@@ -309,14 +380,22 @@ func (b *Block) Serve(clock *Clock, sample *Sample) (changes Changes, crossings 
 	b.queueLanes |= b.staleLanes
 	lanes := b.queueLanes | b.changedLanes | b.updateRetryLoads(b.unsettledLanes)
 	b.staleLanes, b.changedLanes = 0, 0
-	if lanes != 0 {
+	if lanes|b.reloadLanes != 0 {
 		var loaded vec.LaneSet
-		changes.Health, loaded = b.settleRetries(sample, lanes)
-		changes.Load = kernels.deriveOutputs(b, sample, lanes) & b.activeLanes
-		b.commitBacklogs(loaded)
+		b.queueLanes |= b.reloadLanes
+		changes.Health, loaded = b.settleRetries(sample, lanes|b.reloadLanes)
+		reloaded := b.reloadLanes & (b.lossyLanes | b.slowLanes | b.burstyLanes)
+		if lanes|reloaded != 0 {
+			changes.Load = kernels.deriveOutputs(b, sample, lanes|reloaded) & b.activeLanes
+		}
+		if loaded != 0 {
+			b.commitBacklogs(loaded)
+		}
+		b.queueLanes |= reloaded
 	}
 	var dueLater vec.LaneSet
 	changes.Due, dueLater = kernels.deriveMetrics(b, sample, clock)
+	b.reloadLanes = 0
 	b.endBursts()
 	changes.Unsteady = dueLater | b.queueLanes | b.WarmingLanes | b.unsettledLanes | b.BurstingLanes | b.changedLanes
 	return changes, b.workspace.crossings
@@ -326,9 +405,9 @@ func (b *Block) Serve(clock *Clock, sample *Sample) (changes Changes, crossings 
 // agree. It returns the lanes whose health changed, and those whose queues it computed.
 func (b *Block) settleRetries(sample *Sample, lanes vec.LaneSet) (changed, loaded vec.LaneSet) {
 	for iteration := 1; lanes != 0; iteration++ {
-		if pending := kernels.scaleLoad(b, sample, lanes)&lanes | b.queueLanes; pending != 0 {
-			b.loadHosts(pending)
-			loaded, b.queueLanes = loaded|pending, 0
+		loaded |= b.updateQueues(sample, lanes)
+		if !b.isDisturbed && (b.lossyLanes|b.slowLanes|b.irregularLanes|b.failingLanes|b.unhealthyLanes)&lanes == 0 {
+			break
 		}
 		lanes &= kernels.deriveHealth(b, sample, lanes)
 		changed |= lanes
@@ -343,6 +422,32 @@ func (b *Block) settleRetries(sample *Sample, lanes vec.LaneSet) (changed, loade
 		lanes = b.updateRetryLoads(lanes)
 	}
 	return changed, loaded
+}
+
+// updateQueues brings lost and queueSums up to date with the load of lanes. It returns the lanes that it passed to loadHosts.
+func (b *Block) updateQueues(sample *Sample, lanes vec.LaneSet) vec.LaneSet {
+	changed, queued, lossy, slow := kernels.scaleLoad(b, sample, lanes)
+	changed, b.queueLanes = changed|b.queueLanes, 0
+	lossy, slow = lossy&lanes, (slow|b.backlogLanes|b.latencyLanes|b.otherMetricLanes)&lanes
+	for lane := range (b.lossyLanes & lanes &^ lossy).All() {
+		b.lost[lane] = 0
+	}
+	if pending := lossy & (changed | ^b.lossyLanes); pending != 0 {
+		b.sumLosses(pending)
+	}
+	loaded := slow & (queued | b.backlogLanes)
+	for lane := range (b.loadedLanes & lanes &^ loaded).All() {
+		for index := range b.queueSums.listColumns() {
+			b.queueSums.listColumns()[index][lane] = 0
+		}
+	}
+	pending := loaded & (changed | ^b.loadedLanes)
+	if pending != 0 {
+		b.loadHosts(pending)
+		b.backlogLanes |= pending // commitBacklogs finds those that have one.
+	}
+	b.lossyLanes, b.slowLanes, b.loadedLanes = b.lossyLanes&^lanes|lossy, b.slowLanes&^lanes|slow, b.loadedLanes&^lanes|loaded
+	return pending
 }
 
 // GetHealth returns what the service in lane publishes.
@@ -394,15 +499,17 @@ func (b *Block) getOwnDelay(lane int) vec.Float {
 func (b *Block) MeasureRecording(sample *Sample) {
 	kernels.deriveVariation(b, b.activeLanes)
 	b.weighHosts(b.activeLanes)
-	sample.Demand = b.hostSums.backendWeight
-	kernels.scaleLoad(b, sample, b.activeLanes)
-	b.loadHosts(b.activeLanes)
 	for lane := range b.activeLanes.All() {
-		weight := sample.Demand[lane].Max(1)
-		processing := b.hostSums.cost[lane].Div(weight).Sub(1).Max(0).Mul(b.serviceTime[lane])
-		sample.delay[lane] = b.hostSums.delay[lane].Div(weight).Add(processing)
-		if lost := b.hostSums.lost[lane]; lost > 0 {
-			sample.loss[lane] = uint16(lost.Div(weight).Mul(lossUnit)) + 1
+		sample.Demand[lane] = b.liveWeight[lane].Add(b.corrections.deadWeight[lane])
+	}
+	b.queueLanes, b.backlogLanes, b.latencyLanes = b.activeLanes, 0, b.activeLanes
+	b.updateQueues(sample, b.activeLanes)
+	for lane := range b.activeLanes.All() {
+		inverseWeight := vec.Float(1).Div(sample.Demand[lane].Max(1))
+		processing := computeMeanCost(b, lane, inverseWeight).Sub(1).Max(0).Mul(b.serviceTime[lane])
+		sample.delay[lane] = b.queueSums.delay[lane].Mul(inverseWeight).Add(processing)
+		if lost := b.lost[lane].Add(b.queueSums.rejected[lane]); lost > 0 {
+			sample.loss[lane] = uint16(lost.Mul(inverseWeight).Mul(lossUnit)) + 1
 		}
 	}
 }

@@ -35,17 +35,17 @@ func (p Profile) HasBursts() bool {
 // endBursts removes the bursts of the tick that was just served, and sets BurstingLanes for the next one.
 func (b *Block) endBursts() {
 	for lane := range b.burstyLanes.All() {
-		if burst := b.ArrivalBurst[lane]; burst != 0 {
-			b.Requests[lane], b.OfferedCPU[lane] = b.Requests[lane].Div(burst.Add(1)), b.OfferedCPU[lane].Div(burst.Add(1))
+		b.servedBurst[lane] = b.ArrivalBurst[lane]
+		if b.servedBurst[lane] != 0 {
 			b.ArrivalBurst[lane] = 0
 			b.MarkChanged(1 << lane)
 		}
-		requestCount := b.Requests[lane].Mul(TickSeconds).Div(b.departureInterval[lane])
+		requestCount := b.GetRequests(lane).Mul(TickSeconds).Div(b.departureInterval[lane])
 		// The lower limit keeps three standard deviations below the mean, so that no work is negative.
 		const minRequestCount = 10
 		b.burstDeviation[lane] = vec.Float(1).Div(requestCount.Max(minRequestCount).Sqrt())
 
-		utilization := b.OfferedCPU[lane]
+		utilization := b.GetOfferedCPU(lane)
 		recorded := b.meanWeight[lane].Mul(b.peakCost[lane]).Div(snapshot.CPUScale)
 		maxBurst := b.burstDeviation[lane].Mul(b.variation[lane].Mul(2).Sqrt()).Mul(maxBurstScore)
 		b.BurstingLanes.Assign(1<<lane, utilization > recorded.Mul(minBurstLoad) && utilization.Mul(maxBurst.Add(1)) > 1)
@@ -68,5 +68,5 @@ func (b *Block) SetServiceTimeBurst(lane, slot int, score vec.Float) {
 	hosts.Details[row].burst[rowLane] = score.Mul(b.burstDeviation[lane]).Mul(b.serviceVariation[lane].Sqrt())
 	hosts.Rows[row].backlogLanes |= 1 << rowLane
 	hosts.hasBacklog = true
-	b.queueLanes |= 1 << lane
+	b.queueLanes, b.backlogLanes = b.queueLanes|1<<lane, b.backlogLanes|1<<lane
 }

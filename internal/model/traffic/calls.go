@@ -174,9 +174,13 @@ func (t *CallTable) sumExpiredLoad(delay vec.Float) vec.Float {
 // service's latency and some caller's timeout are short.
 func (g *CallGroups) chooseLatencyStep(profile Profile) vec.Float {
 	const maxStep = 1.0 / 64
-	step := vec.Float(maxStep)
+	return g.findMinTimeout().Div(32).Max(profile.LatencyP50.Div(8)).Min(maxStep)
+}
+
+func (g *CallGroups) findMinTimeout() vec.Float {
+	timeout := vec.Float(unreachable)
 	for group := range g.count {
-		step = step.Min(g.rows[group/vec.LaneCount].timeout[group%vec.LaneCount].Div(32))
+		timeout = timeout.Min(g.rows[group/vec.LaneCount].timeout[group%vec.LaneCount])
 	}
-	return step.Max(profile.LatencyP50.Div(8)).Min(maxStep)
+	return timeout
 }

@@ -39,6 +39,14 @@ var (
 	// Published errors are multiples of errorStep. A load deviation counts if it exceeds loadDeadband/LoadUnit.
 	errorStep, loadUnit, loadDeadband = vec.Repeat(1.0 / 512), vec.Repeat(LoadUnit), vec.Repeat(LoadUnit / 32)
 
+	// roundToGrid publishes no latency below two steps. unpublishedSteps leaves room for rounding errors.
+	unpublishedSteps = vec.Repeat(15.0 / 8)
+	// The latency of a service is always computed if the utilization of a host exceeds nearSaturation.
+	nearSaturation = vec.Repeat(0.99)
+
+	// From twice this value of n*|ln u| on, the loss (1-u) u^n / (1-u^n) is below 2^-18, and for n above 30 below negligible.
+	halfMaxLossExponent = vec.Repeat(6.5)
+
 	// The Taylor series of (exp(x)-1)/x, from x on. Its inverse is negligible from maxExponent on.
 	exponentialSeries = [...]vec.Column{
 		half, vec.Repeat(1.0 / 6), vec.Repeat(1.0 / 24), vec.Repeat(1.0 / 120), vec.Repeat(1.0 / 720),

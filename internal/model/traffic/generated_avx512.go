@@ -122,221 +122,74 @@ func warmRowsAVX512(hosts *Hosts, progress *vec.Column, lanes vec.LaneSet) (warm
 	return warming
 }
 
-func weighRowsAVX512(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet) {
+func loadWeightAVX512(hosts *Hosts, inputs *hostInputs, index, offset int) simd.Vector {
+	weight := simd.Load(&inputs.meanWeight, offset)
+	if index < len(hosts.Weights) {
+		weight = chooseWeightAVX512(simd.LoadShort(&hosts.Weights[index], offset), loadWeightLimitAVX512(inputs, offset), weight)
+	}
+	return weight
+}
+
+func loadCostAVX512(details *HostDetails, settings *SettingsRow, offset int) simd.Vector {
+	extra := simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&details.coldness, offset))
+	return simd.Load(&details.cost, offset).Mul(simd.Constant(&one).Add(extra))
+}
+
+func weighRowsAVX512(hosts *Hosts, inputs *hostInputs, sums *weightSums, corrections *weightCorrections, lanes vec.LaneSet) {
 	for lanes != 0 {
 		offset, zero := takeVectorAVX512(&lanes), simd.Constant(&zero)
 		meanWeight, weightLimit := simd.Load(&inputs.meanWeight, offset), loadWeightLimitAVX512(inputs, offset)
-		backendWeight, liveWeight, peakWeight := zero, zero, zero
-		simd.Store(&sums.extraCalls, offset, zero)
-		for index, end := 0, len(listRowsAVX512(hosts, offset)); index < end; {
+		liveWeight, peakWeight, exceptions := zero, zero, uint32(0)
+		for index, end := 0, len(listRowsAVX512(hosts, offset)); index < end; index = hosts.skipCursor(index, end) {
 			for cursor := hosts.newRowCursor(index, end); ; cursor = cursor.getNext() {
 				weight := chooseWeightAVX512(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight)
-				share := weight.Mul(simd.LoadShort(&cursor.row.liveCapacity, offset))
-				liveWeight, peakWeight = liveWeight.Add(share), peakWeight.Max(weight)
-				if cursor.row.hasExceptions() {
-					details := &hosts.Details[index]
-					extra := simd.Load(&hosts.getSettings(index).warmupExtraCalls, offset).Mul(simd.Load(&details.coldness, offset))
-					addToColumnAVX512(&sums.extraCalls, offset, share.Mul(extra))
-					share = weight.Mul(simd.LoadShort(&details.backendCapacity, offset))
-				}
-				backendWeight = backendWeight.Add(share)
-				index++
+				liveWeight = liveWeight.Add(weight.Mul(simd.LoadShort(&cursor.row.liveCapacity, offset)))
+				peakWeight, exceptions = peakWeight.Max(weight), exceptions|cursor.row.getCostExceptions()
 				if cursor.row == cursor.lastRow {
 					break
 				}
 			}
 		}
-		simd.Store(&hosts.peakWeights, offset, peakWeight)
+		slowdown := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&hosts.settings.workerFactor, offset))
 		simd.Store(&sums.liveWeight, offset, liveWeight)
-		simd.Store(&sums.backendWeight, offset, backendWeight)
-	}
-	simd.EndKernel()
-}
-
-func loadRowsAVX512(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet) {
-	for remaining, queueSums := lanes, &workspace.queueSums; remaining != 0; {
-		offset := takeVectorAVX512(&remaining)
-		simd.Store(&queueSums.lost, offset, simd.Constant(&zero))
-		simd.Store(&queueSums.delay, offset, simd.Constant(&zero))
-		vectorLanes := lanes & getVectorLanesAVX512(offset)
-		end := sumUtilizationsAVX512(&workspace.queuedRows[0], hosts, inputs, sums, vectorLanes, offset)
-		for queue := &workspace.queuedRows[0]; queue != end; queue = queue.advance(vec.AllLanes) {
-			addShortQueueAVX512(hosts.getSettings(int(queue.index)), inputs, queueSums, offset, queue)
-			backlogLanes := simd.FindLanes(simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one)), offset)
-			if hosts.hasBacklog {
-				backlogLanes |= hosts.Rows[queue.index].backlogLanes | hosts.Rows[queue.index].nextBacklogLanes
-			}
-			if backlogLanes&vectorLanes != 0 {
-				addBacklogAVX512(hosts, inputs, queueSums, offset, queue)
-			}
-		}
-		isLoaded := simd.SelectLanes(lanes, offset)
-		simd.Store(&sums.lost, offset, simd.Load(&queueSums.lost, offset).Merge(simd.Load(&sums.lost, offset), isLoaded))
-		simd.Store(&sums.delay, offset, simd.Load(&queueSums.delay, offset).Merge(simd.Load(&sums.delay, offset), isLoaded))
-		for power := 0; power < len(sums.backlogPowers) && hosts.hasBacklog; power++ {
-			copyLanesAVX512(&sums.backlogPowers[power], &queueSums.backlogPowers[power], lanes, offset)
-			simd.Store(&queueSums.backlogPowers[power], offset, simd.Constant(&zero))
+		simd.Store(&sums.work, offset, liveWeight.Mul(slowdown))
+		simd.Store(&sums.peakWork, offset, peakWeight.Mul(slowdown))
+		simd.Store(&sums.peakSlowdown, offset, slowdown)
+		irregular := (vec.LaneSet(exceptions|exceptions>>vec.LaneCount) | hosts.mixedLanes) & getVectorLanesAVX512(offset)
+		if irregular|hosts.irregularLanes&getVectorLanesAVX512(offset) != 0 {
+			hosts.irregularLanes = hosts.irregularLanes&^getVectorLanesAVX512(offset) | irregular
+			correctWeightsAVX512(hosts, inputs, sums, corrections, offset)
 		}
 	}
 	simd.EndKernel()
 }
 
-func sumUtilizationsAVX512(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, offset int) *queuedRow {
-	simd.Store(&sums.cost, offset, simd.Constant(&zero))
-	simd.Store(&sums.cpu, offset, simd.Constant(&zero))
-	simd.Store(&sums.sampledCPU, offset, simd.Constant(&zero))
-	for index, rows := 0, listRowsAVX512(hosts, offset); index < len(rows); {
-		if len(hosts.MixedSettings) == 0 && !rows[index].hasExceptions() {
-			queue, index = sumRegularRowsAVX512(queue, hosts, inputs, sums, lanes, index, offset)
-		} else {
-			queue = sumRowAVX512(queue, hosts, inputs, sums, lanes, index, offset)
-			index++
+func correctWeightsAVX512(hosts *Hosts, inputs *hostInputs, sums *weightSums, corrections *weightCorrections, offset int) {
+	zero, commonCost, commonSlowdown := simd.Constant(&zero), simd.Load(&inputs.commonCost, offset), simd.Load(&sums.peakSlowdown, offset)
+	deadWeight, extraCost, extraWork, unsampledWork, extraCalls := zero, zero, zero, zero, zero
+	peakWork, peakSlowdown := simd.Load(&sums.peakWork, offset), commonSlowdown
+	for index := range listRowsAVX512(hosts, offset) {
+		row := &hosts.Rows[index]
+		if (row.irregularLanes|row.coldLanes|hosts.mixedLanes)&getVectorLanesAVX512(offset) == 0 {
+			continue
 		}
+		details, settings := &hosts.Details[index], hosts.getSettings(index)
+		weight, capacity := loadWeightAVX512(hosts, inputs, index, offset), simd.LoadShort(&row.liveCapacity, offset)
+		share, cost := weight.Mul(capacity), loadCostAVX512(details, settings, offset)
+		slowdown := cost.Mul(simd.Load(&settings.workerFactor, offset)).Masked(capacity.Greater(zero))
+		deadWeight = deadWeight.Add(weight.Mul(simd.LoadShort(&details.backendCapacity, offset).Sub(capacity)))
+		extraCost, extraWork = extraCost.Add(share.Mul(cost.Sub(commonCost))), extraWork.Add(share.Mul(slowdown.Sub(commonSlowdown)))
+		unsampledWork = unsampledWork.Add(weight.Mul(slowdown).Mul(capacity.Sub(simd.LoadShort(&details.sampledCapacity, offset))))
+		extraCalls = extraCalls.Add(share.Mul(simd.Load(&settings.warmupExtraCalls, offset).Mul(simd.Load(&details.coldness, offset))))
+		peakWork, peakSlowdown = peakWork.Max(weight.Mul(slowdown)), peakSlowdown.Max(slowdown)
 	}
-	return queue
-}
-
-func sumRowAVX512(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, index, offset int) *queuedRow {
-	row, details, settings := &hosts.Rows[index], &hosts.Details[index], hosts.getSettings(index)
-	one, weight, capacity := simd.Constant(&one), simd.Load(&inputs.meanWeight, offset), simd.LoadShort(&row.liveCapacity, offset)
-	if index < len(hosts.Weights) {
-		weight = chooseWeightAVX512(simd.LoadShort(&hosts.Weights[index], offset), loadWeightLimitAVX512(inputs, offset), weight)
-	}
-	cost := simd.Load(&details.cost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
-	cost = cost.Mul(one.Add(simd.Load(&settings.warmupExtraCPU, offset).Mul(simd.Load(&details.coldness, offset))))
-	share, slowdown := weight.Mul(capacity), cost.Mul(simd.Load(&settings.workerFactor, offset))
-	utilization := weight.Mul(simd.Load(&inputs.scale, offset)).Mul(slowdown).Masked(capacity.Greater(simd.Constant(&zero)))
-	busyShare := utilization
-	if row.backlogLanes != 0 {
-		backlog := simd.Load(&details.backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
-		busyShare = busyShare.Add(backlog.Div(simd.Constant(&tickSeconds)))
-	}
-	addToColumnAVX512(&sums.cost, offset, cost.Mul(share))
-	addToColumnAVX512(&sums.cpu, offset, busyShare.Min(one).Mul(capacity))
-	addToColumnAVX512(&sums.sampledCPU, offset, busyShare.Min(one).Mul(simd.LoadShort(&details.sampledCapacity, offset)))
-	queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
-	simd.Store(&queue.utilization, offset, utilization)
-	simd.Store(&queue.slowdown, offset, slowdown)
-	simd.Store(&queue.share, offset, share)
-	queue.index = int64(index)
-	return queue.advance((queuedLanes | row.backlogLanes | row.nextBacklogLanes) & lanes)
-}
-
-func sumRegularRowsAVX512(
-	queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet, index, offset int,
-) (*queuedRow, int) {
-	one, threshold := simd.Constant(&one), simd.Load(&hosts.settings.threshold, offset)
-	meanWeight, weightLimit := simd.Load(&inputs.meanWeight, offset), loadWeightLimitAVX512(inputs, offset)
-	scale, cost := simd.Load(&inputs.scale, offset), simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
-	slowdown := cost.Mul(simd.Load(&hosts.settings.workerFactor, offset))
-	lanes &= simd.FindLanes(simd.Load(&hosts.peakWeights, offset).Mul(scale).Mul(slowdown).Greater(threshold), offset)
-	costSum, cpuSum, sampledSum := simd.Load(&sums.cost, offset), simd.Load(&sums.cpu, offset), simd.Load(&sums.sampledCPU, offset)
-	for cursor := hosts.newRowCursor(index, len(listRowsAVX512(hosts, offset))); !cursor.row.hasExceptions(); cursor = cursor.getNext() {
-		weight := chooseWeightAVX512(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight)
-		capacity := simd.LoadShort(&cursor.row.liveCapacity, offset)
-		share, utilization := weight.Mul(capacity), weight.Mul(scale).Mul(slowdown)
-		busyCapacity := utilization.Min(one).Mul(capacity)
-		costSum, cpuSum, sampledSum = costSum.Add(cost.Mul(share)), cpuSum.Add(busyCapacity), sampledSum.Add(busyCapacity)
-		if lanes != 0 {
-			utilization = utilization.Masked(capacity.Greater(simd.Constant(&zero)))
-			simd.Store(&queue.utilization, offset, utilization)
-			simd.Store(&queue.slowdown, offset, slowdown)
-			simd.Store(&queue.share, offset, share)
-			queue.index = int64(index)
-			queue = queue.advance(simd.FindLanes(utilization.Greater(threshold), offset) & lanes)
-		}
-		index++
-		if cursor.row == cursor.lastRow {
-			break
-		}
-	}
-	simd.Store(&sums.cost, offset, costSum)
-	simd.Store(&sums.cpu, offset, cpuSum)
-	simd.Store(&sums.sampledCPU, offset, sampledSum)
-	return queue, index
-}
-
-func computeShortLimitAVX512(settings *SettingsRow, offset int, slowdown simd.Vector) simd.Vector {
-	queueLimit, shortLimit := simd.Load(&settings.queueLimit, offset), simd.Load(&settings.tickVariation, offset)
-	isShorter := queueLimit.Mul(queueLimit).Mul(slowdown).Greater(shortLimit.Mul(shortLimit))
-	if !simd.HoldsAnywhere(isShorter) {
-		return queueLimit
-	}
-	return shortLimit.Div(slowdown.Sqrt()).Min(queueLimit).Merge(queueLimit, isShorter)
-}
-
-func addShortQueueAVX512(settings *SettingsRow, inputs *hostInputs, sums *hostSums, offset int, queue *queuedRow) {
-	one, variation := simd.Constant(&one), simd.Load(&inputs.variation, offset)
-	u := simd.Load(&queue.utilization, offset).Min(simd.Constant(&upperBound))
-	slowdown := simd.Load(&queue.slowdown, offset).Max(simd.Constant(&negligible))
-	share := simd.Load(&queue.share, offset).Masked(u.Greater(simd.Load(&settings.threshold, offset)))
-	drift := getMagnitudeAVX512(one.Sub(u))
-	distance := drift.Mul(simd.Constant(&two)).Div(one.Add(u))
-
-	limit := computeShortLimitAVX512(settings, offset, slowdown)
-	x := limit.Mul(drift).Div(variation).Min(simd.Constant(&upperBound))
-	series := one.Add(x.Mul(simd.Constant(&occupancySeries[0]).Add(x.Mul(simd.Constant(&occupancySeries[1])))))
-	exponent := distance.Mul(simd.Load(&settings.waitExponent, offset)).Masked(one.Greater(u))
-	inversePower := one.Add(exponent.Mul(computeExponentialSlopeAVX512(exponent)))
-	occupancy := series.Div(x.Mul(series).Add(simd.Constant(&two)).Mul(inversePower))
-	length := limit.Mul(occupancy.Merge(one.Sub(occupancy), one.Greater(u)))
-	delay := length.Mul(simd.Load(&inputs.departureInterval, offset)).Mul(slowdown)
-	simd.Store(&queue.shortDelay, offset, delay)
-	simd.Store(&queue.backlogLimit, offset, simd.Load(&settings.queueLimit, offset).Sub(limit))
-
-	n := simd.Load(&settings.queueLimit, offset).Div(variation).Add(simd.Load(&settings.lossSlack, offset)).Max(one)
-	loss := u.Min(one).Div(n.Mul(computeExponentialSlopeAVX512(n.Mul(distance))).Mul(u.Max(one)))
-
-	addToColumnAVX512(&sums.delay, offset, delay.Mul(share))
-	addToColumnAVX512(&sums.lost, offset, loss.Mul(share.Masked(loss.Greater(simd.Constant(&negligible)))))
-}
-
-func addBacklogAVX512(hosts *Hosts, inputs *hostInputs, sums *hostSums, offset int, queue *queuedRow) {
-	row, settings, share := &hosts.Details[queue.index], hosts.getSettings(int(queue.index)), simd.Load(&queue.share, offset)
-	u := simd.Load(&queue.utilization, offset).Min(simd.Constant(&upperBound))
-	slowdown := simd.Load(&queue.slowdown, offset).Max(simd.Constant(&negligible))
-	zero, one, tick := simd.Constant(&zero), simd.Constant(&one), simd.Constant(&tickSeconds)
-	interval := simd.Load(&inputs.departureInterval, offset).Mul(slowdown)
-	limit := simd.Load(&queue.backlogLimit, offset).Mul(interval)
-	limit = limit.Min(simd.Load(&inputs.callerTimeout, offset).Max(simd.Load(&settings.minExpiry, offset)))
-
-	initial, growth := simd.Load(&row.backlog, offset).Mul(slowdown), u.Sub(one).Add(simd.Load(&row.burst, offset).Mul(u))
-	unlimited := initial.Add(growth.Mul(tick)).Max(zero)
-	final := unlimited.Min(limit)
-	loss := unlimited.Sub(final).Div(u.Mul(tick).Max(simd.Constant(&negligible))).Min(one)
-	simd.Store(&row.nextBacklog, offset, final.Div(slowdown))
-	change := final.Sub(initial.Min(limit))
-	changingShare := getMagnitudeAVX512(change).Div(getMagnitudeAVX512(growth.Mul(tick)).Max(simd.Constant(&negligible))).Min(one)
-	mean := final.Sub(change.Mul(changingShare).Mul(simd.Constant(&half)))
-	addToColumnAVX512(&sums.delay, offset, mean.Mul(share))
-	term := share
-	for power := range sums.backlogPowers {
-		sum := &sums.backlogPowers[power]
-		term = term.Mul(mean.Min(simd.Constant(&maxCubedDelay)))
-		addToColumnAVX512(sum, offset, term)
-	}
-	addToColumnAVX512(&sums.lost, offset, loss.Mul(share))
-
-	probeTime := simd.LoadShort(&row.probePhase, offset).Add(one).Mul(simd.Constant(&probePhaseSeconds))
-	probeDelay := initial.Add(growth.Mul(probeTime)).Min(limit)
-	probeDelay = probeDelay.Add(simd.Load(&queue.shortDelay, offset)).Masked(probeDelay.Greater(zero))
-	overloaded := simd.FindLanes(probeDelay.Greater(simd.Load(&settings.probeTimeout, offset)), offset)
-	row.nextOverloadedLanes = row.nextOverloadedLanes&^getVectorLanesAVX512(offset) | overloaded
-	nextLanes := &hosts.Rows[queue.index].nextBacklogLanes
-	*nextLanes = *nextLanes&^getVectorLanesAVX512(offset) | overloaded | simd.FindLanes(mean.Greater(zero), offset)
-	hosts.hasBacklog = true
-}
-
-func commitRowsAVX512(hosts *Hosts) (changed vec.LaneSet) {
-	for index := range hosts.Rows[:hosts.rowCounts[1]] {
-		for lanes := hosts.Rows[index].backlogLanes | hosts.Rows[index].nextBacklogLanes; lanes != 0; {
-			offset, details := takeVectorAVX512(&lanes), &hosts.Details[index]
-			changed |= replaceLanesAVX512(&details.backlog, offset, simd.Load(&details.nextBacklog, offset))
-			changed |= replaceLanesAVX512(&details.burst, offset, simd.Constant(&zero))
-		}
-	}
-	simd.EndKernel()
-	return changed
+	simd.Store(&sums.work, offset, simd.Load(&sums.work, offset).Add(extraWork).Max(zero))
+	simd.Store(&sums.peakWork, offset, peakWork)
+	simd.Store(&sums.peakSlowdown, offset, peakSlowdown)
+	simd.Store(&corrections.deadWeight, offset, deadWeight)
+	simd.Store(&corrections.extraCost, offset, extraCost)
+	simd.Store(&corrections.unsampledWork, offset, unsampledWork)
+	simd.Store(&corrections.extraCalls, offset, extraCalls)
 }
 
 func broadcastInputsAVX512(target, source *hostInputs, lane int) {
@@ -359,10 +212,10 @@ func computeWaitVarianceAVX512(mean, residual, limit simd.Vector) simd.Vector {
 }
 
 func computeCongestionVarianceAVX512(b *Block, sample *Sample, offset int, inverseWeight simd.Vector) simd.Vector {
-	sums, zero, serviceTime := &b.hostSums, simd.Constant(&zero), simd.Load(&b.serviceTime, offset)
-	cost, limit := simd.Load(&sums.cost, offset).Mul(inverseWeight), simd.Load(&b.shortQueueTime, offset)
+	sums, zero, serviceTime := &b.queueSums, simd.Constant(&zero), simd.Load(&b.serviceTime, offset)
+	cost, limit := computeMeanCostAVX512(b, offset, inverseWeight), simd.Load(&b.shortQueueTime, offset)
 	wait := simd.Load(&sums.delay, offset).Sub(simd.Load(&sums.backlogPowers[0], offset)).Mul(inverseWeight).Max(zero)
-	residual := simd.Load(&b.departureInterval, offset).Mul(simd.Load(&b.variation, offset))
+	residual := simd.Load(&b.residualTime, offset)
 	queueing := computeWaitVarianceAVX512(wait, residual.Mul(cost), limit.Mul(cost))
 	queueing = queueing.Sub(computeWaitVarianceAVX512(simd.Load(&sample.delay, offset), residual, limit))
 	processing := cost.Mul(cost).Sub(simd.Constant(&one)).Mul(serviceTime.Mul(serviceTime)).Mul(simd.Load(&b.serviceVariation, offset))
@@ -377,7 +230,7 @@ func centerMomentsAVX512(mean, squared, cubed simd.Vector) (variance, skew simd.
 }
 
 func splitDelayAVX512(b *Block, offset int, inverseWeight simd.Vector) (slowShare, gap simd.Vector) {
-	sums, waits := &b.hostSums, &b.inheritedWaits
+	sums, waits := &b.queueSums, &b.inheritedWaits
 	backlogVariance, backlogSkew := centerMomentsAVX512(simd.Load(&sums.backlogPowers[0], offset).Mul(inverseWeight),
 		simd.Load(&sums.backlogPowers[1], offset).Mul(inverseWeight), simd.Load(&sums.backlogPowers[2], offset).Mul(inverseWeight))
 	callVariance, callSkew := centerMomentsAVX512(simd.Load(&waits.delay, offset),
@@ -391,7 +244,7 @@ func splitDelayAVX512(b *Block, offset int, inverseWeight simd.Vector) (slowShar
 
 func deriveLatencyShapeAVX512(b *Block, sample *Sample, offset int) (shape, delayGap simd.Vector) {
 	zero, half, negligible := simd.Constant(&zero), simd.Constant(&half), simd.Constant(&negligible)
-	inverseWeight := simd.Constant(&one).Div(simd.Load(&b.hostSums.liveWeight, offset).Max(simd.Constant(&one)))
+	inverseWeight := simd.Constant(&one).Div(simd.Load(&b.liveWeight, offset).Max(simd.Constant(&one)))
 	latency := simd.Load(&b.Latency, offset).Max(negligible)
 
 	slowShare, gap := splitDelayAVX512(b, offset, inverseWeight)
@@ -399,7 +252,7 @@ func deriveLatencyShapeAVX512(b *Block, sample *Sample, offset int) (shape, dela
 	slowField = slowField.Masked(simd.Constant(&slowShareUnits).Greater(slowField))
 	slowField = slowField.Masked(gap.Greater(latency.Add(simd.Load(&b.latencyP50, offset)).Mul(simd.Constant(&minDelayGap))))
 
-	delay := simd.Load(&b.hostSums.backlogPowers[0], offset).Mul(inverseWeight).Add(simd.Load(&b.inheritedWaits.delay, offset))
+	delay := simd.Load(&b.queueSums.backlogPowers[0], offset).Mul(inverseWeight).Add(simd.Load(&b.inheritedWaits.delay, offset))
 	congestion := latency.Sub(delay).Sub(simd.Load(&b.getDisturbances().InjectedLatency, offset)).Max(negligible)
 	congestionField := simd.Floor(congestion.Div(latency).Mul(simd.Constant(&congestionUnits)).Add(half))
 	variation := computeCongestionVarianceAVX512(b, sample, offset, inverseWeight).Div(congestion.Mul(congestion))
@@ -412,7 +265,7 @@ func deriveLatencyShapeAVX512(b *Block, sample *Sample, offset int) (shape, dela
 
 func newKernelSetAVX512() kernelSet {
 	return kernelSet{
-		warmRowsAVX512, weighRowsAVX512, loadRowsAVX512, commitRowsAVX512, broadcastInputsAVX512,
+		warmRowsAVX512, weighRowsAVX512, sumLossesAVX512, loadRowsAVX512, commitRowsAVX512, broadcastInputsAVX512,
 		deriveVariationAVX512, readMeanWeightsAVX512, scaleLoadAVX512, deriveHealthAVX512, deriveOutputsAVX512,
 		accumulateMetricsAVX512, deriveMetricsAVX512, evaluateCallsAVX512,
 	}
@@ -472,7 +325,7 @@ func accumulateMetricsAVX512(b *Block, end int32) {
 		offset := takeVectorAVX512(&lanes)
 		metric, cpu := simd.Load(&b.Metric, offset), simd.Load(&b.CPU, offset)
 		demand, offered := simd.Load(&b.demand, offset), simd.Load(&b.offeredDemand, offset)
-		failed := demand.Mul(simd.Load(&b.failedShare, offset))
+		failed := simd.Load(&b.failedDemand, offset)
 		demandSum, offeredSum := simd.Load(&sums.Demand, offset), simd.Load(&sums.OfferedDemand, offset)
 		failedSum, cpuSum := simd.Load(&sums.FailedDemand, offset), simd.Load(&sums.CPU, offset)
 		for now := uint32(b.accumulatedTicks); now < uint32(end); now++ {
@@ -491,20 +344,27 @@ func accumulateMetricsAVX512(b *Block, end int32) {
 
 func deriveMetricsAVX512(b *Block, sample *Sample, clock *Clock) (due, dueLater vec.LaneSet) {
 	newest := uint32(clock.now) % WindowTicks
-	for lanes := b.activeLanes; lanes != 0; {
+	b.accumulatedTicks = clock.now + 1
+	for lanes, errors, disturbances := b.activeLanes, b.getErrors(), b.getDisturbances(); lanes != 0; {
 		offset, zero, unit := takeVectorAVX512(&lanes), simd.Constant(&zero), simd.Constant(&signalUnit)
 		demand, metric := simd.Load(&sample.Demand, offset), simd.Load(&b.Metric, offset)
+		offered := demand.Mul(simd.Load(&b.FirstLoad, offset))
+		failed := demand.Mul(combineProbabilitiesAVX512(simd.Load(&errors.ErrorRate, offset), simd.Load(&disturbances.LateShare, offset)))
+		reloadFactor := simd.Load(&b.ReloadFactors, offset).Merge(simd.Constant(&one), simd.SelectLanes(b.reloadLanes&^b.slowLanes, offset))
 		simd.Store(&b.demand, offset, demand)
-		simd.Store(&b.offeredDemand, offset, demand.Mul(simd.Load(&b.FirstLoad, offset)))
-		lateShare := simd.Load(&b.getDisturbances().LateShare, offset)
-		simd.Store(&b.failedShare, offset, combineProbabilitiesAVX512(simd.Load(&b.ErrorRate, offset), lateShare))
+		simd.Store(&b.offeredDemand, offset, offered)
+		simd.Store(&b.failedDemand, offset, failed)
+		addToColumnAVX512(&b.sums.Demand, offset, demand)
+		addToColumnAVX512(&b.sums.OfferedDemand, offset, offered)
+		addToColumnAVX512(&b.sums.FailedDemand, offset, failed)
+		addToColumnAVX512(&b.sums.CPU, offset, simd.Load(&b.CPU, offset).Mul(reloadFactor))
 
 		if clock.now == 0 {
 			for index := range b.window {
-				simd.Store(&b.window[index], offset, metric)
+				simd.Store(&b.window[index], offset, metric.Mul(reloadFactor))
 			}
 		}
-		simd.Store(&b.window[newest], offset, metric)
+		simd.Store(&b.window[newest], offset, metric.Mul(reloadFactor))
 		window := &b.window // The compiler unrolls no loop.
 		windowSum := simd.Load(&window[0], offset).Add(simd.Load(&window[1], offset)).Add(simd.Load(&window[2], offset))
 		windowSum = windowSum.Add(simd.Load(&window[3], offset)).Add(simd.Load(&window[4], offset)).Add(simd.Load(&window[5], offset))
@@ -527,12 +387,187 @@ func deriveMetricsAVX512(b *Block, sample *Sample, clock *Clock) (due, dueLater 
 	return due & b.activeLanes, dueLater & b.activeLanes
 }
 
+func computeDistanceAVX512(u simd.Vector) simd.Vector {
+	drift := getMagnitudeAVX512(simd.Constant(&one).Sub(u))
+	return drift.Add(drift).Div(simd.Constant(&one).Add(u))
+}
+
+func computeLossParametersAVX512(settings *SettingsRow, variation simd.Vector, offset int) (n, threshold simd.Vector) {
+	n = simd.Load(&settings.queueLimit, offset).Div(variation).Add(simd.Load(&settings.lossSlack, offset)).Max(simd.Constant(&one))
+	return n, computeLossThresholdAVX512(n).Max(simd.Load(&settings.threshold, offset))
+}
+
+func computeLossThresholdAVX512(n simd.Vector) simd.Vector {
+	return n.Sub(simd.Constant(&halfMaxLossExponent)).Div(n.Add(simd.Constant(&halfMaxLossExponent)))
+}
+
+func sumLossesAVX512(hosts *Hosts, inputs *hostInputs, lost *vec.Column, lanes vec.LaneSet) {
+	for lanes != 0 {
+		offset, sum := takeVectorAVX512(&lanes), simd.Constant(&zero)
+		meanWeight, weightLimit := simd.Load(&inputs.meanWeight, offset), loadWeightLimitAVX512(inputs, offset)
+		scale := simd.Load(&inputs.scale, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+		commonSlowdown := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&hosts.settings.workerFactor, offset))
+		n, threshold := computeLossParametersAVX512(hosts.settings, simd.Load(&inputs.variation, offset), offset)
+		isMixed := uint32(hosts.mixedLanes)
+		for index, end := 0, len(listRowsAVX512(hosts, offset)); index < end; {
+			for cursor := hosts.newRowCursor(index, end); ; cursor = cursor.getNext() {
+				slowdown := commonSlowdown
+				if cursor.row.getCostExceptions()|isMixed != 0 {
+					settings := hosts.getSettings(index)
+					slowdown = loadCostAVX512(&hosts.Details[index], settings, offset).Mul(simd.Load(&settings.workerFactor, offset))
+					n, threshold = computeLossParametersAVX512(settings, simd.Load(&inputs.variation, offset), offset)
+				}
+				one, weight := simd.Constant(&one), chooseWeightAVX512(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight)
+				u := weight.Mul(slowdown).Mul(scale).Min(simd.Constant(&upperBound))
+				share := weight.Mul(simd.LoadShort(&cursor.row.liveCapacity, offset)).Masked(u.Greater(threshold))
+				loss := u.Min(one).Div(n.Mul(u.Max(one)).Mul(computeExponentialSlopeAVX512(n.Mul(computeDistanceAVX512(u)))))
+				sum = sum.Add(loss.Mul(share.Masked(loss.Greater(simd.Constant(&negligible)))))
+				index++
+				if cursor.row == cursor.lastRow {
+					break
+				}
+			}
+		}
+		simd.Store(lost, offset, sum)
+	}
+	simd.EndKernel()
+}
+
+func loadRowsAVX512(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *queueSums, lanes vec.LaneSet) {
+	for remaining, partial := lanes, &workspace.queueSums; remaining != 0; {
+		offset := takeVectorAVX512(&remaining)
+		vectorLanes, end := lanes&getVectorLanesAVX512(offset), &workspace.queuedRows[0]
+		for index := range listRowsAVX512(hosts, offset) {
+			end = sumRowAVX512(end, hosts, inputs, partial, vectorLanes, index, offset)
+		}
+		for queue := &workspace.queuedRows[0]; queue != end; queue = queue.advance(vec.AllLanes) {
+			addShortQueueAVX512(hosts.getSettings(int(queue.index)), inputs, partial, offset, queue)
+			backlogLanes := simd.FindLanes(simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one)), offset)
+			if (backlogLanes|hosts.Rows[queue.index].backlogLanes|hosts.Rows[queue.index].nextBacklogLanes)&vectorLanes != 0 {
+				addBacklogAVX512(hosts, inputs, partial, offset, queue)
+			}
+		}
+		sources, targets := partial.listColumns(), sums.listColumns()
+		for index := range sources {
+			copyLanesAVX512(&targets[index], &sources[index], lanes, offset)
+			simd.Store(&sources[index], offset, simd.Constant(&zero))
+		}
+	}
+	simd.EndKernel()
+}
+
+func sumRowAVX512(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *queueSums, lanes vec.LaneSet, index, offset int) *queuedRow {
+	row, settings, reloadFactor := &hosts.Rows[index], hosts.getSettings(index), simd.Load(&inputs.reloadFactor, offset)
+	weight, capacity := loadWeightAVX512(hosts, inputs, index, offset), simd.LoadShort(&row.liveCapacity, offset)
+	cost, sampledCapacity := simd.Load(&inputs.commonCost, offset), capacity
+	if row.hasExceptions() {
+		cost, sampledCapacity = loadCostAVX512(&hosts.Details[index], settings, offset), simd.LoadShort(&hosts.Details[index].sampledCapacity, offset)
+	}
+	slowdown, isLive := cost.Mul(simd.Load(&settings.workerFactor, offset)), capacity.Greater(simd.Constant(&zero))
+	utilization := weight.Mul(slowdown).Mul(simd.Load(&inputs.scale, offset).Mul(reloadFactor)).Masked(isLive)
+	slowdown = slowdown.Mul(reloadFactor)
+	busyShare := utilization
+	if row.backlogLanes != 0 {
+		backlog := simd.Load(&hosts.Details[index].backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
+		busyShare = busyShare.Add(backlog.Div(simd.Constant(&tickSeconds)).Masked(isLive))
+	}
+	busyShare = busyShare.Min(simd.Constant(&one))
+	addToColumnAVX512(&sums.cpu, offset, busyShare.Mul(capacity))
+	addToColumnAVX512(&sums.sampledCPU, offset, busyShare.Mul(sampledCapacity))
+	addToColumnAVX512(&sums.saturation, offset, getMagnitudeAVX512(busyShare.Sub(utilization)))
+	queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
+	simd.Store(&queue.utilization, offset, utilization)
+	simd.Store(&queue.slowdown, offset, slowdown)
+	simd.Store(&queue.share, offset, weight.Mul(capacity))
+	queue.index = int64(index)
+	return queue.advance((queuedLanes | row.backlogLanes | row.nextBacklogLanes) & lanes)
+}
+
+func computeShortLimitAVX512(settings *SettingsRow, offset int, slowdown simd.Vector) simd.Vector {
+	queueLimit, shortLimit := simd.Load(&settings.queueLimit, offset), simd.Load(&settings.tickVariation, offset)
+	isShorter := queueLimit.Mul(queueLimit).Mul(slowdown).Greater(shortLimit.Mul(shortLimit))
+	if !simd.HoldsAnywhere(isShorter) {
+		return queueLimit
+	}
+	return shortLimit.Div(slowdown.Sqrt()).Min(queueLimit).Merge(queueLimit, isShorter)
+}
+
+func addShortQueueAVX512(settings *SettingsRow, inputs *hostInputs, sums *queueSums, offset int, queue *queuedRow) {
+	one, variation := simd.Constant(&one), simd.Load(&inputs.variation, offset)
+	u := simd.Load(&queue.utilization, offset).Min(simd.Constant(&upperBound))
+	slowdown := simd.Load(&queue.slowdown, offset).Max(simd.Constant(&negligible))
+	share := simd.Load(&queue.share, offset).Masked(u.Greater(simd.Load(&settings.threshold, offset)))
+
+	limit := computeShortLimitAVX512(settings, offset, slowdown)
+	x := limit.Mul(getMagnitudeAVX512(one.Sub(u))).Div(variation).Min(simd.Constant(&upperBound))
+	series := one.Add(x.Mul(simd.Constant(&occupancySeries[0]).Add(x.Mul(simd.Constant(&occupancySeries[1])))))
+	exponent := computeDistanceAVX512(u).Mul(simd.Load(&settings.waitExponent, offset)).Masked(one.Greater(u))
+	inversePower := one.Add(exponent.Mul(computeExponentialSlopeAVX512(exponent)))
+	occupancy := series.Div(x.Mul(series).Add(simd.Constant(&two)).Mul(inversePower))
+	length := limit.Mul(occupancy.Merge(one.Sub(occupancy), one.Greater(u)))
+	delay := length.Mul(simd.Load(&inputs.departureInterval, offset)).Mul(slowdown)
+	simd.Store(&queue.shortDelay, offset, delay)
+	simd.Store(&queue.backlogLimit, offset, simd.Load(&settings.queueLimit, offset).Sub(limit))
+	addToColumnAVX512(&sums.delay, offset, delay.Mul(share))
+}
+
+func addBacklogAVX512(hosts *Hosts, inputs *hostInputs, sums *queueSums, offset int, queue *queuedRow) {
+	row, settings, share := &hosts.Details[queue.index], hosts.getSettings(int(queue.index)), simd.Load(&queue.share, offset)
+	u := simd.Load(&queue.utilization, offset).Min(simd.Constant(&upperBound))
+	slowdown := simd.Load(&queue.slowdown, offset).Max(simd.Constant(&negligible))
+	zero, one, tick := simd.Constant(&zero), simd.Constant(&one), simd.Constant(&tickSeconds)
+	interval := simd.Load(&inputs.departureInterval, offset).Mul(slowdown)
+	limit := simd.Load(&queue.backlogLimit, offset).Mul(interval)
+	limit = limit.Min(simd.Load(&inputs.callerTimeout, offset).Max(simd.Load(&settings.minExpiry, offset)))
+
+	initial, growth := simd.Load(&row.backlog, offset).Mul(slowdown), u.Sub(one).Add(simd.Load(&row.burst, offset).Mul(u))
+	unlimited := initial.Add(growth.Mul(tick)).Max(zero)
+	final := unlimited.Min(limit)
+	loss := unlimited.Sub(final).Div(u.Mul(tick).Max(simd.Constant(&negligible))).Min(one)
+	simd.Store(&row.nextBacklog, offset, final.Div(slowdown))
+	change := final.Sub(initial.Min(limit))
+	changingShare := getMagnitudeAVX512(change).Div(getMagnitudeAVX512(growth.Mul(tick)).Max(simd.Constant(&negligible))).Min(one)
+	mean := final.Sub(change.Mul(changingShare).Mul(simd.Constant(&half)))
+	addToColumnAVX512(&sums.delay, offset, mean.Mul(share))
+	term := share
+	for power := range sums.backlogPowers {
+		sum := &sums.backlogPowers[power]
+		term = term.Mul(mean.Min(simd.Constant(&maxCubedDelay)))
+		addToColumnAVX512(sum, offset, term)
+	}
+	addToColumnAVX512(&sums.rejected, offset, loss.Mul(share))
+
+	probeTime := simd.LoadShort(&row.probePhase, offset).Add(one).Mul(simd.Constant(&probePhaseSeconds))
+	probeDelay := initial.Add(growth.Mul(probeTime)).Min(limit)
+	probeDelay = probeDelay.Add(simd.Load(&queue.shortDelay, offset)).Masked(probeDelay.Greater(zero))
+	overloaded := simd.FindLanes(probeDelay.Greater(simd.Load(&settings.probeTimeout, offset)), offset)
+	row.nextOverloadedLanes = row.nextOverloadedLanes&^getVectorLanesAVX512(offset) | overloaded
+	nextLanes := &hosts.Rows[queue.index].nextBacklogLanes
+	*nextLanes = *nextLanes&^getVectorLanesAVX512(offset) | overloaded | simd.FindLanes(mean.Greater(zero), offset)
+	hosts.hasBacklog = true
+}
+
+func commitRowsAVX512(hosts *Hosts) (changed vec.LaneSet) {
+	for index := range hosts.Rows[:hosts.rowCounts[1]] {
+		for lanes := hosts.Rows[index].backlogLanes | hosts.Rows[index].nextBacklogLanes; lanes != 0; {
+			offset, details := takeVectorAVX512(&lanes), &hosts.Details[index]
+			changed |= replaceLanesAVX512(&details.backlog, offset, simd.Load(&details.nextBacklog, offset))
+			changed |= replaceLanesAVX512(&details.burst, offset, simd.Constant(&zero))
+		}
+	}
+	simd.EndKernel()
+	return changed
+}
+
 func deriveVariationAVX512(b *Block, lanes vec.LaneSet) {
 	for lanes != 0 {
 		offset, one := takeVectorAVX512(&lanes), simd.Constant(&one)
 		arrivalVariation := one.Div(simd.Load(&b.LiveCount, offset).Max(one))
 		variation := arrivalVariation.Add(simd.Load(&b.serviceVariation, offset)).Mul(simd.Constant(&half))
 		simd.Store(&b.variation, offset, variation)
+		simd.Store(&b.residualTime, offset, variation.Mul(simd.Load(&b.departureInterval, offset)))
+		n := simd.Load(&b.queueLimit, offset).Div(variation).Add(simd.Load(&b.lossSlack, offset)).Max(one)
+		simd.Store(&b.lossThreshold, offset, computeLossThresholdAVX512(n).Max(simd.Load(&b.threshold, offset)))
 	}
 	simd.EndKernel()
 }
@@ -544,18 +579,38 @@ func readMeanWeightsAVX512(b *Block, sample *Sample) {
 	simd.EndKernel()
 }
 
-func scaleLoadAVX512(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet) {
-	for disturbances := b.getDisturbances(); lanes != 0; {
-		offset, upperBound := takeVectorAVX512(&lanes), simd.Constant(&upperBound)
-		load := simd.Load(&b.FirstLoad, offset).Add(simd.Load(&disturbances.RetryLoad, offset)).Min(upperBound)
+func scaleLoadAVX512(b *Block, sample *Sample, lanes vec.LaneSet) (changed, queued, lossy, slow vec.LaneSet) {
+	for disturbances, corrections := b.getDisturbances(), b.getCorrections(); lanes != 0; {
+		offset, zero, one, upperBound := takeVectorAVX512(&lanes), simd.Constant(&zero), simd.Constant(&one), simd.Constant(&upperBound)
+		load, liveWeight := loadOfferedLoadAVX512(b, disturbances, offset), simd.Load(&b.liveWeight, offset)
 		arrivals := load.Add(load.Mul(simd.Load(&disturbances.ArrivalBurst, offset)))
 		demand := arrivals.Mul(simd.Load(&sample.Demand, offset)).Add(simd.Load(&disturbances.BootDemand, offset))
-		scale := demand.Div(simd.Load(&b.hostSums.backendWeight, offset).Max(simd.Constant(&one))).Min(upperBound)
-		simd.Store(&b.Load, offset, load)
-		changed |= replaceLanesAVX512(&b.scale, offset, scale.Div(simd.Constant(&saturatedWeight)))
+		scale := demand.Div(liveWeight.Add(simd.Load(&corrections.deadWeight, offset)).Max(one)).Min(upperBound).Div(simd.Constant(&saturatedWeight))
+		changed |= replaceLanesAVX512(&b.scale, offset, scale)
+
+		reloadFactor := simd.Load(&b.ReloadFactors, offset).Merge(one, simd.SelectLanes(b.reloadLanes, offset))
+		simd.Store(&b.reloadFactor, offset, reloadFactor)
+		peak, slowdown := simd.Load(&b.peakWork, offset).Mul(scale.Mul(reloadFactor)), simd.Load(&b.peakSlowdown, offset).Mul(reloadFactor)
+		budget := simd.Load(&b.latencyStep, offset).Mul(simd.Constant(&unpublishedSteps)).Sub(slowdown.Sub(one).Max(zero).Mul(simd.Load(&b.serviceTime, offset)))
+		waiting := simd.Load(&disturbances.InjectedLatency, offset).Add(simd.Load(&disturbances.InheritedWait, offset))
+		slow |= simd.FindLanes(waiting.Max(zero.Sub(budget)).Max(one.Sub(liveWeight)).Greater(zero), offset)
+		drift := simd.Constant(&nearSaturation).Sub(peak).Max(zero)
+		budget = budget.Mul(drift).Mul(one.Add(drift.Mul(simd.Load(&b.waitExponent, offset))))
+		above := simd.FindLanes(peak.Greater(simd.Load(&b.threshold, offset)), offset)
+		slow |= above &^ simd.FindLanes(budget.Greater(simd.Load(&b.residualTime, offset).Mul(slowdown)), offset)
+		queued, lossy = queued|above, lossy|simd.FindLanes(peak.Greater(simd.Load(&b.lossThreshold, offset)), offset)
 	}
 	simd.EndKernel()
-	return changed
+	return changed, queued, lossy, slow
+}
+
+func loadOfferedLoadAVX512(b *Block, disturbances *Disturbances, offset int) simd.Vector {
+	return simd.Load(&b.FirstLoad, offset).Add(simd.Load(&disturbances.RetryLoad, offset)).Min(simd.Constant(&upperBound))
+}
+
+func computeMeanCostAVX512(b *Block, offset int, inverseWeight simd.Vector) simd.Vector {
+	extra := simd.Load(&b.getCorrections().extraCost, offset).Mul(inverseWeight)
+	return simd.Load(&b.commonCost, offset).Add(extra).Mul(simd.Load(&b.reloadFactor, offset))
 }
 
 func roundToGridAVX512(value, step simd.Vector) simd.Vector {
@@ -564,30 +619,35 @@ func roundToGridAVX512(value, step simd.Vector) simd.Vector {
 }
 
 func deriveHealthAVX512(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet) {
-	for sums, disturbances := &b.hostSums, b.getDisturbances(); lanes != 0; {
+	for sums, disturbances, corrections := b.getQueueSums(), b.getDisturbances(), b.getCorrections(); lanes != 0; {
 		offset, zero, one := takeVectorAVX512(&lanes), simd.Constant(&zero), simd.Constant(&one)
-		backendWeight, liveWeight := simd.Load(&sums.backendWeight, offset), simd.Load(&sums.liveWeight, offset)
+		liveWeight := simd.Load(&b.liveWeight, offset)
 		isLive, isServing := liveWeight.Greater(zero), simd.LoadShort(&sample.IsServing, offset).Greater(zero)
 
-		deadShare := one.Sub(liveWeight.Div(backendWeight.Max(one)))
-		liveWeight = liveWeight.Max(one)
+		deadShare := one.Sub(liveWeight.Div(liveWeight.Add(simd.Load(&corrections.deadWeight, offset)).Max(one)))
+		inverseWeight := one.Div(liveWeight.Max(one))
 		recordedLoss := simd.LoadShort(&sample.loss, offset).Mul(simd.Constant(&inverseLossUnit))
-		loss := simd.Load(&sums.lost, offset).Div(liveWeight).Sub(recordedLoss).Max(zero).Div(one.Sub(recordedLoss)).Min(one)
+		loss := simd.Load(&b.lost, offset).Add(simd.Load(&sums.rejected, offset)).Mul(inverseWeight)
+		loss = loss.Sub(recordedLoss).Max(zero).Div(one.Sub(recordedLoss)).Min(one)
 		localErrors := combineProbabilitiesAVX512(combineProbabilitiesAVX512(deadShare, loss), simd.Load(&disturbances.InjectedErrors, offset))
 		errorRate := combineProbabilitiesAVX512(localErrors, simd.Load(&disturbances.InheritedErrors, offset)).Masked(isServing)
-
-		queueing := simd.Load(&sums.delay, offset).Div(liveWeight).Sub(simd.Load(&sample.delay, offset))
-		processing := simd.Load(&sums.cost, offset).Div(liveWeight).Sub(one).Mul(simd.Load(&b.serviceTime, offset))
-		waiting := simd.Load(&disturbances.InjectedLatency, offset).Add(simd.Load(&disturbances.InheritedWait, offset))
-		latency := queueing.Add(processing).Max(zero).Add(waiting).Min(simd.Constant(&upperBound)).Masked(isLive).Masked(isServing)
-
 		simd.Store(&b.Loss, offset, loss)
 		simd.Store(&b.LocalErrors, offset, localErrors)
 		simd.Store(&b.ErrorRate, offset, errorRate)
+		failing := simd.FindLanes(localErrors.Max(errorRate).Greater(zero), offset) & b.activeLanes
+		b.failingLanes = b.failingLanes&^getVectorLanesAVX512(offset) | failing
+
+		noticeable := simd.FindLanes(errorRate.Greater(simd.Constant(&errorStep)), offset) & b.activeLanes
+		if noticeable|(b.slowLanes|b.unhealthyLanes)&getVectorLanesAVX512(offset) == 0 {
+			continue
+		}
+		queueing := simd.Load(&sums.delay, offset).Mul(inverseWeight).Sub(simd.Load(&sample.delay, offset))
+		processing := computeMeanCostAVX512(b, offset, inverseWeight).Sub(one).Mul(simd.Load(&b.serviceTime, offset))
+		waiting := simd.Load(&disturbances.InjectedLatency, offset).Add(simd.Load(&disturbances.InheritedWait, offset))
+		latency := queueing.Add(processing).Max(zero).Add(waiting).Min(simd.Constant(&upperBound)).Masked(isLive).Masked(isServing)
 		simd.Store(&b.Latency, offset, latency)
-		noticeable := simd.FindLanes(errorRate.Greater(simd.Constant(&errorStep)), offset) |
-			simd.FindLanes(latency.Greater(simd.Load(&b.latencyStep, offset)), offset)
-		if (noticeable|b.unhealthyLanes&getVectorLanesAVX512(offset))&b.activeLanes != 0 {
+		noticeable |= simd.FindLanes(latency.Greater(simd.Load(&b.latencyStep, offset)), offset) & b.activeLanes
+		if noticeable|b.unhealthyLanes&getVectorLanesAVX512(offset) != 0 {
 			changed |= quantizeHealthAVX512(b, sample, offset)
 		}
 	}
@@ -618,40 +678,41 @@ func roundLoadAVX512(load simd.Vector) simd.Vector {
 }
 
 func deriveOutputsAVX512(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet) {
-	for sums, disturbances := &b.hostSums, b.getDisturbances(); lanes != 0; {
+	for disturbances, corrections, errors := b.getDisturbances(), b.getCorrections(), b.getErrors(); lanes != 0; {
 		offset, zero, one := takeVectorAVX512(&lanes), simd.Constant(&zero), simd.Constant(&one)
-		liveWeight := simd.Load(&sums.liveWeight, offset)
-		callsPerRequest := simd.Load(&disturbances.CallFactor, offset).Mul(one.Add(simd.Load(&sums.extraCalls, offset).Div(liveWeight.Max(one))))
-		outgoing := simd.Load(&b.Load, offset).Mul(one.Sub(simd.Load(&b.LocalErrors, offset)).Max(zero)).Mul(callsPerRequest)
+		extraCalls := simd.Load(&corrections.extraCalls, offset).Div(simd.Load(&b.liveWeight, offset).Max(one))
+		callsPerRequest := simd.Load(&disturbances.CallFactor, offset).Mul(one.Add(extraCalls))
+		outgoing := loadOfferedLoadAVX512(b, disturbances, offset).Mul(one.Sub(simd.Load(&errors.LocalErrors, offset)).Max(zero)).Mul(callsPerRequest)
 		outgoing = outgoing.Min(simd.Constant(&upperBound)).Merge(one, simd.LoadShort(&sample.IsServing, offset).Greater(zero))
 		isDeviating := outgoing.Sub(one).Max(one.Sub(outgoing)).Mul(simd.Constant(&loadUnit)).Greater(simd.Constant(&loadDeadband))
 		if deviating := simd.FindLanes(isDeviating, offset) & b.activeLanes; deviating|b.deviatingLanes&getVectorLanesAVX512(offset) != 0 {
 			changed |= replaceLanesAVX512(&b.OutgoingLoad, offset, roundLoadAVX512(outgoing))
 			b.deviatingLanes = b.deviatingLanes&^getVectorLanesAVX512(offset) | deviating
 		}
-		deriveUtilizationsAVX512(b, offset)
+
+		scale, work := simd.Load(&b.scale, offset), simd.Load(&b.work, offset)
+		readyCapacity, sampledCapacity := simd.Load(&b.ReadyCapacity, offset).Max(one), simd.Load(&b.SampledCapacity, offset)
+		cpu := scale.Mul(work).Div(readyCapacity)
+		metric := scale.Mul(work.Sub(simd.Load(&corrections.unsampledWork, offset)).Max(zero)).Div(sampledCapacity.Max(one))
+		if b.slowLanes&getVectorLanesAVX512(offset) != 0 {
+			reloadFactor := simd.Load(&b.reloadFactor, offset).Merge(one, simd.SelectLanes(b.slowLanes, offset))
+			sums := b.getQueueSums()
+			isSaturated := simd.Load(&sums.saturation, offset).Greater(zero)
+			cpu = simd.Load(&sums.cpu, offset).Div(readyCapacity).Merge(cpu.Mul(reloadFactor), isSaturated)
+			metric = simd.Load(&sums.sampledCPU, offset).Div(sampledCapacity.Max(one)).Merge(metric.Mul(reloadFactor), isSaturated)
+			blocking := simd.Load(&disturbances.InheritedWait, offset).Sub(simd.Constant(&toleratedWait)).Max(zero).Mul(simd.Load(&b.blocksOnCalls, offset))
+			cpu, metric = cpu.Div(one.Add(blocking)), metric.Div(one.Add(blocking))
+		}
+		metric = metric.Merge(cpu, sampledCapacity.Greater(zero))
+		if b.otherMetricLanes != 0 {
+			requests := scale.Mul(simd.Load(&b.liveWeight, offset)).Div(readyCapacity)
+			concurrency := requests.Mul(one.Add(simd.Load(&b.Latency, offset).Div(simd.Load(&b.latencyP50, offset))))
+			metric = metric.Mul(simd.Load(&b.cpuWeight, offset)).Add(requests.Mul(simd.Load(&b.requestsWeight, offset)))
+			metric = metric.Add(concurrency.Mul(simd.Load(&b.concurrencyWeight, offset))).Add(simd.Load(&b.metricOffset, offset))
+		}
+		simd.Store(&b.CPU, offset, cpu)
+		simd.Store(&b.Metric, offset, metric.Min(simd.Constant(&maxMetric)))
 	}
 	simd.EndKernel()
 	return changed
-}
-
-func deriveUtilizationsAVX512(b *Block, offset int) {
-	sums, zero, one, scale := &b.hostSums, simd.Constant(&zero), simd.Constant(&one), simd.Load(&b.scale, offset)
-	readyCapacity, sampledCapacity := simd.Load(&b.ReadyCapacity, offset).Max(one), simd.Load(&b.SampledCapacity, offset)
-	cpu := simd.Load(&sums.cpu, offset).Div(readyCapacity)
-	metric := simd.Load(&sums.sampledCPU, offset).Div(sampledCapacity.Max(one)).Merge(cpu, sampledCapacity.Greater(zero))
-	if b.isDisturbed {
-		blocking := simd.Load(&b.InheritedWait, offset).Sub(simd.Constant(&toleratedWait)).Max(zero).Mul(simd.Load(&b.blocksOnCalls, offset))
-		cpu, metric = cpu.Div(one.Add(blocking)), metric.Div(one.Add(blocking))
-	}
-	requests := scale.Mul(simd.Load(&sums.liveWeight, offset)).Div(readyCapacity)
-	if b.otherMetricLanes != 0 {
-		concurrency := requests.Mul(one.Add(simd.Load(&b.Latency, offset).Div(simd.Load(&b.latencyP50, offset))))
-		metric = metric.Mul(simd.Load(&b.cpuWeight, offset)).Add(requests.Mul(simd.Load(&b.requestsWeight, offset)))
-		metric = metric.Add(concurrency.Mul(simd.Load(&b.concurrencyWeight, offset))).Add(simd.Load(&b.metricOffset, offset))
-	}
-	simd.Store(&b.Requests, offset, requests)
-	simd.Store(&b.CPU, offset, cpu)
-	simd.Store(&b.OfferedCPU, offset, scale.Mul(simd.Load(&sums.cost, offset)).Div(readyCapacity))
-	simd.Store(&b.Metric, offset, metric.Min(simd.Constant(&maxMetric)))
 }

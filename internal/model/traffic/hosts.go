@@ -46,6 +46,9 @@ type rowExceptions struct {
 
 func (e *rowExceptions) hasExceptions() bool { return *(*uint64)(unsafe.Pointer(e)) != 0 }
 
+// getCostExceptions returns irregularLanes and coldLanes, in either order.
+func (e *rowExceptions) getCostExceptions() uint32 { return *(*uint32)(unsafe.Pointer(e)) }
+
 var _ [8]byte = [unsafe.Sizeof(rowExceptions{})]byte{}
 
 // HostDetails completes a HostRow.
@@ -68,26 +71,26 @@ type HostDetails struct {
 type SettingsRow struct {
 	warmupRate, warmupExtraCPU, warmupExtraCalls vec.Column
 	queueSettings
+	// The short queue holds at most tickVariation requests at the recorded cost.
+	waitExponent, tickVariation vec.Column
 	// minExpiry is 0 if expired requests are dropped, and otherwise longer than any run.
 	minExpiry, probeTimeout vec.Column
 	// shortLimit is the capacity of the short queue at the recorded cost.
 	shortLimit vec.Column
 }
 
-// queueSettings is the part of a SettingsRow that a warm host without a backlog needs.
+// queueSettings is the part of a SettingsRow that the loss of a warm host needs.
 type queueSettings struct {
 	// workerFactor is the utilization of the workers relative to that of the CPU.
 	workerFactor vec.Column
 	// Below the utilization threshold, delay and loss are negligible.
-	threshold, waitExponent, lossSlack vec.Column
-	// The short queue holds at most tickVariation requests at the recorded cost.
-	queueLimit, tickVariation vec.Column
+	threshold, lossSlack, queueLimit vec.Column
 }
 
 // HostsState is the part of Hosts that has a fixed size.
 type HostsState struct {
-	// peakWeights is not below the weight of any host in the same lane of a row.
-	peakWeights vec.Column
+	// irregularLanes had a host that is cold, not regular or of mixedLanes when they were last weighed.
+	irregularLanes vec.LaneSet
 	// hasBacklog is false if no row has backlogLanes or nextBacklogLanes.
 	hasBacklog bool
 	// rowCounts is a binary tree. Element 16+lane counts the rows that a lane uses, and element i is the larger of
@@ -105,11 +108,17 @@ type Hosts struct {
 	settings      *SettingsRow
 	// Weights holds the recorded CPU of the first rows at the current sample, or 0 for a slot that did not serve.
 	Weights []vec.ShortColumn
+	// mixedLanes use MixedSettings.
+	mixedLanes vec.LaneSet
 	HostsState
 }
 
 // hostInputs is what the formulas of a host read of its service.
 type hostInputs struct {
+	// departureInterval is the time between two responses of a saturated host, at the recorded cost.
+	callerTimeout, departureInterval vec.Column
+	// variation is the mean of the squared coefficients of variation of arrivals and of service times.
+	variation  vec.Column
 	meanWeight vec.Column
 	// UsesRecordedShares is 1, or 0 if all backends have the same weight.
 	UsesRecordedShares vec.Column
@@ -117,20 +126,37 @@ type hostInputs struct {
 	scale vec.Column
 	// commonCost is the Host.Cost of the regular hosts, and reloadFactor multiplies that of every host.
 	commonCost, reloadFactor vec.Column
-	// variation is the mean of the squared coefficients of variation of arrivals and of service times.
-	variation vec.Column
-	// departureInterval is the time between two responses of a saturated host, at the recorded cost.
-	departureInterval, callerTimeout vec.Column
 }
 
-// hostSums holds sums over a service's hosts.
-type hostSums struct {
+// weightSums holds the sums over a service's live hosts that do not depend on its load. A host's slowdown is its time per
+// request relative to the recording, outside a reload. Its work is its weight times that.
+type weightSums struct {
 	// These are weighted by capacity.
-	backendWeight, liveWeight, cpu, sampledCPU vec.Column
-	// These are weighted by capacity times weight, which is proportional to the host's requests.
-	extraCalls, cost, lost, delay vec.Column
+	liveWeight, work vec.Column
+	// These are upper bounds. They affect speed, and no result.
+	peakWork, peakSlowdown vec.Column
+}
+
+// weightCorrections completes weightSums. It is 0 for a service whose hosts are regular and warm.
+type weightCorrections struct {
+	// deadWeight is that of the backends without a process, and unsampledWork the part of work that the autoscaler ignores.
+	deadWeight, unsampledWork vec.Column
+	// These are weighted by capacity times weight, which is proportional to a host's requests. extraCost is relative to the common one.
+	extraCost, extraCalls vec.Column
+}
+
+// queueSums holds the sums that only a service with a long queue needs.
+type queueSums struct {
+	// These are weighted by capacity. They apply if saturation is positive, which means that some host's CPU differs from its utilization.
+	cpu, sampledCPU, saturation vec.Column
+	// These are weighted by capacity times weight. rejected is the loss of the full backlogs.
+	rejected, delay vec.Column
 	// backlogPowers sums the first three powers of the part of delay that a backlog causes.
 	backlogPowers [3]vec.Column
+}
+
+func (s *queueSums) listColumns() *[unsafe.Sizeof(queueSums{}) / unsafe.Sizeof(vec.Column{})]vec.Column {
+	return (*[unsafe.Sizeof(queueSums{}) / unsafe.Sizeof(vec.Column{})]vec.Column)(unsafe.Pointer(s))
 }
 
 // Workspace holds the temporary data of Serve, for all blocks of one goroutine.
@@ -147,11 +173,14 @@ type Workspace struct {
 func NewWorkspace() *Workspace { return &Workspace{workspaceColumns: new(workspaceColumns)} }
 
 type workspaceColumns struct {
-	// wideInputs holds one service of a wide block in every lane, and wideSums its sums before their reduction.
-	wideInputs hostInputs
-	wideSums   hostSums
-	// queueSums collects hostSums.lost and hostSums.delay over queuedRows.
-	queueSums hostSums
+	// wideInputs holds one service of a wide block in every lane, and the others its sums before their reduction.
+	wideInputs      hostInputs
+	wideWeights     weightSums
+	wideCorrections weightCorrections
+	wideLost        vec.Column
+	wideQueues      queueSums
+	// queueSums collects the sums of loadRows. It is 0 between the calls.
+	queueSums queueSums
 }
 
 // queuedRow is a row that needs the queue formulas.
@@ -188,6 +217,14 @@ func (h *Hosts) newRowCursor(index, end int) rowCursor {
 	return rowCursor{&h.Rows[index], &h.Rows[min(end, len(h.Weights))-1], &h.Weights[index], unsafe.Sizeof(noWeights)}
 }
 
+// skipCursor returns the index that follows the rows of newRowCursor.
+func (h *Hosts) skipCursor(index, end int) int {
+	if index >= len(h.Weights) {
+		return end
+	}
+	return len(h.Weights)
+}
+
 // getNext requires that row is not lastRow.
 func (c rowCursor) getNext() rowCursor {
 	c.row = (*HostRow)(unsafe.Add(unsafe.Pointer(c.row), unsafe.Sizeof(*c.row)))
@@ -206,6 +243,9 @@ func (h *Hosts) getSettings(row int) *SettingsRow {
 func (b *Block) AllowMixedSettings(lane int) {
 	hosts, _, _ := b.locateHost(lane, 0)
 	hosts.MixedSettings = slices.Repeat([]SettingsRow{*hosts.settings}, len(hosts.Rows))
+	hosts.mixedLanes |= b.getRowLanes(lane)
+	b.threshold[lane], b.queueLimit[lane], b.lossSlack[lane] = 0, 0, 0 // The bounds of scaleLoad hold only for common settings.
+	b.RequireLatency(lane)
 }
 
 // GetRecordedWeight returns the CPU of a recorded slot at the current sample, or 0 if it did not serve.
@@ -219,6 +259,14 @@ func (b *Block) locateHost(lane, slot int) (hosts *Hosts, row int, rowLane uint)
 		return &b.Hosts[lane], slot / vec.LaneCount, uint(slot) % vec.LaneCount
 	}
 	return &b.Hosts[0], slot, uint(lane) % vec.LaneCount
+}
+
+// getRowLanes returns the lanes of a row that belong to the service in lane.
+func (b *Block) getRowLanes(lane int) vec.LaneSet {
+	if b.isWide {
+		return vec.AllLanes
+	}
+	return 1 << lane
 }
 
 // ResizeSlots sets the slot count of the service in lane. The slots that it removes must be empty.
@@ -257,12 +305,13 @@ func (h Host) isRegular(commonCost vec.Float) bool {
 		(h.LiveCapacity == 0 || h.Cost == commonCost)
 }
 
-// SetCommonCost states the Host.Cost of most hosts of the service in lane. It affects speed, and no result.
+// SetCommonCost states the Host.Cost of most hosts of the service in lane. The others are slower to compute.
 func (b *Block) SetCommonCost(lane, slotCount int, cost vec.Float) {
 	if cost == b.commonCost[lane] {
 		return
 	}
 	b.commonCost[lane] = cost
+	b.staleLanes |= 1 << lane
 	for slot := range slotCount {
 		hosts, index, rowLane := b.locateHost(lane, slot)
 		row, details := &hosts.Rows[index], &hosts.Details[index]
@@ -337,99 +386,4 @@ func (b *Block) EndProcess(lane, slot int) {
 func (b *Block) IsOverloaded(lane, slot int) bool {
 	hosts, row, rowLane := b.locateHost(lane, slot)
 	return hosts.hasBacklog && hosts.Details[row].overloadedLanes.Contains(int(rowLane))
-}
-
-// The following methods apply a host kernel to all services at once, or to each service of a wide block.
-
-func (b *Block) warmHosts() {
-	if !b.isWide {
-		b.WarmingLanes = kernels.warmRows(&b.Hosts[0], &b.WarmupProgress, b.WarmingLanes)
-		return
-	}
-	progress := &b.workspace.wideInputs.scale
-	for lane := range b.WarmingLanes.All() {
-		progress.Fill(b.WarmupProgress[lane])
-		b.WarmingLanes.Assign(1<<lane, kernels.warmRows(&b.Hosts[lane], progress, vec.AllLanes) != 0)
-	}
-}
-
-func (b *Block) weighHosts(lanes vec.LaneSet) {
-	sums := &b.hostSums
-	if !b.isWide {
-		kernels.weighRows(&b.Hosts[0], &b.hostInputs, sums, lanes)
-		return
-	}
-	for lane := range lanes.All() {
-		partial := &b.workspace.wideSums
-		kernels.broadcastInputs(&b.workspace.wideInputs, &b.hostInputs, lane)
-		if following := lanes &^ (2<<lane - 1); following != 0 {
-			b.Hosts[following.First()].prefetchRows()
-		}
-		kernels.weighRows(&b.Hosts[lane], &b.workspace.wideInputs, partial, vec.AllLanes)
-		sums.backendWeight[lane], sums.liveWeight[lane] = partial.backendWeight.Sum(), partial.liveWeight.Sum()
-		sums.extraCalls[lane] = partial.extraCalls.Sum()
-	}
-}
-
-func (b *Block) loadHosts(lanes vec.LaneSet) {
-	sums := &b.hostSums
-	if !b.isWide {
-		b.workspace.loadRows(&b.Hosts[0], &b.hostInputs, sums, lanes)
-		return
-	}
-	for lane := range lanes.All() {
-		partial := &b.workspace.wideSums
-		kernels.broadcastInputs(&b.workspace.wideInputs, &b.hostInputs, lane)
-		b.workspace.loadRows(&b.Hosts[lane], &b.workspace.wideInputs, partial, vec.AllLanes)
-		sums.cpu[lane], sums.sampledCPU[lane] = partial.cpu.Sum(), partial.sampledCPU.Sum()
-		sums.cost[lane], sums.lost[lane], sums.delay[lane] = partial.cost.Sum(), partial.lost.Sum(), partial.delay.Sum()
-		for power := 0; power < len(sums.backlogPowers) && b.Hosts[lane].hasBacklog; power++ {
-			sums.backlogPowers[power][lane] = partial.backlogPowers[power].Sum()
-			partial.backlogPowers[power] = zero // loadRows skips the vectors before the first backlog
-		}
-	}
-}
-
-func (w *Workspace) loadRows(hosts *Hosts, inputs *hostInputs, sums *hostSums, lanes vec.LaneSet) {
-	if len(w.queuedRows) <= len(hosts.Rows) {
-		w.queuedRows = make([]queuedRow, 2*len(hosts.Rows)+1)
-	}
-	kernels.loadRows(w, hosts, inputs, sums, lanes)
-}
-
-func (b *Block) commitBacklogs(lanes vec.LaneSet) {
-	if !b.isWide && lanes != 0 {
-		b.queueLanes |= b.commitHosts(0)
-		return
-	}
-	for lane := range lanes.All() {
-		b.queueLanes.Assign(1<<lane, b.commitHosts(lane) != 0)
-	}
-}
-
-// commitHosts keeps the backlogs and probe results of the settled load. It returns the lanes of b.Hosts[index] in
-// which a backlog changed.
-func (b *Block) commitHosts(index int) vec.LaneSet {
-	hosts := &b.Hosts[index]
-	if !hosts.hasBacklog {
-		return 0
-	}
-	changed := kernels.commitRows(hosts)
-	hosts.hasBacklog = false
-	for rowIndex := range int(hosts.rowCounts[1]) {
-		row, details := &hosts.Rows[rowIndex], &hosts.Details[rowIndex]
-		if row.backlogLanes|row.nextBacklogLanes == 0 {
-			continue
-		}
-		for lane := range (details.overloadedLanes ^ details.nextOverloadedLanes).All() {
-			host := HostID{int32(lane), int32(rowIndex)}
-			if b.isWide {
-				host = HostID{int32(index), int32(rowIndex*vec.LaneCount + lane)}
-			}
-			b.workspace.crossings = append(b.workspace.crossings, host)
-		}
-		row.backlogLanes, details.overloadedLanes = row.nextBacklogLanes, details.nextOverloadedLanes
-		hosts.hasBacklog = hosts.hasBacklog || row.backlogLanes != 0
-	}
-	return changed
 }

@@ -13,10 +13,10 @@ func computeWaitVariance(mean, residual, limit simd.Vector) simd.Vector {
 
 // computeCongestionVariance returns what short queues, slower work and callees add to the recorded latency's variance.
 func computeCongestionVariance(b *Block, sample *Sample, offset int, inverseWeight simd.Vector) simd.Vector {
-	sums, zero, serviceTime := &b.hostSums, simd.Constant(&zero), simd.Load(&b.serviceTime, offset)
-	cost, limit := simd.Load(&sums.cost, offset).Mul(inverseWeight), simd.Load(&b.shortQueueTime, offset)
+	sums, zero, serviceTime := &b.queueSums, simd.Constant(&zero), simd.Load(&b.serviceTime, offset)
+	cost, limit := computeMeanCost(b, offset, inverseWeight), simd.Load(&b.shortQueueTime, offset)
 	wait := simd.Load(&sums.delay, offset).Sub(simd.Load(&sums.backlogPowers[0], offset)).Mul(inverseWeight).Max(zero)
-	residual := simd.Load(&b.departureInterval, offset).Mul(simd.Load(&b.variation, offset))
+	residual := simd.Load(&b.residualTime, offset)
 	queueing := computeWaitVariance(wait, residual.Mul(cost), limit.Mul(cost))
 	queueing = queueing.Sub(computeWaitVariance(simd.Load(&sample.delay, offset), residual, limit))
 	processing := cost.Mul(cost).Sub(simd.Constant(&one)).Mul(serviceTime.Mul(serviceTime)).Mul(simd.Load(&b.serviceVariation, offset))
@@ -34,7 +34,7 @@ func centerMoments(mean, squared, cubed simd.Vector) (variance, skew simd.Vector
 // splitDelay returns the share of the slow requests, and how much longer their delay is. The hosts differ in their
 // backlogs, and the requests in their calls. Those are independent, so their central moments add up.
 func splitDelay(b *Block, offset int, inverseWeight simd.Vector) (slowShare, gap simd.Vector) {
-	sums, waits := &b.hostSums, &b.inheritedWaits
+	sums, waits := &b.queueSums, &b.inheritedWaits
 	backlogVariance, backlogSkew := centerMoments(simd.Load(&sums.backlogPowers[0], offset).Mul(inverseWeight),
 		simd.Load(&sums.backlogPowers[1], offset).Mul(inverseWeight), simd.Load(&sums.backlogPowers[2], offset).Mul(inverseWeight))
 	callVariance, callSkew := centerMoments(simd.Load(&waits.delay, offset),
@@ -50,7 +50,7 @@ func splitDelay(b *Block, offset int, inverseWeight simd.Vector) (slowShare, gap
 // deriveLatencyShape returns Health.Shape and Health.DelayGap for one vector.
 func deriveLatencyShape(b *Block, sample *Sample, offset int) (shape, delayGap simd.Vector) {
 	zero, half, negligible := simd.Constant(&zero), simd.Constant(&half), simd.Constant(&negligible)
-	inverseWeight := simd.Constant(&one).Div(simd.Load(&b.hostSums.liveWeight, offset).Max(simd.Constant(&one)))
+	inverseWeight := simd.Constant(&one).Div(simd.Load(&b.liveWeight, offset).Max(simd.Constant(&one)))
 	latency := simd.Load(&b.Latency, offset).Max(negligible)
 
 	slowShare, gap := splitDelay(b, offset, inverseWeight)
@@ -58,7 +58,7 @@ func deriveLatencyShape(b *Block, sample *Sample, offset int) (shape, delayGap s
 	slowField = slowField.Masked(simd.Constant(&slowShareUnits).Greater(slowField))
 	slowField = slowField.Masked(gap.Greater(latency.Add(simd.Load(&b.latencyP50, offset)).Mul(simd.Constant(&minDelayGap))))
 
-	delay := simd.Load(&b.hostSums.backlogPowers[0], offset).Mul(inverseWeight).Add(simd.Load(&b.inheritedWaits.delay, offset))
+	delay := simd.Load(&b.queueSums.backlogPowers[0], offset).Mul(inverseWeight).Add(simd.Load(&b.inheritedWaits.delay, offset))
 	congestion := latency.Sub(delay).Sub(simd.Load(&b.getDisturbances().InjectedLatency, offset)).Max(negligible)
 	congestionField := simd.Floor(congestion.Div(latency).Mul(simd.Constant(&congestionUnits)).Add(half))
 	variation := computeCongestionVariance(b, sample, offset, inverseWeight).Div(congestion.Mul(congestion))

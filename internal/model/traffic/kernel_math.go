@@ -7,7 +7,7 @@ import (
 
 func newKernelSet() kernelSet {
 	return kernelSet{
-		warmRows, weighRows, loadRows, commitRows, broadcastInputs,
+		warmRows, weighRows, sumLosses, loadRows, commitRows, broadcastInputs,
 		deriveVariation, readMeanWeights, scaleLoad, deriveHealth, deriveOutputs,
 		accumulateMetrics, deriveMetrics, evaluateCalls,
 	}

@@ -11,7 +11,7 @@ func accumulateMetrics(b *Block, end int32) {
 		offset := takeVector(&lanes)
 		metric, cpu := simd.Load(&b.Metric, offset), simd.Load(&b.CPU, offset)
 		demand, offered := simd.Load(&b.demand, offset), simd.Load(&b.offeredDemand, offset)
-		failed := demand.Mul(simd.Load(&b.failedShare, offset))
+		failed := simd.Load(&b.failedDemand, offset)
 		demandSum, offeredSum := simd.Load(&sums.Demand, offset), simd.Load(&sums.OfferedDemand, offset)
 		failedSum, cpuSum := simd.Load(&sums.FailedDemand, offset), simd.Load(&sums.CPU, offset)
 		// A multiplication would round differently, depending on the ticks in which the other lanes have events.
@@ -33,20 +33,27 @@ func accumulateMetrics(b *Block, end int32) {
 // whose condition would hold in a later tick of the sample if their Metric stayed the same.
 func deriveMetrics(b *Block, sample *Sample, clock *Clock) (due, dueLater vec.LaneSet) {
 	newest := uint32(clock.now) % WindowTicks
-	for lanes := b.activeLanes; lanes != 0; {
+	b.accumulatedTicks = clock.now + 1
+	for lanes, errors, disturbances := b.activeLanes, b.getErrors(), b.getDisturbances(); lanes != 0; {
 		offset, zero, unit := takeVector(&lanes), simd.Constant(&zero), simd.Constant(&signalUnit)
 		demand, metric := simd.Load(&sample.Demand, offset), simd.Load(&b.Metric, offset)
+		offered := demand.Mul(simd.Load(&b.FirstLoad, offset))
+		failed := demand.Mul(combineProbabilities(simd.Load(&errors.ErrorRate, offset), simd.Load(&disturbances.LateShare, offset)))
+		reloadFactor := simd.Load(&b.ReloadFactors, offset).Merge(simd.Constant(&one), simd.SelectLanes(b.reloadLanes&^b.slowLanes, offset))
 		simd.Store(&b.demand, offset, demand)
-		simd.Store(&b.offeredDemand, offset, demand.Mul(simd.Load(&b.FirstLoad, offset)))
-		lateShare := simd.Load(&b.getDisturbances().LateShare, offset)
-		simd.Store(&b.failedShare, offset, combineProbabilities(simd.Load(&b.ErrorRate, offset), lateShare))
+		simd.Store(&b.offeredDemand, offset, offered)
+		simd.Store(&b.failedDemand, offset, failed)
+		addToColumn(&b.sums.Demand, offset, demand)
+		addToColumn(&b.sums.OfferedDemand, offset, offered)
+		addToColumn(&b.sums.FailedDemand, offset, failed)
+		addToColumn(&b.sums.CPU, offset, simd.Load(&b.CPU, offset).Mul(reloadFactor))
 
 		if clock.now == 0 {
 			for index := range b.window {
-				simd.Store(&b.window[index], offset, metric)
+				simd.Store(&b.window[index], offset, metric.Mul(reloadFactor))
 			}
 		}
-		simd.Store(&b.window[newest], offset, metric)
+		simd.Store(&b.window[newest], offset, metric.Mul(reloadFactor))
 		window := &b.window // The compiler unrolls no loop.
 		windowSum := simd.Load(&window[0], offset).Add(simd.Load(&window[1], offset)).Add(simd.Load(&window[2], offset))
 		windowSum = windowSum.Add(simd.Load(&window[3], offset)).Add(simd.Load(&window[4], offset)).Add(simd.Load(&window[5], offset))

@@ -5,7 +5,7 @@ import (
 	simd "github.com/kobaltline/twin/internal/model/vec/scalar"
 )
 
-// deriveVariation sets hostInputs.variation.
+// deriveVariation sets hostInputs.variation, and the bounds that follow from it.
 func deriveVariation(b *Block, lanes vec.LaneSet) {
 	for lanes != 0 {
 		offset, one := takeVector(&lanes), simd.Constant(&one)
@@ -13,6 +13,9 @@ func deriveVariation(b *Block, lanes vec.LaneSet) {
 		arrivalVariation := one.Div(simd.Load(&b.LiveCount, offset).Max(one))
 		variation := arrivalVariation.Add(simd.Load(&b.serviceVariation, offset)).Mul(simd.Constant(&half))
 		simd.Store(&b.variation, offset, variation)
+		simd.Store(&b.residualTime, offset, variation.Mul(simd.Load(&b.departureInterval, offset)))
+		n := simd.Load(&b.queueLimit, offset).Div(variation).Add(simd.Load(&b.lossSlack, offset)).Max(one)
+		simd.Store(&b.lossThreshold, offset, computeLossThreshold(n).Max(simd.Load(&b.threshold, offset)))
 	}
 	simd.EndKernel()
 }
@@ -25,19 +28,44 @@ func readMeanWeights(b *Block, sample *Sample) {
 	simd.EndKernel()
 }
 
-// scaleLoad spreads the demand over the weight of the backends, and returns the lanes whose hosts have another load.
-func scaleLoad(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet) {
-	for disturbances := b.getDisturbances(); lanes != 0; {
-		offset, upperBound := takeVector(&lanes), simd.Constant(&upperBound)
-		load := simd.Load(&b.FirstLoad, offset).Add(simd.Load(&disturbances.RetryLoad, offset)).Min(upperBound)
+// scaleLoad spreads the demand over the weight of the backends. It returns the lanes whose hosts have another load, and
+// supersets of those with a queue, with a loss, and with a latency that can have an effect.
+func scaleLoad(b *Block, sample *Sample, lanes vec.LaneSet) (changed, queued, lossy, slow vec.LaneSet) {
+	for disturbances, corrections := b.getDisturbances(), b.getCorrections(); lanes != 0; {
+		offset, zero, one, upperBound := takeVector(&lanes), simd.Constant(&zero), simd.Constant(&one), simd.Constant(&upperBound)
+		load, liveWeight := loadOfferedLoad(b, disturbances, offset), simd.Load(&b.liveWeight, offset)
 		arrivals := load.Add(load.Mul(simd.Load(&disturbances.ArrivalBurst, offset)))
 		demand := arrivals.Mul(simd.Load(&sample.Demand, offset)).Add(simd.Load(&disturbances.BootDemand, offset))
-		scale := demand.Div(simd.Load(&b.hostSums.backendWeight, offset).Max(simd.Constant(&one))).Min(upperBound)
-		simd.Store(&b.Load, offset, load)
-		changed |= replaceLanes(&b.scale, offset, scale.Div(simd.Constant(&saturatedWeight)))
+		scale := demand.Div(liveWeight.Add(simd.Load(&corrections.deadWeight, offset)).Max(one)).Min(upperBound).Div(simd.Constant(&saturatedWeight))
+		changed |= replaceLanes(&b.scale, offset, scale)
+
+		reloadFactor := simd.Load(&b.ReloadFactors, offset).Merge(one, simd.SelectLanes(b.reloadLanes, offset))
+		simd.Store(&b.reloadFactor, offset, reloadFactor)
+		peak, slowdown := simd.Load(&b.peakWork, offset).Mul(scale.Mul(reloadFactor)), simd.Load(&b.peakSlowdown, offset).Mul(reloadFactor)
+		// The queues may add budget before any latency is published.
+		budget := simd.Load(&b.latencyStep, offset).Mul(simd.Constant(&unpublishedSteps)).Sub(slowdown.Sub(one).Max(zero).Mul(simd.Load(&b.serviceTime, offset)))
+		waiting := simd.Load(&disturbances.InjectedLatency, offset).Add(simd.Load(&disturbances.InheritedWait, offset))
+		slow |= simd.FindLanes(waiting.Max(zero.Sub(budget)).Max(one.Sub(liveWeight)).Greater(zero), offset)
+		// By the formula of addShortQueue, fewer than variation / (drift * (1 + drift*waitExponent)) requests wait.
+		drift := simd.Constant(&nearSaturation).Sub(peak).Max(zero)
+		budget = budget.Mul(drift).Mul(one.Add(drift.Mul(simd.Load(&b.waitExponent, offset))))
+		above := simd.FindLanes(peak.Greater(simd.Load(&b.threshold, offset)), offset)
+		slow |= above &^ simd.FindLanes(budget.Greater(simd.Load(&b.residualTime, offset).Mul(slowdown)), offset)
+		queued, lossy = queued|above, lossy|simd.FindLanes(peak.Greater(simd.Load(&b.lossThreshold, offset)), offset)
 	}
 	simd.EndKernel()
-	return changed
+	return changed, queued, lossy, slow
+}
+
+// loadOfferedLoad returns Block.GetLoad.
+func loadOfferedLoad(b *Block, disturbances *Disturbances, offset int) simd.Vector {
+	return simd.Load(&b.FirstLoad, offset).Add(simd.Load(&disturbances.RetryLoad, offset)).Min(simd.Constant(&upperBound))
+}
+
+// computeMeanCost returns the CPU per request of all live hosts together.
+func computeMeanCost(b *Block, offset int, inverseWeight simd.Vector) simd.Vector {
+	extra := simd.Load(&b.getCorrections().extraCost, offset).Mul(inverseWeight)
+	return simd.Load(&b.commonCost, offset).Add(extra).Mul(simd.Load(&b.reloadFactor, offset))
 }
 
 // roundToGrid returns a multiple of step with five significant bits, or 0 below two steps. It adds at most 3.1% to a
@@ -50,30 +78,35 @@ func roundToGrid(value, step simd.Vector) simd.Vector {
 // deriveHealth sets errors and latency from the hosts' sums, and returns the lanes whose published values changed.
 // While the recording has an outage, the recordings of callers and callees already show its effects.
 func deriveHealth(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet) {
-	for sums, disturbances := &b.hostSums, b.getDisturbances(); lanes != 0; {
+	for sums, disturbances, corrections := b.getQueueSums(), b.getDisturbances(), b.getCorrections(); lanes != 0; {
 		offset, zero, one := takeVector(&lanes), simd.Constant(&zero), simd.Constant(&one)
-		backendWeight, liveWeight := simd.Load(&sums.backendWeight, offset), simd.Load(&sums.liveWeight, offset)
+		liveWeight := simd.Load(&b.liveWeight, offset)
 		isLive, isServing := liveWeight.Greater(zero), simd.LoadShort(&sample.IsServing, offset).Greater(zero)
 
-		deadShare := one.Sub(liveWeight.Div(backendWeight.Max(one)))
-		liveWeight = liveWeight.Max(one)
+		deadShare := one.Sub(liveWeight.Div(liveWeight.Add(simd.Load(&corrections.deadWeight, offset)).Max(one)))
+		inverseWeight := one.Div(liveWeight.Max(one))
 		recordedLoss := simd.LoadShort(&sample.loss, offset).Mul(simd.Constant(&inverseLossUnit))
-		loss := simd.Load(&sums.lost, offset).Div(liveWeight).Sub(recordedLoss).Max(zero).Div(one.Sub(recordedLoss)).Min(one)
+		loss := simd.Load(&b.lost, offset).Add(simd.Load(&sums.rejected, offset)).Mul(inverseWeight)
+		loss = loss.Sub(recordedLoss).Max(zero).Div(one.Sub(recordedLoss)).Min(one)
 		localErrors := combineProbabilities(combineProbabilities(deadShare, loss), simd.Load(&disturbances.InjectedErrors, offset))
 		errorRate := combineProbabilities(localErrors, simd.Load(&disturbances.InheritedErrors, offset)).Masked(isServing)
-
-		queueing := simd.Load(&sums.delay, offset).Div(liveWeight).Sub(simd.Load(&sample.delay, offset))
-		processing := simd.Load(&sums.cost, offset).Div(liveWeight).Sub(one).Mul(simd.Load(&b.serviceTime, offset))
-		waiting := simd.Load(&disturbances.InjectedLatency, offset).Add(simd.Load(&disturbances.InheritedWait, offset))
-		latency := queueing.Add(processing).Max(zero).Add(waiting).Min(simd.Constant(&upperBound)).Masked(isLive).Masked(isServing)
-
 		simd.Store(&b.Loss, offset, loss)
 		simd.Store(&b.LocalErrors, offset, localErrors)
 		simd.Store(&b.ErrorRate, offset, errorRate)
+		failing := simd.FindLanes(localErrors.Max(errorRate).Greater(zero), offset) & b.activeLanes
+		b.failingLanes = b.failingLanes&^getVectorLanes(offset) | failing
+
+		noticeable := simd.FindLanes(errorRate.Greater(simd.Constant(&errorStep)), offset) & b.activeLanes
+		if noticeable|(b.slowLanes|b.unhealthyLanes)&getVectorLanes(offset) == 0 {
+			continue
+		}
+		queueing := simd.Load(&sums.delay, offset).Mul(inverseWeight).Sub(simd.Load(&sample.delay, offset))
+		processing := computeMeanCost(b, offset, inverseWeight).Sub(one).Mul(simd.Load(&b.serviceTime, offset))
+		waiting := simd.Load(&disturbances.InjectedLatency, offset).Add(simd.Load(&disturbances.InheritedWait, offset))
+		latency := queueing.Add(processing).Max(zero).Add(waiting).Min(simd.Constant(&upperBound)).Masked(isLive).Masked(isServing)
 		simd.Store(&b.Latency, offset, latency)
-		noticeable := simd.FindLanes(errorRate.Greater(simd.Constant(&errorStep)), offset) |
-			simd.FindLanes(latency.Greater(simd.Load(&b.latencyStep, offset)), offset)
-		if (noticeable|b.unhealthyLanes&getVectorLanes(offset))&b.activeLanes != 0 {
+		noticeable |= simd.FindLanes(latency.Greater(simd.Load(&b.latencyStep, offset)), offset) & b.activeLanes
+		if noticeable|b.unhealthyLanes&getVectorLanes(offset) != 0 {
 			changed |= quantizeHealth(b, sample, offset)
 		}
 	}
@@ -107,42 +140,43 @@ func roundLoad(load simd.Vector) simd.Vector {
 
 // deriveOutputs sets the outgoing load and the utilizations, and returns the lanes whose outgoing load changed.
 func deriveOutputs(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet) {
-	for sums, disturbances := &b.hostSums, b.getDisturbances(); lanes != 0; {
+	for disturbances, corrections, errors := b.getDisturbances(), b.getCorrections(), b.getErrors(); lanes != 0; {
 		offset, zero, one := takeVector(&lanes), simd.Constant(&zero), simd.Constant(&one)
-		liveWeight := simd.Load(&sums.liveWeight, offset)
-		callsPerRequest := simd.Load(&disturbances.CallFactor, offset).Mul(one.Add(simd.Load(&sums.extraCalls, offset).Div(liveWeight.Max(one))))
-		outgoing := simd.Load(&b.Load, offset).Mul(one.Sub(simd.Load(&b.LocalErrors, offset)).Max(zero)).Mul(callsPerRequest)
+		extraCalls := simd.Load(&corrections.extraCalls, offset).Div(simd.Load(&b.liveWeight, offset).Max(one))
+		callsPerRequest := simd.Load(&disturbances.CallFactor, offset).Mul(one.Add(extraCalls))
+		outgoing := loadOfferedLoad(b, disturbances, offset).Mul(one.Sub(simd.Load(&errors.LocalErrors, offset)).Max(zero)).Mul(callsPerRequest)
 		outgoing = outgoing.Min(simd.Constant(&upperBound)).Merge(one, simd.LoadShort(&sample.IsServing, offset).Greater(zero))
 		isDeviating := outgoing.Sub(one).Max(one.Sub(outgoing)).Mul(simd.Constant(&loadUnit)).Greater(simd.Constant(&loadDeadband))
 		if deviating := simd.FindLanes(isDeviating, offset) & b.activeLanes; deviating|b.deviatingLanes&getVectorLanes(offset) != 0 {
 			changed |= replaceLanes(&b.OutgoingLoad, offset, roundLoad(outgoing))
 			b.deviatingLanes = b.deviatingLanes&^getVectorLanes(offset) | deviating
 		}
-		deriveUtilizations(b, offset)
+
+		// Below saturation, the CPU is proportional to the load.
+		scale, work := simd.Load(&b.scale, offset), simd.Load(&b.work, offset)
+		readyCapacity, sampledCapacity := simd.Load(&b.ReadyCapacity, offset).Max(one), simd.Load(&b.SampledCapacity, offset)
+		cpu := scale.Mul(work).Div(readyCapacity)
+		metric := scale.Mul(work.Sub(simd.Load(&corrections.unsampledWork, offset)).Max(zero)).Div(sampledCapacity.Max(one))
+		if b.slowLanes&getVectorLanes(offset) != 0 {
+			reloadFactor := simd.Load(&b.reloadFactor, offset).Merge(one, simd.SelectLanes(b.slowLanes, offset))
+			sums := b.getQueueSums()
+			isSaturated := simd.Load(&sums.saturation, offset).Greater(zero)
+			cpu = simd.Load(&sums.cpu, offset).Div(readyCapacity).Merge(cpu.Mul(reloadFactor), isSaturated)
+			metric = simd.Load(&sums.sampledCPU, offset).Div(sampledCapacity.Max(one)).Merge(metric.Mul(reloadFactor), isSaturated)
+			blocking := simd.Load(&disturbances.InheritedWait, offset).Sub(simd.Constant(&toleratedWait)).Max(zero).Mul(simd.Load(&b.blocksOnCalls, offset))
+			cpu, metric = cpu.Div(one.Add(blocking)), metric.Div(one.Add(blocking))
+		}
+		metric = metric.Merge(cpu, sampledCapacity.Greater(zero))
+		if b.otherMetricLanes != 0 {
+			// By Little's law, the requests in progress grow with their rate and with their latency.
+			requests := scale.Mul(simd.Load(&b.liveWeight, offset)).Div(readyCapacity)
+			concurrency := requests.Mul(one.Add(simd.Load(&b.Latency, offset).Div(simd.Load(&b.latencyP50, offset))))
+			metric = metric.Mul(simd.Load(&b.cpuWeight, offset)).Add(requests.Mul(simd.Load(&b.requestsWeight, offset)))
+			metric = metric.Add(concurrency.Mul(simd.Load(&b.concurrencyWeight, offset))).Add(simd.Load(&b.metricOffset, offset))
+		}
+		simd.Store(&b.CPU, offset, cpu)
+		simd.Store(&b.Metric, offset, metric.Min(simd.Constant(&maxMetric)))
 	}
 	simd.EndKernel()
 	return changed
-}
-
-// deriveUtilizations sets the utilizations and the autoscaler's metric of one vector.
-func deriveUtilizations(b *Block, offset int) {
-	sums, zero, one, scale := &b.hostSums, simd.Constant(&zero), simd.Constant(&one), simd.Load(&b.scale, offset)
-	readyCapacity, sampledCapacity := simd.Load(&b.ReadyCapacity, offset).Max(one), simd.Load(&b.SampledCapacity, offset)
-	cpu := simd.Load(&sums.cpu, offset).Div(readyCapacity)
-	metric := simd.Load(&sums.sampledCPU, offset).Div(sampledCapacity.Max(one)).Merge(cpu, sampledCapacity.Greater(zero))
-	if b.isDisturbed {
-		blocking := simd.Load(&b.InheritedWait, offset).Sub(simd.Constant(&toleratedWait)).Max(zero).Mul(simd.Load(&b.blocksOnCalls, offset))
-		cpu, metric = cpu.Div(one.Add(blocking)), metric.Div(one.Add(blocking))
-	}
-	requests := scale.Mul(simd.Load(&sums.liveWeight, offset)).Div(readyCapacity)
-	if b.otherMetricLanes != 0 {
-		// By Little's law, the requests in progress grow with their rate and with their latency.
-		concurrency := requests.Mul(one.Add(simd.Load(&b.Latency, offset).Div(simd.Load(&b.latencyP50, offset))))
-		metric = metric.Mul(simd.Load(&b.cpuWeight, offset)).Add(requests.Mul(simd.Load(&b.requestsWeight, offset)))
-		metric = metric.Add(concurrency.Mul(simd.Load(&b.concurrencyWeight, offset))).Add(simd.Load(&b.metricOffset, offset))
-	}
-	simd.Store(&b.Requests, offset, requests)
-	simd.Store(&b.CPU, offset, cpu)
-	simd.Store(&b.OfferedCPU, offset, scale.Mul(simd.Load(&sums.cost, offset)).Div(readyCapacity))
-	simd.Store(&b.Metric, offset, metric.Min(simd.Constant(&maxMetric)))
 }

@@ -17,20 +17,28 @@ func (h *Hosts) prefetchRows() {
 }
 
 // PrefetchServe starts to load what the next call of Serve will probably read.
-func (b *Block) PrefetchServe(sample *Sample, mayChangeLoad, mayChangeHealth bool) {
+func (b *Block) PrefetchServe(sample *Sample, isNewSample bool, loadLanes, healthLanes vec.LaneSet) {
 	hosts := &b.Hosts[0]
 	settings := hosts.settings
 	if sample == nil || settings == nil {
 		return // This replaces the compiler's nil checks, which would wait for the memory.
 	}
-	if mayChangeLoad || b.staleLanes|b.queueLanes|b.WarmingLanes != 0 {
-		prefetchValue(sample)
+	hasQueue := b.lossyLanes != 0 && (isNewSample || (loadLanes|b.staleLanes|b.queueLanes|b.WarmingLanes)&b.lossyLanes != 0)
+	prefetchValue(sample)
+	if isNewSample || hasQueue || b.staleLanes|b.WarmingLanes != 0 {
 		hosts.prefetchRows()
+		prefetchValue(&settings.workerFactor)
+	}
+	state := unsafe.Slice((*byte)(unsafe.Pointer(&b.State)), unsafe.Sizeof(b.State))
+	if b.lossyLanes|b.failingLanes == 0 {
+		state = state[unsafe.Offsetof(b.State.hostInputs)+unsafe.Offsetof(b.hostInputs.meanWeight):]
+	}
+	vec.Prefetch(state)
+	if hasQueue {
 		prefetchValue(&settings.queueSettings)
 	}
-	prefetchValue(&b.State)
-	if mayChangeHealth || b.isDisturbed || b.unhealthyLanes|b.deviatingLanes != 0 {
-		vec.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(b.RareState)), unsafe.Offsetof(RareState{}.LiveCount)))
+	if healthLanes|b.unhealthyLanes|b.deviatingLanes != 0 || b.isDisturbed {
+		vec.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(b.RareState)), unsafe.Offsetof(RareState{}.queueSums)))
 	}
 }
 

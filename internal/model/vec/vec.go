@@ -46,6 +46,15 @@ func (c *Column) Sum() (sum Float) {
 	return sum
 }
 
+// FindMax returns the largest lane of a column without negative numbers, whose bits have the order of the numbers.
+func (c *Column) FindMax() Float {
+	var largest uint32
+	for _, value := range c {
+		largest = max(largest, math.Float32bits(float32(value)))
+	}
+	return Float(math.Float32frombits(largest))
+}
+
 // Divide returns numerator/denominator. denominator must not be 0.
 func Divide[T ~int | ~int32 | ~int64](numerator, denominator T) Float {
 	return Float(float64(numerator) / float64(denominator))
