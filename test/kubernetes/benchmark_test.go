@@ -40,7 +40,7 @@ func BenchmarkWebhook(b *testing.B) {
 	for _, attempt := range []string{"first", "repeated"} {
 		start := time.Now()
 		i.Run("twin review HEAD^ HEAD")
-		b.Logf("the %s review took %v", attempt, time.Since(start))
+		fmt.Printf("The %s review took %v.\n", attempt, time.Since(start).Round(time.Millisecond))
 	}
 	authorities := x509.NewCertPool()
 	authorities.AppendCertsFromPEM([]byte(i.Run(`kubectl get secret --namespace twin twin-webhook-tls --output json | jq -r '.data["ca.crt"] | @base64d'`)))

@@ -32,7 +32,7 @@ func (l *leaderState) admitObject(r *http.Request) (api.ObjectDecision, error) {
 	if err != nil || edit.IsEmpty() {
 		return api.ObjectDecision{Allowed: true}, err
 	}
-	candidates, err := l.listReviews(r.Context(), edit.Object.GetKey(), func(binding *manifest.Binding) bool { return binding.Covers(&edit, configMaps) })
+	candidates, err := l.listReviews(edit.Object.GetKey(), func(binding *manifest.Binding) bool { return binding.Covers(&edit, configMaps) })
 	if err != nil || len(candidates) == 0 {
 		return api.ObjectDecision{Reason: fmt.Sprintf("no review has %s. %s", &edit, reviewAdvice)}, err
 	}
@@ -67,11 +67,11 @@ func parseObjectEdit(request api.ObjectAdmissionRequest) (edit manifest.ObjectEd
 }
 
 // listReviews returns the newest passed rehearsals of different changes that have a matching binding. If none has passed, it returns the newest other.
-func (l *leaderState) listReviews(ctx context.Context, key string, matches func(*manifest.Binding) bool) (reviews []*boundRehearsal, err error) {
-	err = l.readLedger(ctx, func(view *ledger.View) error {
+// It needs no linearizable read, because the request's authentication has made one.
+func (l *leaderState) listReviews(key string, matches func(*manifest.Binding) bool) (reviews []*boundRehearsal, err error) {
+	err = l.ledger.ReadLocal(func(view *ledger.View) error {
 		found, err := l.bindings.listRehearsals(view, key, matches)
 		var changes []string
-		reviews = nil
 		for _, candidate := range found {
 			if stored, _ := view.GetRehearsal(candidate.id); stored.Status == ledger.StatusPass && !slices.Contains(changes, stored.Change) {
 				changes, reviews = append(changes, stored.Change), append(reviews, candidate)

@@ -24,7 +24,7 @@ func (l *leaderState) admitStep(r *http.Request) (decision api.ObjectDecision, e
 		return decision, cmp.Or[error](err, api.Errorf(api.CodeInvalidInput, "the request needs a workload, and from_percent and to_percent between 0 and 100"))
 	}
 	isApplied := func(binding *manifest.Binding) bool { return binding.IsApplied(workload) }
-	reviews, err := l.listReviews(r.Context(), workload.GetKey(), isApplied)
+	reviews, err := l.listReviews(workload.GetKey(), isApplied)
 	if err != nil || len(reviews) == 0 {
 		return api.ObjectDecision{Reason: fmt.Sprintf("no review has this version of %s. %s", workload, reviewAdvice)}, err
 	}

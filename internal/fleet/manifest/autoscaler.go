@@ -28,7 +28,7 @@ func (w *Workload) HasOnlyCustomMetrics() bool {
 
 // ListScalerKinds returns the kinds of the objects whose scaleTargetRef names the workload.
 func (w *Workload) ListScalerKinds() (kinds []string) {
-	for _, other := range w.neighbors {
+	for _, other := range w.neighbors.objects {
 		if getMember[string](other.tree, "spec", "scaleTargetRef", "name") == w.source.Name && mayShareNamespace(other.WorkloadID, w.source.WorkloadID) {
 			kinds = append(kinds, other.kind)
 		}

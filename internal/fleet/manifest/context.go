@@ -16,8 +16,8 @@ import (
 
 // listNeighbors returns the objects of a kind in the workload's namespace.
 func (w *Workload) listNeighbors(kind string) (objects []object) {
-	for _, other := range w.neighbors {
-		if other.kind == kind && mayShareNamespace(other.WorkloadID, w.source.WorkloadID) {
+	for _, other := range w.neighbors.getByKind()[kind] {
+		if mayShareNamespace(other.WorkloadID, w.source.WorkloadID) {
 			objects = append(objects, other)
 		}
 	}

@@ -157,8 +157,11 @@ func keepsGeneratedObjects(path string, oldValue, newValue any) bool {
 
 // isLabelCovered judges a plain label of the pods. A value is nil if that version lacks the label.
 func isLabelCovered(before, after *Workload, name string, oldValue, newValue any) bool {
-	selected := listSelectedLabels(slices.Concat(before.neighbors, after.neighbors))
-	return (oldValue == nil || descriptiveLabelPattern.MatchString(name)) && !selected.contains(name, oldValue) && !selected.contains(name, newValue)
+	isSelected := func(w *Workload) bool {
+		selected := w.neighbors.getSelectedLabels()
+		return selected.contains(name, oldValue) || selected.contains(name, newValue)
+	}
+	return (oldValue == nil || descriptiveLabelPattern.MatchString(name)) && !isSelected(before) && !isSelected(after)
 }
 
 func isContainerFieldCovered(before, after *Workload, prefix, field, member string) bool {

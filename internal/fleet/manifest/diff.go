@@ -170,12 +170,15 @@ func listNamedWorkloads(before, after Workloads) []WorkloadID {
 // zero ID if hasService is set, and otherwise to the workloads of its namespace, or to all.
 func assignObjects(before, after Workloads, oldObjects, newObjects []object, hasService bool) (err error) {
 	ids, prefixes := listNamedWorkloads(before, after), nameObjects(slices.Concat(oldObjects, newObjects))
-	ownersByObject := map[objectID][]WorkloadID{}
+	users, ownersByObject := userIndex{}, map[objectID][]WorkloadID{}
+	for _, id := range ids {
+		users.addWorkload(id, []any{before.findOrAdd(id).source.getTemplate(), after.findOrAdd(id).source.getTemplate()})
+	}
 	for _, other := range slices.Concat(oldObjects, newObjects) {
-		for _, id := range ids {
-			if len(ids) == 1 || before.findOrAdd(id).usesObject(id, other) || after.findOrAdd(id).usesObject(id, other) {
-				ownersByObject[other.objectID] = append(ownersByObject[other.objectID], id)
-			}
+		if len(ids) == 1 {
+			ownersByObject[other.objectID] = ids
+		} else {
+			ownersByObject[other.objectID] = append(ownersByObject[other.objectID], users.listUsers(other)...)
 		}
 	}
 	assignVersion := func(workloads Workloads, objects []object) {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"maps"
 	"regexp"
+	"slices"
 	"strings"
 
 	appsv1 "k8s.io/api/apps/v1"
@@ -26,35 +27,46 @@ var gatedKinds = map[string]func() any{
 
 func (o object) isGated() bool { return gatedKinds[o.group+"/"+o.kind] != nil }
 
-var (
-	// serverDefaultPattern matches a field that means the same as its absence, as the kind, the path without list items, and the value as JSON.
-	serverDefaultPattern = regexp.MustCompile(`^(` + strings.Join([]string{
-		`\w+\.spec\.(revisionHistoryLimit=10|progressDeadlineSeconds=600|\w+trategy\.type="RollingUpdate"|podManagementPolicy="OrderedReady")`,
-		`Deployment\.spec\.strategy\.rollingUpdate\.max\w+="25%"`,
-		`(StatefulSet|DaemonSet)\.spec\.updateStrategy\.rollingUpdate\.(partition=0|maxUnavailable=1|maxSurge=0)`,
-		`StatefulSet\.spec\.(persistentVolumeClaimRetentionPolicy\.\w+="Retain"|volumeClaimTemplates\.(apiVersion|kind|status\.phase)=.*)`,
-		`.*\.volumeClaimTemplates?\.spec\.volumeMode="Filesystem"`,
-		`\w+\.spec\.template\.spec\.(restartPolicy="Always"|dnsPolicy="ClusterFirst"|schedulerName="default-scheduler"|terminationGracePeriodSeconds=30)`,
-		`.*ontainers\.(ports\.protocol="TCP"|terminationMessage(Path="/dev/termination-log"|Policy="File"))`,
-		`.*Probe\.(timeoutSeconds=1|periodSeconds=10|successThreshold=1|failureThreshold=3|grpc\.service="")`,
-		`.*\.(httpGet\.(scheme="HTTP"|path="/")|fieldRef\.apiVersion="v1"|resourceFieldRef\.divisor="0"|fileKeyRef\.optional=false)`,
-		`.*\.volumes\.(\w+\.defaultMode=420|emptyDir=\{\}|hostPath\.type=""|projected\.sources\.serviceAccountToken\.expirationSeconds=3600)`,
-		`HorizontalPodAutoscaler\.spec\.(minReplicas=1|behavior\.(\w+\.selectPolicy="Max"|scaleUp\.stabilizationWindowSeconds=0|scaleDown\.stabilizationWindowSeconds=300))`,
-		regexp.QuoteMeta(`HorizontalPodAutoscaler.spec.metrics=[{"resource":{"name":"cpu","target":{"averageUtilization":80,"type":"Utilization"}},"type":"Resource"}]`),
-		regexp.QuoteMeta(`HorizontalPodAutoscaler.spec.behavior.scaleUp.policies=[{"periodSeconds":15,"type":"Pods","value":4},{"periodSeconds":15,"type":"Percent","value":100}]`),
-		regexp.QuoteMeta(`HorizontalPodAutoscaler.spec.behavior.scaleDown.policies=[{"periodSeconds":15,"type":"Percent","value":100}]`),
-		`.*\.(resources|securityContext|\w*[sS]trategy|rollingUpdate|metadata|status|persistentVolumeClaimRetentionPolicy|behavior|scaleUp|scaleDown)=\{\}`,
-	}, "|") + `)$`)
-	// defaultedNamePattern matches the last name of each path of serverDefaultPattern, which is too slow for every field.
-	defaultedNamePattern = regexp.MustCompile(`(Limit|Seconds|Policy|Threshold|[sS]trategy|Mode|Path|Name|Context|Update|Version)$|^(max|when|scale)|` +
-		`^(type|partition|emptyDir|kind|phase|protocol|service|scheme|path|divisor|optional|minReplicas|metrics|policies|resources|metadata|status|behavior)$`)
-	// untaggedImagePattern matches the images that are pulled at each start by default.
-	untaggedImagePattern = regexp.MustCompile(`(^|/)[^/:@]+$|:latest(@|$)`)
+// serverDefaults holds the fields that mean the same as their absence, by their name. Each is the end of a path, which starts with the kind
+// and has no list items, and the value as JSON.
+var serverDefaults = indexDefaults(
+	`.spec.revisionHistoryLimit=10 .spec.progressDeadlineSeconds=600 trategy.type="RollingUpdate" .spec.podManagementPolicy="OrderedReady"`,
+	`Deployment.spec.strategy.rollingUpdate.maxSurge="25%" Deployment.spec.strategy.rollingUpdate.maxUnavailable="25%"`,
+	`.updateStrategy.rollingUpdate.partition=0 .updateStrategy.rollingUpdate.maxUnavailable=1 .updateStrategy.rollingUpdate.maxSurge=0`,
+	`RetentionPolicy.whenDeleted="Retain" RetentionPolicy.whenScaled="Retain" .spec.persistentVolumeClaimRetentionPolicy={} .spec.volumeMode="Filesystem"`,
+	`.volumeClaimTemplates.apiVersion="v1" .volumeClaimTemplates.kind="PersistentVolumeClaim" .volumeClaimTemplates.status.phase="Pending"`,
+	`.template.spec.restartPolicy="Always" .spec.dnsPolicy="ClusterFirst" .spec.schedulerName="default-scheduler" .spec.terminationGracePeriodSeconds=30`,
+	`.ports.protocol="TCP" ontainers.terminationMessagePath="/dev/termination-log" ontainers.terminationMessagePolicy="File"`,
+	`Probe.timeoutSeconds=1 Probe.periodSeconds=10 Probe.successThreshold=1 Probe.failureThreshold=3 .grpc.service="" .httpGet.scheme="HTTP" .httpGet.path="/"`,
+	`.fieldRef.apiVersion="v1" .resourceFieldRef.divisor="0" .fileKeyRef.optional=false`,
+	`.defaultMode=420 .volumes.emptyDir={} .hostPath.type="" .serviceAccountToken.expirationSeconds=3600`,
+	`.spec.minReplicas=1 .selectPolicy="Max" .scaleUp.stabilizationWindowSeconds=0 .scaleDown.stabilizationWindowSeconds=300`,
+	`.spec.metrics=[{"resource":{"name":"cpu","target":{"averageUtilization":80,"type":"Utilization"}},"type":"Resource"}]`,
+	`.scaleUp.policies=[{"periodSeconds":15,"type":"Pods","value":4},{"periodSeconds":15,"type":"Percent","value":100}]`,
+	`.scaleDown.policies=[{"periodSeconds":15,"type":"Percent","value":100}] .behavior={} .scaleUp={} .scaleDown={}`,
+	`.resources={} .securityContext={} .strategy={} .updateStrategy={} .rollingUpdate={} .metadata={} .status={}`,
 )
+
+// indexDefaults takes entries that spaces separate.
+func indexDefaults(lines ...string) map[string][]string {
+	entriesByName := map[string][]string{}
+	for entry := range strings.FieldsSeq(strings.Join(lines, " ")) {
+		path, _, _ := strings.Cut(entry, "=")
+		name := path[strings.LastIndexByte(path, '.')+1:]
+		entriesByName[name] = append(entriesByName[name], entry)
+	}
+	return entriesByName
+}
+
+// untaggedImagePattern matches the images that are pulled at each start by default.
+var untaggedImagePattern = regexp.MustCompile(`(^|/)[^/:@]+$|:latest(@|$)`)
 
 // canonicalize returns the object in the spelling and the API version in which the API server returns it, without its defaults being added.
 func (o object) canonicalize() object {
 	o.tree = maps.Clone(o.tree)
+	metadata := maps.Clone(getMember[map[string]any](o.tree, "metadata"))
+	o.tree["metadata"] = metadata
+	delete(metadata, "managedFields")
 	delete(o.tree, "status")
 	if target := getMember[any](o.tree, "spec", "targetCPUUtilizationPercentage"); target != nil {
 		fields := maps.Clone(getMember[map[string]any](o.tree, "spec"))
@@ -108,7 +120,7 @@ func mergeCanonical(tree, canonical any) any {
 	return canonical
 }
 
-// removeDefaults returns a copy of tree without the fields that serverDefaultPattern matches, and without default pull policies.
+// removeDefaults returns a copy of tree without serverDefaults, and without default pull policies.
 func removeDefaults(path string, tree any) any {
 	switch tree := tree.(type) {
 	case []any:
@@ -135,11 +147,12 @@ func removeDefaults(path string, tree any) any {
 }
 
 func isServerDefault(path, name string, value any) bool {
-	if !defaultedNamePattern.MatchString(name) || len(getMember[map[string]any](value)) > 0 || strings.HasPrefix(path, "ConfigMap") {
+	if serverDefaults[name] == nil || len(getMember[map[string]any](value)) > 0 {
 		return false
 	}
 	encoded, _ := json.Marshal(value) // A parsed document always encodes.
-	return serverDefaultPattern.MatchString(path + "." + name + "=" + string(encoded))
+	field := path + "." + name + "=" + string(encoded)
+	return slices.ContainsFunc(serverDefaults[name], func(entry string) bool { return strings.HasSuffix(field, entry) })
 }
 
 func getDefaultPullPolicy(image string) string {

@@ -194,12 +194,6 @@ func mayShareNamespace(a, b WorkloadID) bool {
 	return a.Namespace == b.Namespace || a.Namespace == "" || b.Namespace == ""
 }
 
-// usesObject reports whether the workload is the target of another object or else has its name, or refers to it.
-func (w *Workload) usesObject(workloadID WorkloadID, other object) bool {
-	return mayShareNamespace(workloadID, other.WorkloadID) &&
-		(workloadID.Name == cmp.Or(other.getTargetName(), other.Name) || hasReference(w.source.getTemplate(), other.objectID))
-}
-
 // nameObjects returns the prefix of each object's keys: its kind and name, with its group and namespace where
 // objects differ only in those.
 func nameObjects(objects []object) map[objectID]string {

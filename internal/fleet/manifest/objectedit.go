@@ -52,8 +52,8 @@ func computeDigest(values ...any) string {
 // Object is one version of an object of a kind that the admission webhook gates. A nil one does not exist.
 type Object struct {
 	object
-	// stated holds the leaves by their paths, and fields those that are no defaults. Neither has the count of replicas.
-	stated, fields map[string]any
+	// fields holds the leaves by their paths, except defaults and the count of replicas.
+	fields map[string]any
 	// replicas is empty if it is not stated.
 	replicas string
 }
@@ -72,13 +72,12 @@ func ParseObject(text string) (*Object, error) {
 
 func normalizeObject(source object) (*Object, error) {
 	normalized := &Object{object: source.canonicalize()}
-	stated := normalized.newFieldSet()
 	withoutDefaults := normalized.object
 	withoutDefaults.tree = getMember[map[string]any](removeDefaults(source.kind, normalized.tree))
 	fields := withoutDefaults.newFieldSet()
-	normalized.stated, normalized.fields, normalized.replicas = stated.values, fields.values, formatScalar(stated.values[replicasPath])
+	normalized.fields, normalized.replicas = fields.values, formatScalar(fields.values[replicasPath])
 	delete(normalized.fields, replicasPath)
-	return normalized, source.wrapError(cmp.Or(stated.err, fields.err))
+	return normalized, source.wrapError(fields.err)
 }
 
 // String returns the object's kind and name.
@@ -115,7 +114,7 @@ func ListConfigMaps(workload map[string]any) (names []string) {
 type ObjectEdit struct {
 	// Object is the new version, or the deleted one.
 	Object *Object
-	// Digest covers the kind, the name, and the old and new value of each field that differs, except the count of replicas.
+	// Digest covers the kind, the name, an autoscaler's target, and the old and new value of each field that differs, except the count of replicas.
 	Digest string
 	// AddedConfigMaps holds the names of those that only the new version refers to.
 	AddedConfigMaps []string
@@ -129,7 +128,7 @@ type ObjectEdit struct {
 func CompareObjects(before, after *Object) ObjectEdit {
 	edit := ObjectEdit{Object: cmp.Or(after, before), paths: []string{}, isCreation: before == nil, isDeletion: after == nil}
 	if edit.isDeletion {
-		edit.Digest = computeDigest(before.GetKey())
+		edit.Digest = computeDigest(before.GetKey(), before.getTargetName())
 		return edit
 	}
 	before = cmp.Or(before, &Object{})
@@ -137,16 +136,20 @@ func CompareObjects(before, after *Object) ObjectEdit {
 	values := map[string][2]any{}
 	for _, fields := range []map[string]any{before.fields, after.fields} {
 		for path := range fields {
-			// An unchanged pull policy can become, or cease to be, the default of its image.
-			if !reflect.DeepEqual(before.fields[path], after.fields[path]) && (!strings.HasSuffix(path, "ullPolicy") || !reflect.DeepEqual(before.stated[path], after.stated[path])) {
+			if !reflect.DeepEqual(before.fields[path], after.fields[path]) && !keepsPullPolicy(before, after, path) {
 				values[path] = [2]any{before.fields[path], after.fields[path]}
 			}
 		}
 	}
-	edit.paths, edit.Digest = append(edit.paths, slices.Sorted(maps.Keys(values))...), computeDigest(after.GetKey(), values)
+	edit.paths, edit.Digest = append(edit.paths, slices.Sorted(maps.Keys(values))...), computeDigest(after.GetKey(), after.getTargetName(), values)
 	oldNames := ListConfigMaps(before.tree)
 	edit.AddedConfigMaps = slices.DeleteFunc(ListConfigMaps(after.tree), func(name string) bool { return slices.Contains(oldNames, name) })
 	return edit
+}
+
+// keepsPullPolicy reports whether path is an unchanged pull policy, which can become, or cease to be, the default of its image.
+func keepsPullPolicy(before, after *Object, path string) bool {
+	return strings.HasSuffix(path, "ullPolicy") && reflect.DeepEqual(before.newFieldSet().values[path], after.newFieldSet().values[path])
 }
 
 func (e *ObjectEdit) keepsCount() bool {

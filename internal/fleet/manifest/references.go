@@ -57,18 +57,41 @@ var referencePatterns = map[string]*regexp.Regexp{
 	"ConfigMap": regexp.MustCompile(`(?i)configmap`), "Secret": regexp.MustCompile(`(?i)secret|credential|certificate`),
 }
 
-// listReferences returns the mappings in tree that name the ConfigMap or Secret id.
-func listReferences(tree any, id objectID) (references []map[string]any) {
-	pattern := referencePatterns[id.kind]
-	if pattern == nil || id.group != "" {
-		return nil
-	}
+// reference names a ConfigMap or a Secret.
+type reference struct{ kind, name string }
+
+// visitReferences calls visit for each field in tree that names a ConfigMap or a Secret, with the mapping that has the field.
+func visitReferences(tree any, visit func(target reference, members map[string]any)) {
 	visitMappings(tree, "", func(field string, members map[string]any) {
 		for name, member := range members {
-			if text, isText := member.(string); isText && text == id.Name &&
-				(pattern.MatchString(name) || name == "name" && (pattern.MatchString(field) || members["kind"] == any(id.kind))) {
-				references = append(references, members)
+			text, isText := member.(string)
+			for kind, pattern := range referencePatterns {
+				if isText && (pattern.MatchString(name) || name == "name" && (pattern.MatchString(field) || members["kind"] == any(kind))) {
+					visit(reference{kind, text}, members)
+				}
 			}
+		}
+	})
+}
+
+// listReferenced returns the ConfigMaps and Secrets that tree names, each once.
+func listReferenced(tree any) (targets []reference) {
+	visitReferences(tree, func(target reference, _ map[string]any) {
+		if !slices.Contains(targets, target) {
+			targets = append(targets, target)
+		}
+	})
+	return targets
+}
+
+// listReferences returns the mappings in tree that name the ConfigMap or Secret id.
+func listReferences(tree any, id objectID) (references []map[string]any) {
+	if referencePatterns[id.kind] == nil || id.group != "" {
+		return nil
+	}
+	visitReferences(tree, func(target reference, members map[string]any) {
+		if target == (reference{id.kind, id.Name}) {
+			references = append(references, members)
 		}
 	})
 	return references
@@ -78,7 +101,7 @@ func hasReference(tree any, id objectID) bool { return len(listReferences(tree, 
 
 // listReferrers returns the objects that name the ConfigMap or Secret id.
 func (w *Workload) listReferrers(id objectID) (referrers []object) {
-	for _, other := range slices.AppendSeq(slices.Clone(w.neighbors), maps.Values(w.otherObjects)) {
+	for _, other := range slices.AppendSeq(slices.Clone(w.neighbors.getReferrers()[reference{id.kind, id.Name}]), maps.Values(w.otherObjects)) {
 		if mayShareNamespace(other.WorkloadID, id.WorkloadID) && hasReference(other.tree["spec"], id) {
 			referrers = append(referrers, other)
 		}

@@ -49,7 +49,10 @@ func diffInFleet(before, after Workloads, fleet *snapshot.Fleet) (*spec.Change, 
 				continue
 			}
 		}
-		service, findErr := findService(fleet, cmp.Or(oldWorkload.kind, newWorkload.kind), oldWorkload.findRunningID(id))
+		service, findErr := findRunningService(fleet, cmp.Or(oldWorkload.kind, newWorkload.kind), id, oldWorkload.findRunningID(id))
+		if _, isTaken := editsByService[service]; isTaken && findErr == nil { // One edit would hide the other.
+			findErr = fmt.Errorf("another workload of the manifests is the service %q too; state their namespaces, or ignore one", service)
+		}
 		if err := cmp.Or(err, findErr); err != nil {
 			return nil, nil, fmt.Errorf("workload %q: %w", id.Name, err)
 		}
@@ -60,7 +63,9 @@ func diffInFleet(before, after Workloads, fleet *snapshot.Fleet) (*spec.Change, 
 			found = &difference{Edit: spec.Edit{Set: spec.Settings{spec.WorkloadChangeKey: spec.Value(event + " " + computeDigest(id, newWorkload.fields))}}}
 		}
 		services[id], editsByService[service] = service, editsByService[service].Override(found.Edit)
-		previous[service] = spec.Edit{Set: previous[service]}.Override(spec.Edit{Set: found.previous}).Set
+		if len(found.previous) > 0 {
+			previous[service] = found.previous
+		}
 	}
 	change, err := buildChange(editsByService, previous)
 	return change, services, err
@@ -83,6 +88,19 @@ func getNamespace(fleet *snapshot.Fleet, service string) string {
 		return ""
 	}
 	return formatScalar(value.Decode())
+}
+
+// findRunningService returns the service of running, which runs the pods of id. A recorded workload is its own service unless
+// the import shows a controller's copy, so that no further object can move its edit to another service.
+func findRunningService(fleet *snapshot.Fleet, kind string, id, running WorkloadID) (string, error) {
+	own, err := findService(fleet, kind, id)
+	if running == id || own != "" && fleet.Config.Imported[own][spec.PrimaryServiceKey] == "" || err != nil {
+		return own, err
+	}
+	if own != "" {
+		running.Name = id.Name + "-primary"
+	}
+	return findService(fleet, kind, running)
 }
 
 // findService returns the name that an import gives a workload, or "" if the fleet lacks it.
@@ -167,7 +185,7 @@ func listReviewedCounts(edit *ObjectEdit, isReset bool) []string {
 	switch {
 	case edit.isCreation || edit.isDeletion || edit.newReplicas != "" && edit.newReplicas != edit.oldReplicas:
 		return []string{cmp.Or(edit.newReplicas, "1")}
-	case isReset || edit.newReplicas != edit.oldReplicas:
+	case isReset || cmp.Or(edit.newReplicas, "1") != cmp.Or(edit.oldReplicas, "1"):
 		return []string{keptCount, cmp.Or(edit.newReplicas, "1")}
 	}
 	return []string{keptCount}

@@ -93,6 +93,34 @@ func TestBindingCoversOnlyTheReviewedEdit(t *testing.T) {
 	}
 }
 
+func TestFurtherObjectsDoNotHideAnEdit(t *testing.T) {
+	fleet := newFleet(t, map[string]string{"cart": "shop", "idle": "shop"})
+	review := func(base, head []string) (*spec.Change, []Binding, error) {
+		return ReviewObjects(convertToJSON(base...), convertToJSON(head...), nil, nil, fleet)
+	}
+	withCount := func(text, count string) string { return strings.Replace(text, "replicas: 4", "replicas: "+count, 1) }
+	namespaced := strings.Replace(reviewedDeployment, "{name: cart}", "{name: cart, namespace: shop}", 1)
+	if _, _, err := review([]string{reviewedDeployment, namespaced}, []string{withCount(reviewedDeployment, "1"), withCount(namespaced, "5")}); err == nil {
+		t.Error("two edits of one service are merged")
+	}
+	const rollout = "{apiVersion: argoproj.io/v1alpha1, kind: Rollout, metadata: {name: idle}, spec: {workloadRef: {name: cart}}}"
+	change, _, err := review([]string{reviewedDeployment, rollout}, []string{withCount(reviewedDeployment, "1"), rollout})
+	testsupport.RequireNoError(t, err)
+	testsupport.AssertEqual(t, "services beside a Rollout", change.Services.Names, []string{"cart"})
+
+	formatAutoscaler := func(target string, maximum int) string {
+		return fmt.Sprintf("{apiVersion: autoscaling/v2, kind: HorizontalPodAutoscaler, metadata: {name: a, namespace: shop}, spec: {scaleTargetRef: {name: %s}, maxReplicas: %d}}", target, maximum)
+	}
+	_, bindings, err := review([]string{formatAutoscaler("idle", 9)}, []string{formatAutoscaler("idle", 1)})
+	testsupport.RequireNoError(t, err)
+	for _, target := range []string{"idle", "cart"} {
+		parse := func(maximum int) *Object {
+			return testsupport.RequireValue(ParseObject(convertToJSON(formatAutoscaler(target, maximum))))
+		}
+		testsupport.AssertEqual(t, "covers the autoscaler of "+target, bindings[0].Covers(new(CompareObjects(parse(9), parse(1))), nil), target == "idle")
+	}
+}
+
 func TestSelectionHasTheContextOfAnEditAndNoOtherWorkload(t *testing.T) {
 	const flags = "{apiVersion: v1, kind: ConfigMap, metadata: {name: flags}, data: {search: a}}"
 	other := strings.NewReplacer("cart", "blog", "flags", "other", "version", "build").Replace(reviewedDeployment)
@@ -129,5 +157,38 @@ func TestUnreadMetadataNeedsNoEnvelope(t *testing.T) {
 		change := testsupport.RequireValue(computeDiff(t, text, strings.Replace(text, ": v1}", ": v2}", 1), ""))
 		testsupport.AssertEqual(t, "first key", change.ListKeys()[0], expected)
 		testsupport.AssertEqual(t, "has an envelope", len(new(spec.FleetConfig).ListOpaqueKeys(change)) > 0, !strings.HasPrefix(expected, spec.InertMetadataPrefix))
+	}
+}
+
+func BenchmarkParseObject(b *testing.B) {
+	const stored = `{apiVersion: apps/v1, kind: Deployment, metadata: {name: cart, namespace: shop, annotations: {deployment.kubernetes.io/revision: "1"},
+  managedFields: [{manager: kubectl, fieldsV1: {"f:spec": {"f:replicas": {}, "f:selector": {}, "f:template": {"f:metadata": {"f:labels": {"f:app": {}}}}}}}]},
+  spec: {progressDeadlineSeconds: 600, replicas: 4, revisionHistoryLimit: 10, selector: {matchLabels: {app: cart}},
+  strategy: {type: RollingUpdate, rollingUpdate: {maxSurge: 25%, maxUnavailable: 25%}}, template: {metadata: {labels: {app: cart}}, spec: {
+  dnsPolicy: ClusterFirst, restartPolicy: Always, schedulerName: default-scheduler, securityContext: {}, terminationGracePeriodSeconds: 30,
+  containers: [{name: cart, image: "cart:1", imagePullPolicy: IfNotPresent, resources: {limits: {cpu: "1", memory: 1Gi}},
+  terminationMessagePath: /dev/termination-log, terminationMessagePolicy: File,
+  livenessProbe: &probe {failureThreshold: 3, httpGet: {path: /, port: 80, scheme: HTTP}, periodSeconds: 10, successThreshold: 1, timeoutSeconds: 1}, readinessProbe: *probe}]}}}}`
+	text := convertToJSON(stored)
+	for b.Loop() {
+		testsupport.RequireValue(ParseObject(text))
+	}
+}
+
+// BenchmarkWideReview edits the image of each of 1,000 workloads, which have a ConfigMap and a Service.
+func BenchmarkWideReview(b *testing.B) {
+	var base string
+	fleet := &snapshot.Fleet{}
+	for index := range 1000 {
+		name := fmt.Sprintf("cart-%04d", index)
+		fleet.Services = append(fleet.Services, snapshot.Service{Name: name})
+		base += strings.NewReplacer("cart", name, "flags", name+"-flags").Replace(convertToJSON(reviewedDeployment,
+			"{apiVersion: v1, kind: ConfigMap, metadata: {name: flags}, data: {a: b}}", formatObject("v1", "Service", "selector: {app: cart}")))
+	}
+	head := strings.NewReplacer(`:1"`, `:2"`, `"version":"v1"`, `"version":"v2"`).Replace(base)
+	for b.Loop() {
+		selection := testsupport.RequireValue(SelectObjects([]Rendering{{"all", base}}, []Rendering{{"all", head}}))
+		_, _, err := ReviewObjects(selection.Base, selection.Head, nil, nil, fleet)
+		testsupport.RequireNoError(b, err)
 	}
 }

@@ -1,7 +1,6 @@
 package manifest
 
 import (
-	"cmp"
 	"encoding/json"
 	"reflect"
 	"slices"
@@ -86,66 +85,63 @@ func listChangedObjects(oldObjects, newObjects []object) (changed []object, desc
 	return changed, descriptions
 }
 
-// belongsTo reports whether the object is the workload, targets it, has its name or is its config.
-func (o object) belongsTo(workload object) bool {
-	return (&Workload{source: workload}).usesObject(workload.WorkloadID, o)
-}
-
-// findOwners returns the workloads to which an object belongs. Failing that, they are those of its source, of its namespace, or all.
-func findOwners(changed object, workloads []object) []object {
-	if changed.isWorkload() {
-		return []object{changed}
-	}
-	for _, isOwner := range []func(workload object) bool{
-		changed.belongsTo,
-		func(workload object) bool {
-			return workload.file == changed.file && mayShareNamespace(workload.WorkloadID, changed.WorkloadID)
-		},
-		func(workload object) bool { return mayShareNamespace(workload.WorkloadID, changed.WorkloadID) },
-	} {
-		if owners := slices.DeleteFunc(slices.Clone(workloads), func(workload object) bool { return !isOwner(workload) }); len(owners) > 0 {
-			return owners
-		}
+// findDefaultOwners returns the workloads of an object that none uses: those of its source, or else of its namespace, or else all.
+func findDefaultOwners(changed object, workloads []object) []object {
+	inNamespace := slices.DeleteFunc(slices.Clone(workloads), func(workload object) bool { return !mayShareNamespace(workload.WorkloadID, changed.WorkloadID) })
+	inSource := slices.DeleteFunc(slices.Clone(inNamespace), func(workload object) bool { return workload.file != changed.file })
+	if len(inSource) > 0 {
+		return inSource
+	} else if len(inNamespace) > 0 {
+		return inNamespace
 	}
 	return workloads
 }
 
 // selectRelatedObjects omits the workloads that no changed object belongs to, and the unchanged objects that cannot act on the others.
 func selectRelatedObjects(objects, changedObjects []object) map[objectID]bool {
-	isSelected, isWorkloadName := map[objectID]bool{}, map[string]bool{}
 	workloads := slices.DeleteFunc(slices.Clone(objects), func(current object) bool { return !current.isWorkload() })
+	users := userIndex{}
+	for _, workload := range workloads {
+		users.addWorkload(workload.WorkloadID, workload.getTemplate())
+	}
+	isSelected, isOwner, isChanged := map[objectID]bool{}, map[WorkloadID]bool{}, map[reference]bool{}
 	for _, changed := range changedObjects {
-		isSelected[changed.objectID] = true
-		for _, owner := range findOwners(changed, workloads) {
-			isSelected[owner.objectID] = true
+		isSelected[changed.objectID], isChanged[reference{changed.kind, changed.Name}] = true, true
+		owners := users.listUsers(changed)
+		if changed.isWorkload() {
+			owners = []WorkloadID{changed.WorkloadID}
+		} else if len(owners) == 0 {
+			for _, workload := range findDefaultOwners(changed, workloads) {
+				owners = append(owners, workload.WorkloadID)
+			}
+		}
+		for _, id := range owners {
+			isOwner[id] = true
 		}
 	}
-	for _, workload := range workloads {
-		isWorkloadName[workload.Name] = true
+	hasOwner, podLabels := map[string]bool{}, labelSet{}
+	for _, workload := range slices.DeleteFunc(workloads, func(workload object) bool { return !isOwner[workload.WorkloadID] }) {
+		isSelected[workload.objectID], hasOwner[workload.Namespace] = true, true
+		for name, value := range getMember[map[string]any](workload.getTemplate(), "metadata", "labels") {
+			podLabels[[2]any{name, formatScalar(value)}], podLabels[[2]any{name, nil}] = true, true
+		}
 	}
-	workloads = slices.DeleteFunc(workloads, func(workload object) bool { return !isSelected[workload.objectID] })
 	for _, other := range objects {
 		if isSelected[other.objectID] || other.isWorkload() {
 			continue
 		}
-		// An object of no workload may be a policy of the namespace, or refer to a changed ConfigMap or Secret.
-		isShared := !isWorkloadName[cmp.Or(other.getTargetName(), other.Name)] && other.tree["spec"] != nil && other.kind != "CustomResourceDefinition" ||
+		owners := users.listUsers(other)
+		// An object of no workload may be a policy of the namespace.
+		isShared := len(owners) == 0 && other.tree["spec"] != nil && other.kind != "CustomResourceDefinition" && other.kind != "HorizontalPodAutoscaler" ||
 			other.kind == "ResourceQuota" || other.kind == "LimitRange"
-		labels := listSelectedLabels([]object{other})
-		isSelected[other.objectID] = slices.ContainsFunc(workloads, func(workload object) bool {
-			return other.belongsTo(workload) || mayShareNamespace(other.WorkloadID, workload.WorkloadID) && (isShared || labels.selectsLabelOf(workload))
-		}) || slices.ContainsFunc(changedObjects, func(changed object) bool { return hasReference(other.tree["spec"], changed.objectID) })
+		for label := range listSelectedLabels([]object{other}) {
+			isShared = isShared || podLabels[label]
+		}
+		isSelected[other.objectID] = isShared && (other.Namespace == "" || hasOwner[""] || hasOwner[other.Namespace]) ||
+			slices.ContainsFunc(owners, func(id WorkloadID) bool { return isOwner[id] }) ||
+			slices.ContainsFunc(listReferenced(other.tree["spec"]), func(target reference) bool { return isChanged[target] })
 	}
 	return isSelected
-}
-
-func (s labelSet) selectsLabelOf(workload object) bool {
-	for name, value := range getMember[map[string]any](workload.getTemplate(), "metadata", "labels") {
-		if s.contains(name, value) {
-			return true
-		}
-	}
-	return false
 }
 
 // keepSelectedObjects returns the selected objects of one revision, each once.

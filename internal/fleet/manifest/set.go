@@ -18,16 +18,19 @@ type Workloads map[WorkloadID]*Workload
 // overrides the main containers of some workloads.
 func readWorkloads(objects []object, mainNames map[WorkloadID]string) (workloads Workloads, others []object, err error) {
 	workloads = Workloads{}
+	neighbors := newObjectSet(objects)
 	isWorkloadID := map[WorkloadID]bool{}
 	for _, current := range objects {
 		isWorkloadID[current.WorkloadID] = isWorkloadID[current.WorkloadID] || slices.Contains(workloadKinds, current.kind)
 	}
 	for index := range objects {
-		current := &objects[index]
-		if current.hasWorkloadName = isWorkloadID[current.WorkloadID]; current.isWorkload() {
+		objects[index].hasWorkloadName = isWorkloadID[objects[index].WorkloadID]
+	}
+	for _, current := range objects {
+		if current.isWorkload() {
 			workload := workloads.findOrAdd(current.WorkloadID)
-			workload.neighbors = objects
-			err = cmp.Or(err, current.wrapError(workload.readPods(*current, mainNames[current.WorkloadID])))
+			workload.neighbors = neighbors
+			err = cmp.Or(err, current.wrapError(workload.readPods(current, mainNames[current.WorkloadID])))
 			workload.readScaledObjects()
 		}
 	}

@@ -78,7 +78,7 @@ type Workload struct {
 
 	source object
 	// neighbors holds all objects of the manifests.
-	neighbors  []object
+	neighbors  *objectSet
 	kind       string
 	containers []container
 	update     rollingUpdate
@@ -103,7 +103,7 @@ type Workload struct {
 func newWorkload() *Workload {
 	return &Workload{
 		Settings: spec.Settings{}, fields: map[string]any{}, sources: map[string]fieldSource{},
-		translations: map[string]translation{}, otherObjects: map[objectID]object{}, latestReadySeconds: math.Inf(1),
+		translations: map[string]translation{}, otherObjects: map[objectID]object{}, latestReadySeconds: math.Inf(1), neighbors: noObjects,
 	}
 }
 
