@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -92,6 +93,8 @@ type RehearsalSummary struct {
 	// Author and PullRequest are those that the change states.
 	Author      string `json:"author,omitempty"`
 	PullRequest string `json:"pull_request,omitempty"`
+	// NeedsApproval is true for a pass whose change has an unverified key or an `accept`, whether or not it has been approved.
+	NeedsApproval bool `json:"needs_approval,omitempty"`
 	// Error says why the status is StatusIncomplete.
 	Error *Error `json:"error,omitempty"`
 }
@@ -103,6 +106,8 @@ func (s *RehearsalSummary) DescribeStatus() string {
 		return "failed elsewhere"
 	case s.Status == StatusPass && s.Partial:
 		return "partial pass"
+	case s.NeedsApproval:
+		return "needs approval"
 	}
 	return string(s.Status)
 }
@@ -122,6 +127,13 @@ type Rehearsal struct {
 	Pending []PendingScenario `json:"pending,omitempty"`
 	// FirstFailureSeconds is the time from the submission until a failing verdict was saved, if one was.
 	FirstFailureSeconds *float64 `json:"first_failure_seconds,omitempty"`
+	// ProvisionalFailures names the failed scenarios of an unfinished rehearsal that a narrower envelope or smaller stages may pass.
+	ProvisionalFailures []string `json:"provisional_failures,omitempty"`
+}
+
+// ListFinalVerdicts returns the verdicts other than the provisional failures.
+func (r *Rehearsal) ListFinalVerdicts() []Verdict {
+	return slices.DeleteFunc(slices.Clone(r.Verdicts), func(judged Verdict) bool { return slices.Contains(r.ProvisionalFailures, judged.Scenario) })
 }
 
 // OtherFailure is a saved failing verdict, reduced to its first violation.

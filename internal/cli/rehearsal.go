@@ -160,7 +160,7 @@ func waitForRehearsal(command *cobra.Command, cluster *client.Client, id string)
 	progress := newVerdictProgress(command)
 	defer progress.close()
 	result, err := cluster.WaitForRehearsal(command.Context(), id, func(current api.Rehearsal) {
-		progress.addVerdicts(current.ScenarioCount, current.Verdicts...)
+		progress.addVerdicts(current.ScenarioCount, current.ListFinalVerdicts()...)
 	})
 	if err != nil && command.Context().Err() != nil {
 		err = fmt.Errorf("%w; see `twin rehearsal show %s`", describeCancellation(command.Context()), id)

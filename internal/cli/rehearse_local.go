@@ -102,6 +102,7 @@ func (l *localRehearsal) run(command *cobra.Command) api.Rehearsal {
 	result := collectLocalVerdicts(l.scenarios, &verdictsByDigest)
 	if err == nil {
 		result.AddFit(fitted)
+		result.NeedsApproval = result.Status == api.StatusPass && result.RequiresApproval(fitted)
 	} else {
 		result.Assessment = verdict.Assessment{}
 	}

@@ -80,6 +80,9 @@ func TestAnEnvelopeThatIsTooNarrowToMeasureNeedsAnApproval(t *testing.T) {
 			t.Errorf("the result is %+v: expected a pass with %q, and no failure", output, expected)
 		}
 	}
+	clustertest.RunJSON[any](t, cluster, 0, "rehearse", writeTemporaryFile(t, []byte("{services: [idle], set: {image: v2}}")))
+	listed := clustertest.RunCommand(t, cluster, "rehearsal", "list").Stdout
+	testsupport.AssertEqual(t, "statuses in "+listed, [2]int{strings.Count(listed, "needs approval"), strings.Count(listed, "pass")}, [2]int{1, 1})
 }
 
 func TestANewLeaderContinuesAFit(t *testing.T) {
@@ -91,7 +94,7 @@ func TestANewLeaderContinuesAFit(t *testing.T) {
 	var result api.Rehearsal
 	testsupport.WaitUntil(t, "the rehearsal has ended", func() bool {
 		result = testsupport.RequireValue(cluster.Client.GetRehearsal(ctx, id))
-		if !result.Status.IsFinal() && slices.ContainsFunc(result.Verdicts, func(judged api.Verdict) bool { return judged.Result == verdict.Fail }) {
+		if !result.Status.IsFinal() && slices.ContainsFunc(result.ListFinalVerdicts(), func(judged api.Verdict) bool { return judged.Result == verdict.Fail }) {
 			t.Fatalf("the running rehearsal shows a failure of twin's assumption: %+v", result)
 		}
 		if len(result.Verdicts) > 0 && !hasKilledLeader {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
@@ -171,20 +172,23 @@ func (r *rehearsalRecord) isProvisional() bool {
 	return r.request.IsFitting && (r.Status == ledger.StatusAccepted || r.Status == ledger.StatusIncomplete)
 }
 
-// removeProvisionalFailures removes the failures that twin's own defaults may have caused.
-func (r *rehearsalRecord) removeProvisionalFailures(verdicts map[string]ledger.Verdict) error {
-	if !r.isProvisional() {
-		return nil
+// listProvisionalFailures names the failed scenarios that twin's own defaults may have caused.
+func (r *rehearsalRecord) listProvisionalFailures(verdicts map[string]ledger.Verdict) (names []string, err error) {
+	hasFailed := func(reference ledger.ScenarioReference) bool {
+		return verdicts[reference.Digest].Result == ledger.ResultFail
+	}
+	if !r.isProvisional() || !slices.ContainsFunc(r.Scenarios, hasFailed) {
+		return nil, nil
 	}
 	change, changeError := r.decodeChange()
 	modes, err := r.listModes()
 	if err := errors.Join(changeError, err); err != nil {
-		return err
+		return nil, err
 	}
 	for index, reference := range r.Scenarios {
-		if verdicts[reference.Digest].Result == ledger.ResultFail && fitting.CanAlterVerdict(change, modes[index]) {
-			delete(verdicts, reference.Digest)
+		if hasFailed(reference) && fitting.CanAlterVerdict(change, modes[index]) && !slices.Contains(r.UnansweredIndexes, index) {
+			names = append(names, reference.Name)
 		}
 	}
-	return nil
+	return names, nil
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -198,12 +199,32 @@ func (l *leaderState) completeRehearsal(completion scheduler.Completion) {
 		}
 	}
 	finish := func(ctx context.Context) error {
-		return l.finishRehearsal(ctx, completion.RehearsalID, completion.IncompleteReason, storedSummary{CPUSeconds: completion.CPUSeconds})
+		summary := storedSummary{CPUSeconds: completion.CPUSeconds, NeedsApproval: l.needsApproval(completion.RehearsalID)}
+		return l.finishRehearsal(ctx, completion.RehearsalID, completion.IncompleteReason, summary)
 	}
 	if err := l.retryLedger(finish); err != nil && l.term.Err() == nil {
 		completion.IncompleteReason = err.Error()
 		_ = l.retryLedger(finish)
 	}
+}
+
+// needsApproval reports whether a rehearsal has an unverified key or an `accept`, or cannot be read. It serves only lists; a start decides anew.
+func (l *leaderState) needsApproval(id string) (isNeeded bool) {
+	err := l.ledger.ReadLocal(func(view *ledger.View) error {
+		record, err := readRehearsal(view, id)
+		if err != nil {
+			return err
+		}
+		change, changeError := record.decodeChange()
+		saved, encoded := view.GetVerdicts(record.Change, record.Snapshot), make([][]byte, len(record.Scenarios))
+		for index, reference := range record.Scenarios {
+			encoded[index] = saved[reference.Digest].Canonical
+		}
+		assessment, err := verdict.AssessEncoded(encoded)
+		isNeeded = changeError == nil && assessment.RequiresApproval(change)
+		return cmp.Or(changeError, err)
+	})
+	return isNeeded || err != nil
 }
 
 // abortRehearsal ends a rehearsal as incomplete, unless it has already ended.

@@ -52,6 +52,8 @@ type storedScenario struct {
 // storedSummary is the content of ledger.Rehearsal.Summary.
 type storedSummary struct {
 	CPUSeconds float64 `json:"cpu_seconds"`
+	// NeedsApproval is api.RehearsalSummary.NeedsApproval if the rehearsal has passed. Earlier releases did not store it.
+	NeedsApproval bool `json:"needs_approval,omitempty"`
 	// ErrorCode classifies the reason of an incomplete rehearsal.
 	ErrorCode api.ErrorCode `json:"error_code,omitempty"`
 }

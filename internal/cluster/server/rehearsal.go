@@ -38,6 +38,7 @@ type rehearsalDocument struct {
 	Verdicts            []json.RawMessage     `json:"verdicts"`
 	Pending             []api.PendingScenario `json:"pending,omitempty"`
 	FirstFailureSeconds *float64              `json:"first_failure_seconds,omitempty"`
+	ProvisionalFailures []string              `json:"provisional_failures,omitempty"`
 }
 
 var _ jsonWriter = rehearsalDocument{}
@@ -131,7 +132,7 @@ func (r *rehearsalRecord) buildDocument(
 	var encodedVerdicts [][]byte
 	document = rehearsalDocument{RehearsalSummary: r.buildSummary(view, progress, required), MissingRequired: []string{}, Verdicts: []json.RawMessage{}}
 	verdicts, hasVerdict := r.readVerdicts(view), map[string]bool{}
-	if err := r.removeProvisionalFailures(verdicts); err != nil {
+	if document.ProvisionalFailures, err = r.listProvisionalFailures(verdicts); err != nil {
 		return document, err
 	}
 	for index, reference := range r.Scenarios {
@@ -144,7 +145,8 @@ func (r *rehearsalRecord) buildDocument(
 		encodedVerdicts = append(encodedVerdicts, saved.Canonical)
 		hasVerdict[reference.Digest] = true
 		seconds := max(0, saved.SavedAt.Sub(r.AcceptedAt).Seconds())
-		if saved.Result == ledger.ResultFail && (document.FirstFailureSeconds == nil || seconds < *document.FirstFailureSeconds) {
+		isFailure := saved.Result == ledger.ResultFail && !slices.Contains(document.ProvisionalFailures, reference.Name)
+		if isFailure && (document.FirstFailureSeconds == nil || seconds < *document.FirstFailureSeconds) {
 			document.FirstFailureSeconds = &seconds
 		}
 	}
@@ -229,6 +231,7 @@ func (r *rehearsalRecord) buildSummary(view *ledger.View, progress scheduler.Pro
 		}
 	case ledger.StatusPass:
 		failures, err := r.listOtherFailures(view, required)
+		summary.NeedsApproval = r.summary.NeedsApproval
 		summary.FailedElsewhere = len(failures) > 0 || err != nil // Only a failing verdict is decoded.
 	case ledger.StatusIncomplete:
 		summary.Error = &api.Error{Code: cmp.Or(r.summary.ErrorCode, api.CodeIncomplete), Message: r.Reason}

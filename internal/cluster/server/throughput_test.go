@@ -29,7 +29,7 @@ func TestDocumentEncodesAsTheAPIType(t *testing.T) {
 			MissingRequired:  []string{text}, Verdicts: []api.Verdict{entry}, Pending: []api.PendingScenario{{Scenario: text}},
 		}
 		saved := ledger.Verdict{Canonical: testsupport.RequireValue(json.Marshal(entry.Verdict)), Stats: testsupport.RequireValue(json.Marshal(entry.Stats))}
-		document := rehearsalDocument{expected.RehearsalSummary, expected.Assessment, expected.MissingRequired, nil, []json.RawMessage{encodeSavedVerdict(saved)}, expected.Pending, nil}
+		document := rehearsalDocument{expected.RehearsalSummary, expected.Assessment, expected.MissingRequired, nil, []json.RawMessage{encodeSavedVerdict(saved)}, expected.Pending, nil, nil}
 		var actual bytes.Buffer
 		testsupport.RequireNoError(t, document.writeJSON(&actual))
 		if encoded := testsupport.RequireValue(json.Marshal(expected)); !bytes.Equal(bytes.TrimSpace(actual.Bytes()), encoded) {

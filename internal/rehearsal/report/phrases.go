@@ -87,7 +87,7 @@ func getChangeLabel(rehearsal api.Rehearsal) string {
 
 // ListFailures returns the failed verdicts, by the longest controller loop and then the most violations.
 func ListFailures(rehearsal api.Rehearsal) []api.Verdict {
-	failures := slices.DeleteFunc(slices.Clone(rehearsal.Verdicts), func(v api.Verdict) bool { return v.Result == verdict.Pass })
+	failures := slices.DeleteFunc(rehearsal.ListFinalVerdicts(), func(v api.Verdict) bool { return v.Result == verdict.Pass })
 	slices.SortStableFunc(failures, func(a, b api.Verdict) int {
 		return cmp.Or(getLoopLength(b)-getLoopLength(a), b.ViolationCount-a.ViolationCount)
 	})
@@ -102,9 +102,9 @@ func getLoopLength(failure api.Verdict) int {
 }
 
 func formatTally(rehearsal api.Rehearsal) string {
-	failedCount := len(ListFailures(rehearsal))
-	tally := fmt.Sprintf("%d of %d scenarios passed, %d failed", len(rehearsal.Verdicts)-failedCount, rehearsal.ScenarioCount, failedCount)
-	if pendingCount := rehearsal.ScenarioCount - len(rehearsal.Verdicts); pendingCount > 0 {
+	failedCount, finalCount := len(ListFailures(rehearsal)), len(rehearsal.ListFinalVerdicts())
+	tally := fmt.Sprintf("%d of %d scenarios passed, %d failed", finalCount-failedCount, rehearsal.ScenarioCount, failedCount)
+	if pendingCount := rehearsal.ScenarioCount - finalCount; pendingCount > 0 {
 		tally += fmt.Sprintf(", %d without a verdict", pendingCount)
 	}
 	if count := len(rehearsal.OtherFailures); count > 0 {

@@ -62,6 +62,11 @@ func (a *Assessment) AddFit(change *spec.Change) {
 	a.ServiceEnvelopes, a.Rollout, a.Fitted = change.ServiceEnvelopes, change.GetStages(), change.Fitted
 }
 
+// RequiresApproval reports whether the rollout of a change that has passed with this assessment needs an approval.
+func (a *Assessment) RequiresApproval(change *spec.Change) bool {
+	return len(a.Unverified)+len(change.Accept) > 0
+}
+
 // AssessmentPart is what one verdict contributes to the Assessment.
 type AssessmentPart struct {
 	Edits      []KeyEdit       `json:"edits,omitempty"`
