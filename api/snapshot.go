@@ -27,7 +27,7 @@ type SnapshotList struct {
 	Snapshots []Snapshot `json:"snapshots"`
 }
 
-// SnapshotRequest is the body of POST /v1/snapshots and /v1/snapshots/announce. ID is
+// SnapshotRequest is the body of POST /v1/snapshots, /v1/snapshots/announce and /v1/snapshots/warm. ID is
 // the digest of a manifest.
 type SnapshotRequest struct {
 	ID string `json:"id"`
@@ -45,4 +45,12 @@ type SnapshotUpload struct {
 	UploadedChunks int   `json:"uploaded_chunks"`
 	TotalBytes     int64 `json:"total_bytes"`
 	UploadedBytes  int64 `json:"uploaded_bytes"`
+	// WarmingSeconds is the time between the upload and the storing of the snapshot, in which the workers prepared it.
+	WarmingSeconds float64 `json:"warming_seconds"`
+}
+
+// WarmingStatus is the response of POST /v1/snapshots/warm.
+type WarmingStatus struct {
+	// Finished is true if the recording is warm, or if a delay would not help.
+	Finished bool `json:"finished"`
 }

@@ -73,6 +73,7 @@ func newBenchLoadCommand() *cobra.Command {
 	flags.Float64Var(&options.Rate, "rate", 0.5, "mean submissions per second")
 	flags.DurationVar(&options.Duration, "duration", 2*time.Minute, "time during which changes arrive")
 	flags.DurationVar(&options.SlideInterval, "slide-every", time.Minute, "time between two snapshots")
+	options.MaxWarming = client.DefaultMaxWarming
 	flags.DurationVar(&options.Timeout, "timeout", time.Hour, "timeout of one rehearsal")
 	flags.IntVar(&options.VerifyCount, "verify", 3, "verdicts to compute again with the sequential engine")
 	return command
@@ -87,6 +88,9 @@ func writeLoadReport(output io.Writer, report loadbench.Report) {
 	if len(report.BurstSeconds) > 0 {
 		fmt.Fprintf(output, "bursts ended after %.1f s, and took %.0f core-seconds each\n",
 			report.BurstSeconds, report.WorkerCPUSeconds/float64(len(report.BurstSeconds)))
+	}
+	if len(report.WarmingSeconds) > 0 {
+		fmt.Fprintf(output, "snapshots became current after %.1f s of warming\n", report.WarmingSeconds)
 	}
 	if report.DistributionSeconds > 0 {
 		fmt.Fprintf(output, "the snapshot reached every worker in %.1f s\n", report.DistributionSeconds)

@@ -70,7 +70,7 @@ func (d *demo) run(dataDirectory string, keep bool) (err error) {
 		return err
 	}
 	defer d.Cluster.Stop()
-	if d.Snapshot, err = createSnapshot(ctx, d.Cluster.Client, fleetDirectory); err != nil {
+	if d.Snapshot, err = createSnapshot(ctx, d.Cluster.Client, fleetDirectory, 0); err != nil {
 		return err
 	}
 	writeCreatedSnapshot(d.output, d.Snapshot)

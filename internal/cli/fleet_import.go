@@ -144,7 +144,7 @@ func importAndUpload(ctx context.Context, options promimport.Options) (fleetRepo
 	if err != nil {
 		return fleetReport{}, err
 	}
-	_, err = cluster.UploadSnapshot(ctx, result.Snapshot)
+	_, err = cluster.UploadWarmSnapshot(ctx, result.Snapshot, client.DefaultMaxWarming)
 	return newFleetReport(options.OutputDirectory, result.Snapshot, result.Coverage), err
 }
 

@@ -24,17 +24,23 @@ type createdSnapshot struct {
 }
 
 func newSnapshotStoreCommands() []*cobra.Command {
-	return []*cobra.Command{{
-		Use: "create FLEET_DIR", Short: "Store a fleet directory as a snapshot", Args: cobra.ExactArgs(1),
-		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, arguments []string) (createdSnapshot, error) {
-			return createSnapshot(ctx, cluster, arguments[0])
-		}, writeCreatedSnapshot),
-	}, newSnapshotListCommand(), newSnapshotPruneCommand(), {
+	return []*cobra.Command{newSnapshotCreateCommand(), newSnapshotListCommand(), newSnapshotPruneCommand(), {
 		Use: "delete ID", Short: "Delete a snapshot; its verdicts stay saved", Args: cobra.ExactArgs(1),
 		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, arguments []string) (api.Snapshot, error) {
 			return cluster.DeleteSnapshot(ctx, arguments[0])
 		}, func(output io.Writer, deleted api.Snapshot) { fmt.Fprintln(output, "Deleted snapshot", deleted.ID) }),
 	}}
+}
+
+func newSnapshotCreateCommand() *cobra.Command {
+	maxWarming := client.DefaultMaxWarming
+	command := &cobra.Command{
+		Use: "create FLEET_DIR", Short: "Store a fleet directory as a snapshot", Args: cobra.ExactArgs(1),
+		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, arguments []string) (createdSnapshot, error) {
+			return createSnapshot(ctx, cluster, arguments[0], maxWarming)
+		}, writeCreatedSnapshot),
+	}
+	return command
 }
 
 func newSnapshotListCommand() *cobra.Command {
@@ -83,12 +89,12 @@ func newSnapshotPruneCommand() *cobra.Command {
 	return command
 }
 
-func createSnapshot(ctx context.Context, cluster *client.Client, fleetDirectory string) (createdSnapshot, error) {
+func createSnapshot(ctx context.Context, cluster *client.Client, fleetDirectory string, maxWarming time.Duration) (createdSnapshot, error) {
 	built, coverage, err := snapshot.Build(ctx, fleetDirectory)
 	if err != nil {
 		return createdSnapshot{}, err
 	}
-	upload, err := cluster.UploadSnapshot(ctx, built)
+	upload, err := cluster.UploadWarmSnapshot(ctx, built, maxWarming)
 	return createdSnapshot{upload, coverage}, err
 }
 
@@ -106,6 +112,9 @@ func writeCreatedSnapshot(output io.Writer, created createdSnapshot) {
 		created.ID, created.HostCount, created.ServiceCount, created.CallCount,
 		created.RecordingStart.Format(time.RFC3339), created.RecordingEnd.Format(time.RFC3339), created.Coverage)
 	fmt.Fprintf(output, "Uploaded %s of %s\n", humanize.Bytes(uint64(created.UploadedBytes)), humanize.Bytes(uint64(created.TotalBytes)))
+	if created.WarmingSeconds >= 1 {
+		fmt.Fprintf(output, "It became current after %.0f s of warming.\n", created.WarmingSeconds)
+	}
 	for _, name := range created.ReplacedControllers {
 		fmt.Fprintf(output, "This snapshot replaces the %s controller without a rehearsal. A change with `controllers` rehearses an upgrade.\n", name)
 	}

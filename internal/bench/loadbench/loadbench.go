@@ -51,7 +51,9 @@ type Options struct {
 	SnapshotID string
 	// ControllersPath, unless it is empty, names a fleet.yaml whose controllers the generated snapshots pin.
 	ControllersPath string
-	Mix             Mix
+	// MaxWarming bounds the delay of each generated snapshot.
+	MaxWarming time.Duration
+	Mix        Mix
 	// SubmitterCount tokens are created for the run and revoked after it.
 	SubmitterCount int
 
@@ -194,7 +196,9 @@ func (b *benchmark) obtainSnapshot(ctx context.Context) (*snapshot.Snapshot, err
 			sleepUntil(ctx, time.Now().Add(b.BurstPeriod-time.Duration(time.Now().UnixNano())%b.BurstPeriod))
 		}
 		b.Logf("uploading snapshot %s", source.ID)
-		_, err = b.operator.UploadSnapshot(ctx, source)
+		var upload api.SnapshotUpload
+		upload, err = b.operator.UploadWarmSnapshot(ctx, source, b.MaxWarming)
+		b.report.WarmingSeconds = append(b.report.WarmingSeconds, upload.WarmingSeconds)
 	}
 	return source, err
 }

@@ -41,10 +41,12 @@ type Report struct {
 	Slowest []SlowRehearsal `json:"slowest"`
 	// BurstSeconds holds the time from the start of each burst to its last answer.
 	BurstSeconds []float64 `json:"burst_seconds,omitempty"`
+	// WarmingSeconds holds the time for which each generated snapshot was uploaded, but not yet current.
+	WarmingSeconds []float64 `json:"warming_seconds,omitempty"`
 	// DistributionSeconds is the time from storing the snapshot until every worker had loaded it, in ModeSerial.
 	DistributionSeconds float64 `json:"distribution_seconds,omitempty"`
 
-	// WorkerCPUSeconds includes the control runs, and in ModeBurst the loading of the snapshots.
+	// WorkerCPUSeconds includes the control runs, and in ModeBurst the loading and warming of the snapshots.
 	// It and LeaderCPUSeconds are lower bounds if LeaderChanged.
 	WorkerCPUSeconds float64 `json:"worker_cpu_seconds"`
 	LeaderCPUSeconds float64 `json:"leader_cpu_seconds"`

@@ -17,14 +17,21 @@ const (
 	uploadConcurrency = 32
 	maxUploadAttempts = 4
 	announceTimeout   = 2 * time.Second
+	// DefaultMaxWarming bounds the delay of a recording unless its uploader states another limit.
+	DefaultMaxWarming = time.Minute
 )
 
 // UploadSnapshot sends the chunks of source that the cluster lacks, and returns
 // once a majority of servers hold all of them.
 func (c *Client) UploadSnapshot(ctx context.Context, source *snapshot.Snapshot) (api.SnapshotUpload, error) {
+	return c.UploadWarmSnapshot(ctx, source, 0)
+}
+
+// UploadWarmSnapshot is UploadSnapshot that stores a recording only once it is warm, or after maxWarming.
+func (c *Client) UploadWarmSnapshot(ctx context.Context, source *snapshot.Snapshot, maxWarming time.Duration) (api.SnapshotUpload, error) {
 	for attempt := 1; ; attempt++ {
 		// A server that takes over during the upload lacks the chunks that were sent before.
-		if upload, err := c.uploadChunks(ctx, source); attempt == maxUploadAttempts || !api.HasCode(err, api.CodeNotFound) {
+		if upload, err := c.uploadChunks(ctx, source, maxWarming); attempt == maxUploadAttempts || !api.HasCode(err, api.CodeNotFound) {
 			return upload, err
 		}
 	}
@@ -38,7 +45,7 @@ func (c *Client) PutChunk(ctx context.Context, digest string, chunk []byte) erro
 	return err
 }
 
-func (c *Client) uploadChunks(ctx context.Context, source *snapshot.Snapshot) (api.SnapshotUpload, error) {
+func (c *Client) uploadChunks(ctx context.Context, source *snapshot.Snapshot, maxWarming time.Duration) (api.SnapshotUpload, error) {
 	chunks := source.Chunks()
 	upload := api.SnapshotUpload{TotalChunks: len(chunks)}
 	for _, chunk := range chunks {
@@ -67,8 +74,24 @@ func (c *Client) uploadChunks(ctx context.Context, source *snapshot.Snapshot) (a
 	if err := group.Wait(); err != nil {
 		return upload, err
 	}
+	if maxWarming > 0 {
+		upload.WarmingSeconds = c.waitUntilWarm(ctx, source.ID, maxWarming).Seconds()
+	}
 	upload.Snapshot, err = Call[api.Snapshot](ctx, c, http.MethodPost, "/v1/snapshots", api.SnapshotRequest{ID: source.ID})
 	return upload, err
+}
+
+// waitUntilWarm returns the time that it waited. After an error the snapshot is stored cold, which reports any invalid content.
+func (c *Client) waitUntilWarm(ctx context.Context, id string, timeout time.Duration) time.Duration {
+	start := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		status, err := Call[api.WarmingStatus](ctx, c, http.MethodPost, "/v1/snapshots/warm", api.SnapshotRequest{ID: id})
+		if err != nil || status.Finished {
+			return time.Since(start)
+		}
+	}
 }
 
 func formatChunkPath(digest string) string { return "/v1/chunks/" + EscapeSegment(digest) }

@@ -20,8 +20,8 @@ func (s *Scheduler) StartDownloads(snapshotID string) {
 // sendPreloads names the latest snapshot to the workers that do not know it.
 func (s *Scheduler) sendPreloads() {
 	for _, w := range s.workers {
-		if w.isEligible && w.preloadID != s.latestSnapshotID {
-			w.preloadID = s.latestSnapshotID
+		if w.isEligible && w.preloadID != s.getPreloadID() {
+			w.preloadID = s.getPreloadID()
 			s.sendPreload(w, w.preloadID, false)
 		}
 	}

@@ -35,7 +35,7 @@ type placement struct {
 
 // placeQueuedTasks assigns tasks in order of priority. Within a priority, the needed tasks precede the speculative ones.
 func (s *Scheduler) placeQueuedTasks(now time.Time) {
-	mayPrewarm := len(s.prewarming.pending) > 0 && s.hasEnoughPreloadedWorkers()
+	mayPrewarm := s.countPrewarmingTasks() > 0 && s.hasEnoughPreloadedWorkers()
 	for priority := range priorityCount {
 		p := &placement{Scheduler: s, now: now, priority: priority, available: map[string][]*worker{}}
 		for queueIndex := range queueCount {
@@ -127,7 +127,7 @@ func (p *placement) countCores() {
 			continue
 		}
 		p.coreCount += w.countCores()
-		if w.isPreloading(p.latestSnapshotID) {
+		if w.isPreloading(p.getPreloadID()) {
 			p.busyCoreCount += w.countCores()
 		} else {
 			p.busyCoreCount += min(w.countCores(), w.attemptCounts[p.priority][longUsage])

@@ -88,6 +88,7 @@ type Scheduler struct {
 	// jobs holds the rehearsals and the analyses. prewarming and auditing own the tasks that no client waits for.
 	jobs                 map[string]*job
 	prewarming, auditing *job
+	warming              warming
 	flows                []*flow
 	tasks                map[string]*task
 	costs                *simplelru.LRU[costKey, *runCosts]
@@ -103,7 +104,7 @@ type Scheduler struct {
 	workers  []*worker
 	sessions map[SessionID]*worker
 	controls map[uint64]*control
-	// latestSnapshotID is the snapshot that every worker preloads.
+	// latestSnapshotID is the current recording.
 	latestSnapshotID string
 	// mesh is nil after a membership change, until it is needed.
 	mesh *swarm.Mesh
@@ -124,6 +125,7 @@ func New(now time.Time, config Config) *Scheduler {
 	s.costs, _ = simplelru.NewLRU[costKey, *runCosts](maxCostEntries, nil)
 	s.affinities, _ = simplelru.NewLRU[uint64, *worker](maxAffinityCount, nil)
 	s.prewarming = s.getFlow(flowKey{kind: backgroundJob, priority: normalPriority}).addJob("", now)
+	s.warming.job = s.prewarming.flow.addJob("", now)
 	s.auditing = s.getFlow(flowKey{kind: backgroundJob, priority: batchPriority}).addJob("", now)
 	return s
 }
@@ -138,6 +140,9 @@ func (s *Scheduler) Step(now time.Time) Output {
 		s.forgetDisconnectedWorkers(now)
 		s.duplicateStragglers(now)
 		s.redirectFetches()
+		if now.Sub(s.warming.lastPoll) > warmingTimeout {
+			s.stopWarming()
+		}
 		s.sendPreloads()
 	}
 	if !s.isAdopting && !s.saves.isFull() && len(s.tasks) > 0 {

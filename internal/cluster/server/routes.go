@@ -111,6 +111,7 @@ func (s *Server) listClientRoutes() []route {
 		{"GET /v1/chunks/{digest}", viewerAccess, http.HandlerFunc(s.serveChunk)},
 		{"POST /v1/snapshots", importerAccess, s.refuseReusedKey(serveJSON(s.createRecording))},
 		{"POST /v1/snapshots/announce", importerAccess, serveOnLeader(s, (*leaderState).announceSnapshot)},
+		{"POST /v1/snapshots/warm", importerAccess, serveOnLeader(s, (*leaderState).warmSnapshot)},
 		{"POST /v1/snapshots/prune", importerAccess, s.refuseReusedKey(serveJSON(s.pruneSnapshots))},
 		{"GET /v1/snapshots", viewerAccess, serveJSON(s.listSnapshots)},
 		{"GET /v1/snapshots/{id}", viewerAccess, serveJSON(s.getSnapshot)},

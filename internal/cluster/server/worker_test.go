@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -32,6 +33,8 @@ type fakeWorker struct {
 	announcedSnapshotID, preloadedSnapshotID string
 	// startedCount counts the assignments that started a task other than a control.
 	startedCount int
+	// delaysControls keeps the control tasks running.
+	delaysControls atomic.Bool
 }
 
 func newFakeWorker(evaluate evaluateFunc) *fakeWorker {
@@ -89,6 +92,8 @@ func (w *fakeWorker) listRequests() []*twinv1.SessionRequest {
 		result := &twinv1.TaskResult{Task: assignment.GetTask()}
 		if assignment.GetTask().GetKind() != twinv1.TaskKind_TASK_KIND_CONTROL {
 			result = w.evaluate(assignment)
+		} else if w.delaysControls.Load() {
+			result = nil
 		}
 		heartbeat.Tasks = append(heartbeat.Tasks, &twinv1.TaskProgress{TaskId: assignment.GetTask().GetId(), Finished: result != nil})
 		if result != nil {

@@ -118,7 +118,7 @@ func (c *collector) findHost(field []byte) (int32, error) {
 
 // getUtilizationScale returns the sample value of a 1 in a column of utilizations, and 0 for any other column.
 func (l *layout) getUtilizationScale(index int) float64 {
-	isPercent := false
+	var isPercent bool
 	switch position := slices.IndexFunc(l.hostColumns, func(column hostColumn) bool { return column.index == index }); {
 	case position >= 0:
 		isPercent = l.hostColumns[position].isPercent
