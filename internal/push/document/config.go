@@ -56,16 +56,17 @@ func (r *Reader) AddDrift(service string, differences *api.HostDifferences) {
 	}
 }
 
-// CompareHosts is AddDrift that also adds the hosts that are behind, or cannot read or write their files.
+// CompareHosts is AddDrift that also adds the hosts that are behind, are excluded, or cannot read or write their files.
 func (r *Reader) CompareHosts(service string, differences *api.HostDifferences) {
 	r.AddDrift(service, differences)
 	behind := r.groupByHost(service, r.Mirror.State.ListBehind(service), false)
 	for _, host := range r.Mirror.State.ListHosts(service) {
-		if behind[host.Name] == nil && (host.Error == "" || !r.isInFleet(host.Name)) {
+		hostError := r.Mirror.State.DescribeHostError(host)
+		if behind[host.Name] == nil && (hostError == "" || !r.isInFleet(host.Name)) {
 			continue
 		}
 		difference := *cmp.Or(behind[host.Name], &api.HostDifference{Host: host.Name, Service: service})
-		difference.Error = r.Mirror.State.DescribeHostError(host)
+		difference.Error = hostError
 		differences.BehindCount++
 		differences.Behind = append(differences.Behind, difference)[:min(differences.BehindCount, maxNamedHostCount)]
 	}

@@ -109,7 +109,7 @@ func assessStage(o *Observation, watched []*watchedService, answeredAt time.Dura
 	// Hosts that were already down cannot supply the evidence for which a stage was repeated.
 	if a.stage.IsRepeat && stagedUpCount == 0 && !a.latestTested.isSufficient() && a.Decision == health.DecisionPass {
 		a.Decision, a.Cause, a.isProven = health.DecisionRepeat, health.CheckEvidence, false
-		a.Judgment.Measurements[health.CheckEvidence] = health.Measurement{
+		a.Measurements[health.CheckEvidence] = health.Measurement{
 			IsMeasured: true, Service: health.AllServices, Measured: spec.One, Allowed: spec.One / 2, Decision: health.DecisionRepeat,
 		}
 	}
@@ -130,12 +130,12 @@ func (a *assessment) classifyStageHosts() {
 			if host.agent != nil && host.agent.GetInstance() == "" {
 				a.outdated.AddHost(host.name, "")
 			}
-			switch outcome := host.listing.Outcome; {
-			case outcome == plan.OutcomeUnwritable:
+			switch host.listing.Outcome {
+			case plan.OutcomeUnwritable:
 				a.unwritable.AddHost(host.name, host.listing.Error)
-			case outcome == plan.OutcomeWithdrawn:
+			case plan.OutcomeWithdrawn:
 				a.isInterrupted = true
-			case outcome == plan.OutcomeUnapplied:
+			case plan.OutcomeUnapplied:
 				a.isStarting = a.isStarting || mayBeStarting && host.agent != nil
 			default:
 				a.confirmedCount++
@@ -248,7 +248,7 @@ func (a *assessment) hasUnresolvedDoubt() bool {
 
 // describeChecks sets checks and reason.
 func (a *assessment) describeChecks() {
-	for check, measured := range a.Judgment.Measurements {
+	for check, measured := range a.Measurements {
 		entry, isCaller := plan.Check{Name: health.Check(check).String(), Measured: measured.Measured, Allowed: measured.Allowed}, false
 		if measured.Service != health.AllServices && measured.Service < len(a.watched) {
 			entry.Service, isCaller = a.watched[measured.Service].name, a.watched[measured.Service].isCaller
