@@ -137,16 +137,35 @@ The conversion repeats the bake of each running rollout's last stage, and keeps 
 
 The three parts share only `records.Mirror`, behind one mutex, and the `plan.Recording` of part B. `test/pushsim/server_test.go` and `operator_test.go` show each call.
 
-### A. The leader, the agents and stage health
+### A. The leader, the agents and stage health (done)
 
-1. Replace `supervisor/driver.go` with a loop around `gate.Step`, `EncodeDecision` and `Ledger.CommitDecision`. Map `ErrNeedsVerdicts` to its outcome. If `Sync` replaces the `State`, set the recording and the presences again.
-2. Feed `SetPresence`. Keep a host connected for the reconnect timeout, or a short outage lets a rollout complete without it. Derive `PresenceLost` from the lifecycles. Send `Output.Invitations`.
-3. Implement `Config.JudgeStage` from `rollout/evidence.go`, on `plan.Stage`. Suspects, CPU costs, startup times and the count of inconclusive stages need a record. A second inconclusive stage must fail, unless a halt sealed it.
-   `pusher.auto_rollback: false` is `JudgementPending`. The surveys' stage number is now the decision's.
-4. Let the pusher choose: `selectStageHosts` takes services in turn, and calls no pusher. A suspect service's second sample is missing too.
-5. Answer permits with `permit.AnswerRequest` and `Ledger.RecordReports`, and void the replies of refused reports. Compute `Trust` as `verifyService` and `mayClaimOtherService` do, which needs the previous record.
-6. Add a disk ID to `PermitRequest`; the presence's can belong to another request. The agent must read all keys again after a write and before its next request, because a mapping's value contains its members'. Stand-in hosts must too.
-7. Call `RemoveHosts` for hosts that no recording lists. Until then, one that has left keeps a rollout without a passed stage from completing.
+`records.Store` holds the mirror behind one mutex. `push/supervisor` runs `gate.Step` on the leader, feeds presences, answers permits and sends invitations. `push/evidence` judges a stage from surveys, and `gate/pusher.go` asks the pusher.
+Running real processes and the old suites changed these rules of the draft:
+
+| Draft | Rule now | Found by |
+|---|---|---|
+| A stage closed at the end of its bake. | It frees its share, and is judged until the rollout's next step has passed. | Late failures in `test/stagesim` |
+| The gate waited for reconnections after a leader change. | `PresenceReconnecting`, for 10 s after each disconnection | `test/livepush` |
+| A completion waited for every connected host. | Not for new or reimaged ones, which autoscaling supplies forever | `test/stagesim` |
+| A missed revert was a catch-up without a rollout, so no halt of the rollout stopped it. | It is a rollback with that source (`LastPush.Reverted`). | `agents/halt-refused-during-reverse-catch-up` |
+| A reimage ended a failed catch-up, which then took a new batch. | Only that host is retried (`isRetrying`). | `test/stagesim` |
+| Any failed catch-up ended once its hosts were healthy. | CPU, errors, restarts and callers need a resume, because no health check shows them. | `test/stagesim` |
+| A path that no host can report stayed managed, and blocked all others. | An abandoned rollout releases it. | `agents/large-value-locks-out-agents` |
+| A rollback needed a free share for the hosts that it preempts. | It takes over their stage's share. `Stage.YieldedAt` records a yield, so that `released_at` is true. | The planner's tests; the harness's `budget` check |
+| A moved host lost the keys that its previous service had pushed, and an excluded one kept them. | Both get the agent's saved originals. | `test/gate` |
+| A permit that a halt overtook stayed in the host's record until its next poll, and delayed the end of a revert. | Such a host is invited. | `test/gate` |
+
+Tests that pinned a deleted mechanism, for review:
+
+| Test | Change |
+|---|---|
+| The planner's tests in `push/rollout` | Ported to `test/stagesim`. Dropped: proposals and `NeedsVerdicts`, `IsBlocked`, merged catch-ups, yielding, shared zones, the gate halt's cause, a stage's kept hosts and a stricter policy, which `test/pushsim` and `test/gate` cover. |
+| `test/stagesim`: the rollback of hosts that are down | 6 and 1 hosts instead of 3, 3 and 1, because down hosts take no share of their service |
+| `test/stagesim`: a catch-up that fails requests; frequent leader changes | Needs a resume; a later deadline |
+| `test/pushsim`: `fleet-yaml-spreads-adopted-value`, `reimage-restarts-failed-catch-up`, the checker's leftovers | Another order of hosts; only the reimaged host is retried; a leftover may return to a value that a write replaced |
+| `push/supervisor`: drift of a lost recording | Replaced, because no drift is deferred |
+| `test/faults/checker` | Mixes omit inert keys, so `cpu_cost` identifies another rollout's value in a mix. A host in both a forward stage and its preempting rollback counts once. |
+| `test/gate`: an oversized value | Waits for the hosts' errors, because no stage starts on them |
 
 ### B. Rehearsals
 
