@@ -159,9 +159,9 @@ Tests that pinned a deleted mechanism, for review:
 
 | Test | Change |
 |---|---|
-| The planner's tests in `push/rollout` | Ported to `test/stagesim`. Dropped: proposals and `NeedsVerdicts`, `IsBlocked`, merged catch-ups, yielding, shared zones, the gate halt's cause, a stage's kept hosts and a stricter policy, which `test/pushsim` and `test/gate` cover. |
+| The planner's tests in `push/rollout` | Ported to `test/stagesim`. Dropped: proposals and `NeedsVerdicts`, `IsBlocked`, merged catch-ups, yielding, shared zones, the gate halt's cause, a stage's kept hosts and a stricter policy. Their equivalents in `test/pushsim` and `test/gate` were not compared one by one. |
 | `test/stagesim`: the rollback of hosts that are down | 6 and 1 hosts instead of 3, 3 and 1, because down hosts take no share of their service |
-| `test/stagesim`: a catch-up that fails requests; frequent leader changes | Needs a resume; a later deadline |
+| `test/stagesim`: a catch-up that fails requests; frequent leader changes | Needs a resume; other expected times |
 | `test/pushsim`: `fleet-yaml-spreads-adopted-value`, `reimage-restarts-failed-catch-up`, the checker's leftovers | Another order of hosts; only the reimaged host is retried; a leftover may return to a value that a write replaced |
 | `push/supervisor`: drift of a lost recording | Replaced, because no drift is deferred |
 | `test/faults/checker` | Mixes omit inert keys, so `cpu_cost` identifies another rollout's value in a mix. A host in both a forward stage and its preempting rollback counts once. |
