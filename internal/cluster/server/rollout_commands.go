@@ -12,6 +12,7 @@ import (
 	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"
+	"github.com/kobaltline/twin/internal/push/recordstore"
 	"github.com/kobaltline/twin/internal/store/blobstore"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -19,11 +20,26 @@ import (
 // gatePollInterval bounds the time in which a request that waits for the gate notices a lost majority.
 const gatePollInterval = time.Second
 
-// commitDecision is recordstore.Store.CommitDecision within ledgerTimeout.
-func (s *Server) commitDecision(ctx context.Context, requestID string, decide func(*ledger.View, *records.Mirror, *plan.Decision) error) error {
-	return s.callLedger(ctx, func(ctx context.Context) error {
-		_, err := s.push.CommitDecision(ctx, requestID, decide)
-		return err
+// commitDecision is recordstore.Store.CommitDecision with ledgerTimeout for each call, so that the time for planning is not bounded.
+func (s *Server) commitDecision(ctx context.Context, requestID string, decide recordstore.Decider) error {
+	for {
+		err := s.callLedger(ctx, func(context.Context) error { return s.push.CommitDecision(ctx, requestID, ledgerTimeout, decide) })
+		// The leader's conflicts end, because the other servers forward their requests after a few.
+		if !errors.Is(err, recordstore.ErrContended) || s.leaderState.Load() == nil {
+			return err
+		}
+	}
+}
+
+// serveDecision is serveJSON for an idempotent handler that calls commitDecision. After recordstore.ErrContended the leader answers.
+func serveDecision[Response any](s *Server, handle func(*http.Request) (Response, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		response, err := handle(r)
+		if !errors.Is(err, recordstore.ErrContended) {
+			writeResult(w, response, err)
+			return
+		}
+		serveOnLeader(s, func(_ *leaderState, r *http.Request) (Response, error) { return handle(r) }).ServeHTTP(w, r)
 	})
 }
 
@@ -53,7 +69,7 @@ func (s *Server) waitForRollout(ctx context.Context, id string, isDone func(*led
 
 // serveIntervention applies command to the rollout in the path, and answers with its document.
 func (s *Server) serveIntervention(command func(*http.Request, ledger.Intervention) error) http.Handler {
-	return s.refuseReusedKey(s.requireRolloutState(serveJSON(func(r *http.Request) (api.Rollout, error) {
+	return s.refuseReusedKey(s.requireRolloutState(serveDecision(s, func(r *http.Request) (api.Rollout, error) {
 		if err := s.applyIntervention(r, command); err != nil {
 			return api.Rollout{}, err
 		}

@@ -76,7 +76,7 @@ func (s *Server) listGateRoutes() []route {
 
 		{"POST /v1/rollouts", proposerAccess, serveOnLeader(s, (*leaderState).startAsOwner)},
 		{"GET /v1/rollouts", viewerAccess, serveJSON(s.listRollouts)},
-		{"POST /v1/rollouts/resume", operatorAccess, s.refuseReusedKey(serveJSON(s.resumeAllRollouts))},
+		{"POST /v1/rollouts/resume", operatorAccess, s.refuseReusedKey(serveDecision(s, s.resumeAllRollouts))},
 		{"GET /v1/rollouts/{id}", viewerAccess, serveJSON(s.getRollout)},
 		{"POST /v1/rollouts/{id}/resume", ownerAccess, s.requireRolloutOwner(s.serveIntervention(s.resumeRollout))},
 		{"POST /v1/rollouts/{id}/abort", ownerAccess, s.requireRolloutOwner(s.serveIntervention(s.abortRollout))},
@@ -87,7 +87,7 @@ func (s *Server) listGateRoutes() []route {
 		{"GET /v1/config", viewerAccess, serveOnLeader(s, (*leaderState).getConfig)},
 		{"GET /v1/config/export", viewerAccess, serveOnLeader(s, (*leaderState).exportConfig)},
 		{"POST /v1/config/adopt", operatorAccess, s.refuseReusedKey(serveOnLeader(s, (*leaderState).adoptConfig))},
-		{"POST /v1/config/release", operatorAccess, s.refuseReusedKey(serveJSON(s.releaseConfig))},
+		{"POST /v1/config/release", operatorAccess, s.refuseReusedKey(serveDecision(s, s.releaseConfig))},
 		{"POST /v1/halts", haltAccess, serveJSON(s.createHalt)},
 		{"GET /v1/halts", monitorAccess, s.forwardIfUnrecovered(serveJSON(s.listHalts))},
 		{"GET /v1/halts/{id}", monitorAccess, s.forwardIfUnrecovered(serveJSON(s.getHalt))},

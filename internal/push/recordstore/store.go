@@ -4,7 +4,6 @@ package recordstore
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -13,8 +12,13 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// maxRetryDelay bounds the random delay after a conflict, which keeps concurrent commands from conflicting again.
-const maxRetryDelay = 20 * time.Millisecond
+const (
+	maxAttemptCount       = 3
+	migrationPollInterval = 20 * time.Millisecond
+)
+
+// ErrContended means that a decision has not been committed. The leader can commit it, because its Store also orders the gate's decisions.
+var ErrContended = errors.New("the decision conflicts with those of another server")
 
 // Store is one server's access to the live push: a records.Mirror that follows the ledger. It is safe for concurrent use.
 //
@@ -24,6 +28,8 @@ type Store struct {
 	ledger         *ledger.Ledger
 	builtIn        ledger.BuiltInScenarios
 	maxReverseBake time.Duration
+	// decisionLock holds a value from the planning of a decision until its commit.
+	decisionLock chan struct{}
 
 	mutex     sync.Mutex
 	mirror    *records.Mirror
@@ -39,7 +45,10 @@ type HostPresence struct {
 
 // New returns the store of the server with the given replica.
 func New(replica *ledger.Ledger, builtIn ledger.BuiltInScenarios, maxReverseBake time.Duration) *Store {
-	return &Store{ledger: replica, builtIn: builtIn, maxReverseBake: maxReverseBake, mirror: records.NewMirror(maxReverseBake), presences: map[string]HostPresence{}}
+	return &Store{
+		ledger: replica, builtIn: builtIn, maxReverseBake: maxReverseBake, decisionLock: make(chan struct{}, 1),
+		mirror: records.NewMirror(maxReverseBake), presences: map[string]HostPresence{},
+	}
 }
 
 // Run syncs the mirror after each change of the ledger until ctx ends, so that no request has to load a backlog.
@@ -111,40 +120,80 @@ func (s *Store) Read(ctx context.Context, read func(*ledger.View, *records.Mirro
 	return s.ReadLocal(read)
 }
 
-// CommitDecision calls decide with an empty decision and commits the result, unless that is still empty. After a conflict with
-// another decision it calls decide again. It returns the committed decision, or nil if an earlier call with requestID has committed.
-func (s *Store) CommitDecision(ctx context.Context, requestID string, decide func(*ledger.View, *records.Mirror, *plan.Decision) error) (*plan.Decision, error) {
-	for {
-		var decision *plan.Decision
-		var command ledger.Decision
-		needsMigration := false
-		err := s.Read(ctx, func(view *ledger.View, mirror *records.Mirror) (err error) {
-			if isDecided, err := view.FindDecision(requestID); isDecided {
-				return err
-			}
-			if needsMigration = !view.HasPushRecords(); needsMigration {
-				return nil
-			}
-			decision = mirror.State.BeginDecision(time.Now())
-			if err = decide(view, mirror, decision); err == nil {
-				command, err = mirror.EncodeDecision(decision, s.builtIn)
-			}
-			return err
-		})
-		if err == nil && needsMigration {
-			// With version 4 on every server, the leader migrates within the lifetime of a permit.
-			if err := s.ledger.RequireVersion4(ctx); err != nil {
-				return nil, err
-			}
-			time.Sleep(maxRetryDelay)
-			continue
-		}
-		if err != nil || decision == nil || decision.IsEmpty() {
-			return decision, err
-		}
-		if err := s.ledger.CommitDecision(ctx, requestID, command); !errors.Is(err, ledger.ErrConflict) {
-			return decision, err
-		}
-		time.Sleep(rand.N(maxRetryDelay))
+// LockDecisions excludes this server's other decisions until unlock is called. Callers get the lock in order of arrival, so a
+// decision that takes long to compute does not conflict with the gate's forever. It fails only if ctx ends.
+func (s *Store) LockDecisions(ctx context.Context) (unlock func(), err error) {
+	select {
+	case s.decisionLock <- struct{}{}:
+		return func() { <-s.decisionLock }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
+}
+
+// Decider adds a command's effects to an empty decision. It may be called more than once.
+type Decider func(*ledger.View, *records.Mirror, *plan.Decision) error
+
+// CommitDecision commits what decide has decided, unless that is nothing or an earlier call with requestID has committed.
+// callTimeout bounds each call of the ledger. After maxAttemptCount conflicts with the decisions of other servers it returns ErrContended.
+func (s *Store) CommitDecision(ctx context.Context, requestID string, callTimeout time.Duration, decide Decider) error {
+	for range maxAttemptCount {
+		if err := s.waitForMigration(ctx, callTimeout); err != nil {
+			return err
+		}
+		if hasConflict, err := s.attemptDecision(ctx, requestID, callTimeout, decide); !hasConflict {
+			return err
+		}
+	}
+	return ErrContended
+}
+
+// waitForMigration returns once the local replica has the push records and every command acknowledged before the call.
+func (s *Store) waitForMigration(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		isMigrated := false
+		err := s.ledger.Read(ctx, func(view *ledger.View) error {
+			isMigrated = view.HasPushRecords()
+			return nil
+		})
+		if err != nil || isMigrated {
+			return err
+		}
+		// With version 4 on every server, the leader migrates within the lifetime of a permit.
+		if err := s.ledger.RequireVersion4(ctx); err != nil {
+			return err
+		}
+		time.Sleep(migrationPollInterval)
+	}
+}
+
+func (s *Store) attemptDecision(ctx context.Context, requestID string, timeout time.Duration, decide Decider) (hasConflict bool, err error) {
+	unlock, err := s.LockDecisions(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer unlock()
+	var command ledger.Decision
+	hasEffects := false
+	err = s.ReadLocal(func(view *ledger.View, mirror *records.Mirror) (err error) {
+		if isDecided, err := view.FindDecision(requestID); isDecided {
+			return err
+		}
+		decision := mirror.State.BeginDecision(time.Now())
+		if err := decide(view, mirror, decision); err != nil || decision.IsEmpty() {
+			return err
+		}
+		hasEffects = true
+		command, err = mirror.EncodeDecision(decision, s.builtIn)
+		return err
+	})
+	if err != nil || !hasEffects {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err = s.ledger.CommitDecision(ctx, requestID, command)
+	return errors.Is(err, ledger.ErrConflict), err
 }

@@ -155,10 +155,14 @@ func (r *gateRun) stepGate(running *sync.WaitGroup) error {
 		r.gate.FinishRehearsal(id, result)
 		r.cancelRehearsal(id)
 	}
+	unlock, err := r.Hub.store.LockDecisions(r.ctx)
+	if err != nil {
+		return err
+	}
 	var output gate.Output
 	var command ledger.Decision
 	var stepDuration time.Duration
-	err := r.Hub.store.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) (err error) {
+	err = r.Hub.store.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) (err error) {
 		now := time.Now()
 		defer func() { stepDuration = time.Since(now) }()
 		output = r.gate.Step(mirror.State, now.Sub(r.startedAt), now)
@@ -185,6 +189,7 @@ func (r *gateRun) stepGate(running *sync.WaitGroup) error {
 	if output.Decision != nil {
 		err = r.proposeDecision(&output, command, err)
 	}
+	unlock()
 	// Permits and commands get at least half of the store's time.
 	time.Sleep(min(planningInterval, stepDuration))
 	return err

@@ -16,6 +16,7 @@ const (
 	identityRefreshTime = 10 * time.Second
 	// removalInterval is the time between two searches for hosts that have left the fleet, and before the first.
 	removalInterval = time.Hour
+	removalTimeout  = time.Minute
 	maxRemovalCount = 5000
 )
 
@@ -39,7 +40,7 @@ func (s *Supervisor) maintainHosts(ctx context.Context) {
 			invitedAt = time.Now()
 		}
 		if time.Since(removedAt) >= removalInterval && recording.ID != "" {
-			_, _ = s.Hub.store.CommitDecision(ctx, "", func(_ *ledger.View, mirror *records.Mirror, decision *plan.Decision) error {
+			_ = s.Hub.store.CommitDecision(ctx, "", removalTimeout, func(_ *ledger.View, mirror *records.Mirror, decision *plan.Decision) error {
 				decision.RemoveHosts(listDepartedHosts(mirror.State, recording, s.lifecycles.getView().lifecycles)...)
 				return nil
 			})

@@ -113,11 +113,11 @@ func TestStagesShareTheLimitsOfThePolicy(t *testing.T) {
 func TestHaltsStopDecisionsUntilARevertOverridesThem(t *testing.T) {
 	m := newStateMachine(t, decisionPolicy)
 	testsupport.AssertEqual(t, "the halt of an unknown rollout is cleared", m.saveHalt("early", "a"), true)
-	m.requireDecision(Decision{OpenedRollouts: []string{"a"}, GateHalts: []HaltReference{{"gate", "a"}}}, nil)
+	m.requireDecision(Decision{OpenedRollouts: []string{"a"}, GateHalts: []HaltReference{{Halt: "gate", Rollout: "a"}}}, nil)
 	forward, reverse, other := []Direction{{"a", false}}, []Direction{{"a", true}}, []Direction{{"b", false}, {"", false}}
 	m.requireDecision(Decision{Directions: other}, nil)
 	m.requireDecision(Decision{Directions: reverse}, ErrGateRefused)
-	m.requireDecision(Decision{OverriddenHalts: []HaltReference{{"gate", "a"}}}, nil)
+	m.requireDecision(Decision{OverriddenHalts: []HaltReference{{Halt: "gate", Rollout: "a"}}}, nil)
 	m.requireDecision(Decision{Directions: reverse}, nil)
 	m.requireDecision(Decision{Directions: forward}, ErrGateRefused)
 	testsupport.AssertEqual(t, "the halt of an open rollout is cleared", m.saveHalt("later", "a"), false)

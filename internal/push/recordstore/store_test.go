@@ -1,0 +1,59 @@
+package recordstore
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
+	"github.com/kobaltline/twin/internal/store/ledger"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/ledgertest"
+)
+
+func startMigratedLedger(t *testing.T) *ledger.Ledger {
+	replica, mirror := ledgertest.Start(t, 1).Servers[0].Ledger, records.NewMirror(0)
+	first := testsupport.RequireValue(mirror.EncodeDecision(mirror.State.BeginDecision(time.Now()), ledger.BuiltInScenarios{}))
+	testsupport.RequireNoError(t, replica.CommitDecision(ledgertest.NewContext(t), "", first))
+	return replica
+}
+
+func addAttachment(_ *ledger.View, _ *records.Mirror, decision *plan.Decision) error {
+	decision.Attachments = []plan.Attachment{{Kind: "test", Name: "record", Value: decision.Progress.Number}}
+	return nil
+}
+
+func TestSlowDecisionDoesNotConflictWithThoseOfItsServer(t *testing.T) {
+	store := New(startMigratedLedger(t), ledger.BuiltInScenarios{}, 0)
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ledgertest.NewContext(t))
+	defer cancel()
+	running.Go(func() {
+		for ctx.Err() == nil {
+			_ = store.CommitDecision(ctx, "", time.Minute, addAttachment)
+		}
+	})
+	const decisionCount = 10
+	attemptCount := 0
+	for range decisionCount {
+		testsupport.RequireNoError(t, store.CommitDecision(ctx, "", time.Minute, func(view *ledger.View, mirror *records.Mirror, decision *plan.Decision) error {
+			attemptCount++
+			time.Sleep(20 * time.Millisecond)
+			return addAttachment(view, mirror, decision)
+		}))
+	}
+	testsupport.AssertEqual(t, "attempts", attemptCount, decisionCount)
+}
+
+func TestRepeatedConflictsWithAnotherServerAreReported(t *testing.T) {
+	replica, ctx := startMigratedLedger(t), ledgertest.NewContext(t)
+	store, other := New(replica, ledger.BuiltInScenarios{}, 0), New(replica, ledger.BuiltInScenarios{}, 0)
+	err := store.CommitDecision(ctx, "", time.Minute, func(view *ledger.View, mirror *records.Mirror, decision *plan.Decision) error {
+		testsupport.RequireNoError(t, other.CommitDecision(ctx, "", time.Minute, addAttachment))
+		return addAttachment(view, mirror, decision)
+	})
+	testsupport.RequireError(t, err, ErrContended)
+}
