@@ -12,7 +12,6 @@ import (
 	"github.com/kobaltline/twin/internal/push/document"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"
-	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -33,7 +32,7 @@ func (a *startAttempt) checkAdmission(reader *document.Reader) error {
 func (a *startAttempt) checkLocks(view *ledger.View) error {
 	for _, lock := range a.locks {
 		owner, service := lock.Rollout, cmp.Or(lock.Service, "all")
-		isBinding := func(halt rollout.HaltRecord) bool {
+		isBinding := func(halt ledger.HaltRecord) bool {
 			return halt.CreatedBy != gateSubmitter || records.DecodeDetails(owner).ChangeDigest == a.details.ChangeDigest
 		}
 		isReverting := owner.Status == plan.StatusReversing || owner.Status == plan.StatusRevertQueued

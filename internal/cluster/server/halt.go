@@ -12,7 +12,6 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/push/document"
 	"github.com/kobaltline/twin/internal/push/records"
-	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/internal/store/ledger/schema"
 )
@@ -29,7 +28,7 @@ func (s *Server) createHalt(r *http.Request) (api.Halt, error) {
 	if err != nil {
 		return api.Halt{}, err
 	}
-	halt := rollout.HaltRecord{ID: request.ID, Rollout: request.Rollout, CreatedBy: getCaller(r).Name}
+	halt := ledger.HaltRecord{ID: request.ID, Rollout: request.Rollout, CreatedBy: getCaller(r).Name}
 	if err := schema.ValidateHalt(halt.GetHalt()); err != nil {
 		return api.Halt{}, api.Errorf(api.CodeInvalidInput, "%v", err)
 	}
@@ -42,7 +41,7 @@ func (s *Server) createHalt(r *http.Request) (api.Halt, error) {
 	if !s.describeHalt(api.HaltRequest{ID: halt.ID}).Cleared {
 		s.hub.HoldHalt(halt)
 	}
-	var saved rollout.HaltRecord
+	var saved ledger.HaltRecord
 	err = s.callLedger(r.Context(), func(ctx context.Context) (err error) {
 		saved, err = s.ledger.SaveHalt(ctx, halt)
 		return err

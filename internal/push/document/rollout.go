@@ -37,7 +37,7 @@ func ComputeState(values ...any) string {
 }
 
 // ConvertHalt returns the document of a committed halt.
-func ConvertHalt(record rollout.HaltRecord) api.Halt {
+func ConvertHalt(record ledger.HaltRecord) api.Halt {
 	return api.Halt{
 		HaltRequest: api.HaltRequest{ID: record.ID, Rollout: record.Rollout, All: record.Rollout == ""},
 		Committed:   true, Cleared: record.IsCleared, Overridden: len(record.RevertedRollouts) > 0,
@@ -46,8 +46,8 @@ func ConvertHalt(record rollout.HaltRecord) api.Halt {
 }
 
 // ListStoppingHalts returns the halts that stop a rollout in its current direction.
-func ListStoppingHalts(view *ledger.View, stopped *plan.Rollout) []rollout.HaltRecord {
-	return slices.DeleteFunc(view.ListHalts(), func(halt rollout.HaltRecord) bool {
+func ListStoppingHalts(view *ledger.View, stopped *plan.Rollout) []ledger.HaltRecord {
+	return slices.DeleteFunc(view.ListHalts(), func(halt ledger.HaltRecord) bool {
 		return halt.Rollout != "" && halt.Rollout != stopped.ID || stopped.IsReversed && slices.Contains(halt.RevertedRollouts, stopped.ID)
 	})
 }

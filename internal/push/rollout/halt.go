@@ -94,6 +94,3 @@ func (s *HaltSet) BlocksPermit(permit *twinv1.Permit) bool {
 	}
 	return false
 }
-
-// HaltRecord is the ledger's record of one halt.
-type HaltRecord = schema.HaltRecord

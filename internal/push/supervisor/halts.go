@@ -9,7 +9,6 @@ import (
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/wakeup"
-	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/internal/store/ledger/schema"
 )
@@ -18,7 +17,7 @@ const haltRetryInterval = 250 * time.Millisecond
 
 // HoldHalt broadcasts a valid halt at once and refuses the permits that it stops. Run
 // proposes it until it commits. It reports whether the halt is new to this server.
-func (h *Hub) HoldHalt(halt rollout.HaltRecord) (isNew bool) {
+func (h *Hub) HoldHalt(halt ledger.HaltRecord) (isNew bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if isNew = h.broadcastNotice(&twinv1.HaltNotice{Halt: halt.GetHalt()}); isNew {
@@ -89,8 +88,8 @@ func (h *Hub) Run(ctx context.Context) {
 
 // followLedger holds and clears halts as the local replica has them, and returns the held
 // halts that it lacks. The replica may lag: a resume that it shows is committed all the same.
-func (h *Hub) followLedger() []rollout.HaltRecord {
-	var committed []rollout.HaltRecord
+func (h *Hub) followLedger() []ledger.HaltRecord {
+	var committed []ledger.HaltRecord
 	err := h.ledger.ReadLocal(func(view *ledger.View) error {
 		committed = view.ListHalts()
 		for _, held := range h.ListHalts() {

@@ -51,7 +51,7 @@ type Hub struct {
 	mutex sync.Mutex
 	halts rollout.HaltSet
 	// uncommitted holds, by ID, the held halts that the local replica does not have yet.
-	uncommitted map[string]rollout.HaltRecord
+	uncommitted map[string]ledger.HaltRecord
 	sessions    map[*relaySession]bool
 }
 
@@ -59,7 +59,7 @@ type Hub struct {
 func NewHub(replica *ledger.Ledger, store *recordstore.Store, logger *slog.Logger) *Hub {
 	return &Hub{
 		Presence: newPresence(), ledger: replica, store: store, logger: logger, haltArrivals: make(chan struct{}, 1), stopped: make(chan struct{}),
-		uncommitted: map[string]rollout.HaltRecord{}, sessions: map[*relaySession]bool{},
+		uncommitted: map[string]ledger.HaltRecord{}, sessions: map[*relaySession]bool{},
 	}
 }
 

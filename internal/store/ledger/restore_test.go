@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/ledgertest"
@@ -45,7 +44,7 @@ func TestDirectoryOfAnEarlierRestoreIsRefused(t *testing.T) {
 	}
 	restoreServers(3)
 	firstID := waitForCompletedHalt()
-	testsupport.RequireValue(c.Servers[0].Ledger.SaveHalt(ledgertest.NewContext(t), rollout.HaltRecord{ID: "a-later-halt"}))
+	testsupport.RequireValue(c.Servers[0].Ledger.SaveHalt(ledgertest.NewContext(t), ledger.HaltRecord{ID: "a-later-halt"}))
 
 	restoreServers(2)
 	waitForRefusal(0, "restores")
