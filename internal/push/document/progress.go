@@ -136,7 +136,7 @@ func (r *Reader) addHostProblems(progress *api.RolloutProgress, record *plan.Rol
 	canCatchUp := record.Status == plan.StatusComplete || record.Status == plan.StatusReverted
 	var behind map[string]revision.Path
 	if canCatchUp {
-		behind = selectDifferences(slices.DeleteFunc(state.ListBehind(service), func(difference plan.Difference) bool {
+		behind = selectDifferences(slices.DeleteFunc(append(state.ListBehind(service), state.ListUnconfirmed(service)...), func(difference plan.Difference) bool {
 			isWithdrawn := func(edit records.Edit) bool { return edit.Value == difference.From }
 			return !isOwn(difference) && (!record.IsReversed || !slices.ContainsFunc(edits.Edits, isWithdrawn))
 		}), edits)
