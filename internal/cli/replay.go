@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/explain"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
 const maxSeedCount = 100
@@ -37,6 +39,7 @@ func newReplayCommand() *cobra.Command {
 	flags.TextVar(&replay.options.Until, "until", spec.Duration(0), "export until this virtual `time`; 0s is the end")
 	flags.Float64Var(&replay.options.Speed, "speed", 0, "virtual seconds per second, such as 60 (default: unpaced)")
 	flags.BoolVar(&replay.options.Control, "control", false, "replay the run without the change")
+	flags.BoolVar(&replay.options.RepeatsPairs, "pairs", false, "also repeat and list all pairs of the verdict, and verify its result")
 	return command
 }
 
@@ -78,9 +81,15 @@ func (f *replayFlags) run(command *cobra.Command, arguments []string) error {
 		return err
 	}
 	err = printResult(command, result, func(output io.Writer) {
-		if result.Verified {
+		for _, pair := range result.Pairs {
+			fmt.Fprintln(output, formatPair(pair))
+		}
+		switch {
+		case result.Verified:
 			fmt.Fprintf(output, "Verified %s: %d events, digest %s\n", result.Scenario, result.EventsCommitted, result.TraceDigest)
-		} else {
+		case result.HasOtherResult:
+			fmt.Fprintf(output, "MISMATCH in %s: the pairs do not give the verdict's result, estimate and violations\n", result.Scenario)
+		default:
 			fmt.Fprintf(output, "MISMATCH in %s: digest %s, but the verdict has %s\n", result.Scenario, result.TraceDigest, result.ExpectedDigest)
 		}
 		if f.tracePath != "" {
@@ -91,4 +100,15 @@ func (f *replayFlags) run(command *cobra.Command, arguments []string) error {
 		return exitFailed
 	}
 	return err
+}
+
+func formatPair(pair verdict.PairSummary) string {
+	scope, worst := "exact", "nothing is worse"
+	if pair.ConeSize > 0 {
+		scope = fmt.Sprintf("cone of size %d", pair.ConeSize)
+	}
+	if pair.Check != "" {
+		worst = strings.TrimSpace(fmt.Sprintf("score %.2f for %s %s", pair.Score.Float64(), pair.Check, pair.Service))
+	}
+	return fmt.Sprintf("%s, replicate %d: %s, %s", pair.Kind, pair.Replicate, scope, worst)
 }

@@ -37,13 +37,13 @@ func NewDifferentialResult(base *Result, services []int, records []ServiceRecord
 	return &Result{base: base, services: services, records: records}
 }
 
-// Overlay returns a result that has the rollout of source and its records of the sorted services, and otherwise equals r.
+// Overlay returns a result that has the digest and the rollout of source, and its records of the sorted services, and otherwise equals r.
 func (r *Result) Overlay(source *Result, services []int) *Result {
 	records := make([]ServiceRecords, len(services))
 	for index, service := range services {
 		records[index] = source.GetRecords(service)
 	}
-	return &Result{Rollout: source.Rollout, base: r, services: services, records: records}
+	return &Result{Digest: source.Digest, Rollout: source.Rollout, base: r, services: services, records: records}
 }
 
 // GetRecords returns the records of the service with the given index in the snapshot.

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/kobaltline/twin/internal/base/runqueue"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
@@ -28,12 +29,27 @@ type conePair struct {
 	control, candidate *model.Log
 }
 
+// RepeatFirstCone returns the digests of the first pair of a verdict with the note verdict.NoteTargetsOnly.
+func (e Executor) RepeatFirstCone(ctx context.Context, fleet *Fleet, change *spec.Change, source *spec.Scenario) (control, candidate string, _ error) {
+	rule, err := verdict.NewEvaluation(fleet.Prepared, fleet.resolver, change, source)
+	if err != nil {
+		return "", "", err
+	}
+	pair, _, err := e.ExecutePair(ctx, fleet, rule.NewFirstConeRequest().Run)
+	if err != nil {
+		return "", "", err
+	}
+	runs := pair.ListRuns()
+	return runs[0].Digest.String(), runs[1].Digest.String(), nil
+}
+
 func (x *execution) executeConePair(ctx context.Context, run model.RunSpec) (_ *verdict.PairResult, err error) {
 	p := &conePair{execution: x, cone: run.Cone, run: run.GetScopedRun(), scope: run.Cone.Services}
-	if p.controlBoundary, err = x.getBoundary(ctx, verdict.ControlOf(run.GetBoundary())); err != nil {
+	boundary, err := x.getBoundary(ctx, verdict.ControlOf(run.GetBoundary()))
+	if err != nil {
 		return nil, err
 	}
-	p.candidateBoundary = p.controlBoundary
+	p.controlBoundary, p.candidateBoundary = boundary.log, boundary.log
 	if p.cone.IsWide {
 		err = p.executeCauses(ctx, run.GetBoundary())
 	} else {
@@ -43,8 +59,11 @@ func (x *execution) executeConePair(ctx context.Context, run model.RunSpec) (_ *
 		return nil, err
 	}
 	defer x.startMeter()()
-	control := p.control.GetResult()
-	result, err := verdict.ComparePair(x.fleet.Prepared, p.run, verdict.NewControl(control), control.Overlay(p.candidate.GetResult(), p.scope))
+	control := boundary.Control // It may have its summary already.
+	if p.control != boundary.log {
+		control = verdict.NewControl(p.control.GetResult())
+	}
+	result, err := verdict.ComparePair(x.fleet.Prepared, p.run, control, control.Result.Overlay(p.candidate.GetResult(), p.scope))
 	if err == nil {
 		result.ConeSize = len(p.scope)
 	}
@@ -53,10 +72,12 @@ func (x *execution) executeConePair(ctx context.Context, run model.RunSpec) (_ *
 
 // executeCauses adds the services whose differences reach the cone in its boundaries. A difference by chance would otherwise
 // recur in every pair that has those boundaries.
-func (p *conePair) executeCauses(ctx context.Context, boundary model.RunSpec) (err error) {
-	if p.candidateBoundary, err = p.getBoundary(ctx, boundary); err != nil {
+func (p *conePair) executeCauses(ctx context.Context, boundary model.RunSpec) error {
+	stored, err := p.getBoundary(ctx, boundary)
+	if err != nil {
 		return err
 	}
+	p.candidateBoundary = stored.log
 	if p.control, p.candidate = p.controlBoundary, p.candidateBoundary; p.hasShortage() {
 		return errNeedsExactPair
 	}
@@ -125,14 +146,14 @@ func (p *conePair) executeScopedRun(ctx context.Context, run model.RunSpec, boun
 	return outcome.Log, err
 }
 
-// getBoundary returns the log of a run, with any settings. The execution keeps it, because many of its cones have the same.
-func (x *execution) getBoundary(ctx context.Context, run model.RunSpec) (*model.Log, error) {
-	load := sync.OnceValues(func() (*model.Log, error) { return x.loadBoundary(ctx, run) })
+// getBoundary returns a run with its log, under any settings. The execution keeps it, because many of its cones have the same.
+func (x *execution) getBoundary(ctx context.Context, run model.RunSpec) (*storedControl, error) {
+	load := sync.OnceValues(func() (*storedControl, error) { return x.loadBoundary(ctx, run) })
 	stored, _ := x.boundaries.LoadOrStore(x.computeKey(run, true), load)
-	return stored.(func() (*model.Log, error))()
+	return stored.(func() (*storedControl, error))()
 }
 
-func (x *execution) loadBoundary(ctx context.Context, run model.RunSpec) (_ *model.Log, err error) {
+func (x *execution) loadBoundary(ctx context.Context, run model.RunSpec) (_ *storedControl, err error) {
 	execute := func(ctx context.Context, ticket *runqueue.Ticket) (*storedControl, error) {
 		outcome, err := x.executeRun(ctx, ticket, run, runPlan{requiresLog: true})
 		if err != nil {
@@ -157,7 +178,7 @@ func (x *execution) loadBoundary(ctx context.Context, run model.RunSpec) (_ *mod
 	case stored.Result.Failure != nil:
 		return nil, stored.Result.Failure
 	}
-	return stored.log, nil
+	return stored, nil
 }
 
 // hasBoundaries reports whether the cache holds the boundaries of a run with a Cone, or will soon.

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
@@ -82,5 +84,64 @@ func TestAWidePairWhoseControlSpreadsNamesItsFullRuns(t *testing.T) {
 	_, _, err := Executor{Cache: NewControlCache(1 << 30), StopsOnSpread: true}.ExecutePair(t.Context(), fleet, run)
 	if spread, hasSpread := errors.AsType[*SpreadError](err); !hasSpread || spread.FullRuns != (FullRuns{Control: true, Candidate: true}) {
 		t.Errorf("the error is %#v; expected a SpreadError with both full runs", err)
+	}
+}
+
+// evaluateExactly returns the verdict that the rule gives if every pair is exact.
+func evaluateExactly(t *testing.T, fleet *Fleet, change *spec.Change, source *spec.Scenario) *verdict.Verdict {
+	t.Helper()
+	rule, executor := testsupport.RequireValue(verdict.NewEvaluation(fleet.Prepared, fleet.resolver, change, source)), Executor{Cache: NewControlCache(1 << 30)}
+	for step := rule.Next(); ; step = rule.Next() {
+		if step.Verdict != nil {
+			return step.Verdict
+		}
+		for _, request := range step.Needed {
+			request.Run.Cone = nil
+			pair, _, err := executor.ExecutePair(t.Context(), fleet, request.Run)
+			testsupport.RequireNoError(t, err)
+			rule.Add(request, pair)
+		}
+	}
+}
+
+func TestConesGiveTheResultOfExactPairsOnAnyExecutor(t *testing.T) {
+	const (
+		dbHostLoss = "faults: [{kind: host_loss, services: [db], fraction: 0.25, at: 1h, duration: 30m}]"
+		surge      = "faults: [{kind: traffic_surge, services: [web], factor: 1.7, at: 1h, duration: 1h}]"
+	)
+	recorded := newConeFleet(t, "defaults: {autoscaler.enabled: false}")
+	earlierStep := snapshot.Push{Service: "db", Edit: spec.Edit{Set: spec.Settings{"cpu_cost": "1.3"}}}
+	pushed := testsupport.RequireValue(recorded.Derive(testsupport.RequireValue(recorded.Snapshot.DeriveMix(snapshot.Mix{Pushes: []snapshot.Push{earlierStep}}))))
+	for _, test := range []struct {
+		name, change, scenario string
+		fleet                  *Fleet
+		result                 verdict.Result
+		hasExactPair           bool
+	}{
+		{"a harmless change", "services: [db], multiply: {cpu_cost: 1.02}", dbHostLoss, recorded, verdict.Pass, true},
+		{"its push", "services: [db], multiply: {cpu_cost: 1.02}", "change: reverted", recorded, verdict.Pass, true},
+		{"a fault on its targets", "services: [db], multiply: {cpu_cost: 1.02}", "faults: [{kind: hang, services: changed, fraction: 0.2, at: 1h}]", recorded, verdict.Pass, true},
+		{"harm in a fault", "services: [db], multiply: {cpu_cost: 1.4}", surge, recorded, verdict.Fail, true},
+		{"an opaque key", "services: [db], set: {image: v2}, envelope: {cpu_cost: 1.4}", surge, recorded, verdict.Fail, true},
+		{"a step after another", "services: [db], multiply: {cpu_cost: 1.01}", surge, pushed, verdict.Fail, true},
+		{"a wide change", "services: all, multiply: {cpu_cost: 1.17}", surge, recorded, verdict.Fail, true},
+		{"an outage without faults", "services: [db], set: {crash: always}", "", recorded, verdict.Fail, true},
+		{"that outage in a fault", "services: [db], set: {crash: always}", dbHostLoss, recorded, verdict.Fail, false},
+		{"its push", "services: [db], set: {crash: always}", "change: staged", recorded, verdict.Fail, false},
+		{"its rollback", "services: [db], set: {crash_after: 30m, restart_on_exit: false}", "change: reverted", recorded, verdict.Pass, true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			change, source := parseInput(t, test.change, test.scenario)
+			actual := testsupport.RequireValue(Executor{Cache: NewControlCache(1 << 30)}.Evaluate(t.Context(), test.fleet, change, source)).Verdict
+			testsupport.AssertEqual(t, "results of cones and of exact pairs",
+				[2]verdict.Result{actual.Result, evaluateExactly(t, test.fleet, change, source).Result}, [2]verdict.Result{test.result, test.result})
+			if actual.ConePairs == 0 || actual.HasNote(verdict.NoteTargetsOnly) == test.hasExactPair || test.hasExactPair && actual.ConePairs == actual.Replicates {
+				t.Errorf("%d of %d pairs are cones, with the notes %v", actual.ConePairs, actual.Replicates, actual.Notes)
+			}
+			for _, executor := range []Executor{ReferenceExecutor, (&fakeCluster{}).newExecutor(t, test.fleet), {Options: engine.Options{Settings: engine.Settings{Partitions: 3}}}} {
+				testsupport.AssertEqual(t, "verdict", testsupport.RequireValue(executor.Evaluate(t.Context(), test.fleet, change, source)).Verdict, actual)
+			}
+		})
 	}
 }

@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -25,7 +26,7 @@ type Subject struct {
 // Runs holds the control and the candidate run of replicate 0.
 type Runs struct{ Control, Candidate *model.Result }
 
-// executeRuns repeats the subject's first pair of runs and verifies their digests. The runs
+// executeRuns executes the subject's first pair of runs exactly, and verifies the verdict's digests. The runs
 // record every tick of measuredServices.
 func (s *Subject) executeRuns(ctx context.Context, executor rehearsal.Executor, measuredServices ...int) (runs Runs, err error) {
 	candidate, err := s.Fleet.PlanCandidate(s.Change, s.Scenario)
@@ -35,24 +36,27 @@ func (s *Subject) executeRuns(ctx context.Context, executor rehearsal.Executor, 
 	candidate.MeasureTicks, candidate.MeasuredServices = len(measuredServices) > 0, measuredServices
 	control := candidate
 	control.Change = nil
-	group, ctx := errgroup.WithContext(ctx)
-	startRun := func(request engine.Request, expectedDigest string, result **model.Result) {
+	group, groupContext := errgroup.WithContext(ctx)
+	startRun := func(request engine.Request, result **model.Result) {
 		group.Go(func() (err error) {
-			*result, err = executor.ExecuteRun(ctx, s.Fleet, request.RunSpec)
-			if err != nil {
-				return err
-			}
-			return checkDigest(*result, expectedDigest)
+			*result, err = executor.ExecuteRun(groupContext, s.Fleet, request.RunSpec)
+			return err
 		})
 	}
-	startRun(control, s.Verdict.ControlDigest, &runs.Control)
-	startRun(candidate, s.Verdict.TraceDigest, &runs.Candidate)
-	err = group.Wait()
-	return runs, err
+	startRun(control, &runs.Control)
+	startRun(candidate, &runs.Candidate)
+	if err := group.Wait(); err != nil {
+		return runs, err
+	}
+	controlDigest, candidateDigest := runs.Control.Digest.String(), runs.Candidate.Digest.String()
+	if s.Verdict.HasNote(verdict.NoteTargetsOnly) {
+		controlDigest, candidateDigest, err = executor.RepeatFirstCone(ctx, s.Fleet, s.Change, s.Scenario)
+	}
+	return runs, cmp.Or(err, checkDigest(controlDigest, s.Verdict.ControlDigest), checkDigest(candidateDigest, s.Verdict.TraceDigest))
 }
 
-func checkDigest(result *model.Result, expected string) error {
-	if actual := result.Digest.String(); actual != expected {
+func checkDigest(actual, expected string) error {
+	if actual != expected {
 		return fmt.Errorf("the run's digest %s differs from the verdict's digest %s", actual, expected)
 	}
 	return nil

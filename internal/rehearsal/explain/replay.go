@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"reflect"
+	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/controllers/process"
+	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/sim"
 )
 
@@ -21,6 +25,8 @@ type ReplayOptions struct {
 	Until    spec.Duration // exclusive; 0 is the end of the run
 	// SeedCount above 1 makes WriteSeries repeat the pair with other random numbers.
 	SeedCount int
+	// RepeatsPairs also repeats all pairs of the verdict, and verifies its result.
+	RepeatsPairs bool
 }
 
 // ReplayResult is the document of `twin replay`.
@@ -31,6 +37,9 @@ type ReplayResult struct {
 	Verified        bool   `json:"verified"`
 	EventsCommitted int64  `json:"events_committed"`
 	LinesWritten    int64  `json:"lines_written"`
+	// Pairs needs ReplayOptions.RepeatsPairs. HasOtherResult is true if they do not give the verdict's result, estimate and violations.
+	Pairs          []verdict.PairSummary `json:"pairs,omitempty"`
+	HasOtherResult bool                  `json:"other_result,omitempty"`
 }
 
 // Replay executes the subject's run on the sequential engine and compares its digest with the verdict's.
@@ -69,6 +78,25 @@ func (s *Subject) Replay(ctx context.Context, options ReplayOptions) (ReplayResu
 		return replay, err
 	}
 	replay.TraceDigest, replay.EventsCommitted = outcome.Result.Digest.String(), outcome.Stats.EventsCommitted
-	replay.LinesWritten, replay.Verified = writer.lineCount, replay.TraceDigest == replay.ExpectedDigest
-	return replay, nil
+	executor := rehearsal.ReferenceExecutor
+	executor.Engine = &runner
+	if s.Verdict.HasNote(verdict.NoteTargetsOnly) {
+		var controlDigest string
+		if controlDigest, replay.TraceDigest, err = executor.RepeatFirstCone(ctx, s.Fleet, s.Change, s.Scenario); options.Control {
+			replay.TraceDigest = controlDigest
+		}
+	}
+	if err == nil && options.RepeatsPairs {
+		replay.Pairs, replay.HasOtherResult, err = s.repeatPairs(ctx, executor)
+	}
+	replay.LinesWritten, replay.Verified = writer.lineCount, replay.TraceDigest == replay.ExpectedDigest && !replay.HasOtherResult
+	return replay, err
+}
+
+func (s *Subject) repeatPairs(ctx context.Context, executor rehearsal.Executor) (_ []verdict.PairSummary, hasOtherResult bool, _ error) {
+	outcome, err := executor.Evaluate(ctx, s.Fleet, s.Change, s.Scenario)
+	actual, saved := &outcome.Verdict, &s.Verdict
+	isEqual := actual.Result == saved.Result && actual.Replicates == saved.Replicates && actual.ConePairs == saved.ConePairs &&
+		reflect.DeepEqual(actual.Estimate, saved.Estimate) && slices.Equal(actual.Violations, saved.Violations)
+	return outcome.Pairs, !isEqual, err
 }

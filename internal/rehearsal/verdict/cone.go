@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -8,7 +9,7 @@ import (
 	"github.com/kobaltline/twin/internal/model"
 )
 
-// The first pair of every kind is exact. The later pairs of a narrow change are cones that grow from its targets and from
+// The first pair of every kind is exact, unless the change is an outage in itself. The later pairs of a narrow change are cones that grow from its targets and from
 // the subjects that are still open. Those of a wide change are exact during the screening, and then cones of the open subjects.
 // journal/cone-pairs.md has the alternatives that were measured.
 
@@ -56,6 +57,58 @@ func (e *Evaluation) listConeTargets(change *spec.Change) (targets []int, isNarr
 	}
 	targets = model.MergeServices(targets)
 	return targets, e.prepared.IsSmallCone(targets)
+}
+
+// planFirstPair sets the cone of the first batch, unless that has one. A change that is an outage without any fault fails
+// nearly every scenario, and its exact runs are the longest. In a large fleet, only a deployed scenario without faults shows
+// all its victims, and the others confirm the harm to its targets.
+func (t *trial) planFirstPair() {
+	if len(t.cones) > 0 {
+		return
+	}
+	if !t.isNarrow || t.test.tenfoldCount == 0 || t.hasReference() || t.run.Mode == spec.ModeDeployed && len(t.run.Faults) == 0 {
+		t.resetCones()
+		return
+	}
+	isOutage := func(m Measurement) bool {
+		m = t.applyAcceptance(t.applyChangeTerms(m))
+		return m.Check.measuresErrors() && m.ComputeScore() >= maxScore
+	}
+	cone := t.addCone(model.Cone{IsFixed: true})
+	switch pair := t.findPair(PairKey{Kind: PairFaultFreeChange, Cone: cone}); {
+	case pair == missingPair:
+	case slices.ContainsFunc(pair.Measurements, isOutage):
+		t.cones, t.isConfirming = []int{cone, cone, cone}, true
+	default:
+		t.resetCones()
+	}
+}
+
+// startsWithCone reports whether planFirstPair has found an outage, which later pairs have not refuted.
+func (t *trial) startsWithCone() bool { return t.cones[0] != exactCone }
+
+// NewFirstConeRequest returns the request for the first pair of a verdict with the note NoteTargetsOnly.
+func (e *Evaluation) NewFirstConeRequest() PairRequest {
+	return e.NewRequest(PairKey{Cone: e.addCone(model.Cone{IsFixed: true})})
+}
+
+// describeCones says if no pair of the verdict is exact.
+func (e *Evaluation) describeCones() []Note {
+	if e.getFirstPair().ConeSize == 0 {
+		return nil
+	}
+	return []Note{{NoteTargetsOnly, "the change is an outage without any fault, so this scenario executed only its targets; " +
+		"`twin explain` and steady-state show the other services"}}
+}
+
+// countConePairs counts the trial's own pairs that were cones.
+func (t *trial) countConePairs() (count int) {
+	for replicate := range t.test.replicateCount {
+		if t.getPair(PairChange, replicate).ConeSize > 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // resetCones plans the batches that are exact whatever their earlier pairs show. A wide cone saves nothing in a small fleet.
@@ -171,7 +224,7 @@ func (t *trial) reviewConfirmation() {
 	case t.test.result == "" && t.test.replicateCount == screeningCount:
 	case t.test.result == "" && t.test.replicateCount == firstDecisionCount && slices.ContainsFunc(t.test.open, recurs):
 	default:
-		t.test, t.isConfirming, t.hasConfirmed = t.newTest(), false, true
+		t.test, t.isConfirming, t.hasConfirmed = t.newTest(), false, !t.startsWithCone()
 		t.resetCones()
 	}
 }
@@ -212,4 +265,33 @@ func listFaultTargets(faults []model.Fault) (targets []int) {
 		targets = append(targets, fault.Services...)
 	}
 	return targets
+}
+
+// PairSummary describes one pair of an Evaluation.
+type PairSummary struct {
+	Kind      string `json:"kind"`
+	Replicate int    `json:"replicate"`
+	// ConeSize counts the executed services. It is 0 for an exact pair.
+	ConeSize int `json:"cone_size"`
+	// Score is the highest one before any allowance. Service and Check are empty unless it is above 0.
+	Score   spec.Ratio `json:"score"`
+	Service string     `json:"service,omitempty"`
+	Check   Check      `json:"check,omitempty"`
+}
+
+// ListPairs describes the pairs that Add has received, by kind and replicate.
+func (e *Evaluation) ListPairs() (pairs []PairSummary) {
+	for _, key := range e.addedKeys {
+		summary := PairSummary{Kind: pairKindNames[key.Kind], Replicate: key.Replicate, ConeSize: e.results[key].ConeSize}
+		for _, m := range e.results[key].Measurements {
+			if score := m.ComputeScore(); score > summary.Score {
+				summary.Score, summary.Service, summary.Check = score, e.getServiceName(m.Service), m.Check
+			}
+		}
+		pairs = append(pairs, summary)
+	}
+	slices.SortFunc(pairs, func(a, b PairSummary) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), a.Replicate-b.Replicate, a.ConeSize-b.ConeSize, cmp.Compare(a.Score, b.Score))
+	})
+	return pairs
 }

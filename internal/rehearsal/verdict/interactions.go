@@ -105,7 +105,7 @@ func (e *Evaluation) listFocusServices(findings []finding) (services []int) {
 			services = append(services, current.Service)
 		}
 	}
-	if service := e.results[PairKey{}].rollout.gateService; service != NoService {
+	if service := e.getFirstPair().rollout.gateService; service != NoService {
 		services = append(services, service)
 	}
 	if targets := e.effects.Targets; len(targets) <= maxInteractionServiceCount {
@@ -131,7 +131,7 @@ func (e *Evaluation) listAmplifiedChains(
 		}
 		controlCounts, candidateCounts := controlGraph.CountChains(service), candidateGraph.CountChains(service)
 		rank := slices.IndexFunc(truncate(findings, maxViolationCount), func(f finding) bool {
-			return f.Service == service || f.Service == NoService && service == e.results[PairKey{}].rollout.gateService
+			return f.Service == service || f.Service == NoService && service == e.getFirstPair().rollout.gateService
 		})
 		for _, chain := range slices.Sorted(maps.Keys(candidateCounts)) {
 			before, after := controlCounts[chain], candidateCounts[chain]

@@ -16,7 +16,7 @@ const shortageSpanCount = int(int64(30*spec.Minute) / int64(model.SpanLength))
 // listMissingHosts returns, in a scenario without faults, the size keys of each service that does not get the hosts that they request.
 // No check shows that, because the service is no worse off than in the control.
 func (e *Evaluation) listMissingHosts() (unverified unverifiedList) {
-	first := e.results[PairKey{}]
+	first := e.getFirstPair()
 	if len(e.source.Faults) > 0 || e.run.Mode != spec.ModeDeployed && first.rollout.status != model.RolloutCompleted {
 		return nil
 	}

@@ -45,7 +45,7 @@ func listFaithfulTargets(prepared *model.Prepared, periods []recordedPeriod, can
 
 // buildRecordedChange returns the change of PairRecorded, or nil if no deviation that concerns the change can be due to a push.
 func (e *Evaluation) buildRecordedChange() *spec.Change {
-	first, fleet, recorded := e.results[PairKey{}], &e.prepared.Snapshot.Fleet, &spec.Change{}
+	first, fleet, recorded := e.getFirstPair(), &e.prepared.Snapshot.Fleet, &spec.Change{}
 	if len(e.source.Faults)+len(e.run.Frozen) > 0 || e.isStage() || len(fleet.Mix.Pushes) == 0 {
 		return nil
 	}
