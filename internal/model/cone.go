@@ -18,9 +18,6 @@ type Cone struct {
 	IsFixed bool `json:"fixed,omitempty"`
 	// IsWide gives the candidate a boundary with the change. Otherwise both runs have the boundary without it.
 	IsWide bool `json:"wide,omitempty"`
-	// AvoidsShortage makes the pair exact if the platform denies one of Services a request. Every service that competes is
-	// then a cause, and a few boundaries would repeat the winners of their races.
-	AvoidsShortage bool `json:"avoids_shortage,omitempty"`
 
 	// These replace the fields of the pair's RunSpec in that of its boundary. If Faults is empty, the pair's faults act only in the cone.
 	Replicate int           `json:"replicate,omitempty"`

@@ -78,11 +78,12 @@ func (p *conePair) executeCauses(ctx context.Context, boundary model.RunSpec) er
 		return err
 	}
 	p.candidateBoundary = stored.log
-	if p.control, p.candidate = p.controlBoundary, p.candidateBoundary; p.hasShortage() {
+	comparison := p.fleet.Prepared.CompareLogs(p.candidateBoundary, p.controlBoundary)
+	if comparison.HasShortage(p.scope) { // Every service that competes is then a cause.
 		return errNeedsExactPair
 	}
 	stopMeter := p.startMeter()
-	p.scope = p.fleet.Prepared.CompareLogs(p.candidate, p.control).ListCauses(p.scope)
+	p.scope = comparison.ListCauses(p.scope)
 	stopMeter()
 	return p.executeScope(ctx)
 }
@@ -95,17 +96,13 @@ func (p *conePair) executeEffects(ctx context.Context) error {
 		}
 		scope, affectsPlatform := p.listAffected()
 		switch {
-		case affectsPlatform || p.hasShortage():
+		case affectsPlatform:
 			return errNeedsExactPair
 		case len(scope) == len(p.scope):
 			return nil
 		}
 		p.scope = scope
 	}
-}
-
-func (p *conePair) hasShortage() bool {
-	return p.cone.AvoidsShortage && p.fleet.Prepared.CompareLogs(p.candidate, p.control).HasShortage(p.cone.Services)
 }
 
 // listAffected returns the scope with the neighbors that it affects.

@@ -31,19 +31,26 @@ func findBatch(replicate int) int {
 	return slices.IndexFunc(batchEnds[:], func(end int) bool { return replicate < end })
 }
 
-// selectBoundary returns the replicate whose exact runs are the boundary of a replicate's cone. That of the highest load is
-// the boundary of no other.
-func selectBoundary(replicate int) int {
-	if replicate < firstDecisionCount {
+// sharedBoundaries lists the replicates whose exact runs are boundaries of later ones too. That of the highest load is not.
+var sharedBoundaries = [...]int{0, 2, 3}
+
+// plannedCone is what the pairs of one batch have in common.
+type plannedCone struct {
+	model.Cone
+	// sharesBoundaries is false if each replicate's boundary is its own control.
+	sharesBoundaries bool
+}
+
+// selectBoundary returns the replicate whose exact runs are the boundary of a replicate's cone.
+func (c *plannedCone) selectBoundary(replicate int) int {
+	if replicate < firstDecisionCount || !c.sharesBoundaries {
 		return replicate
 	}
-	return [...]int{0, 2, 3}[replicate%3]
+	return sharedBoundaries[replicate%len(sharedBoundaries)]
 }
 
 // IsBoundary reports whether cones of later replicates may need the log of a replicate's run.
-func IsBoundary(replicate int) bool {
-	return replicate < firstDecisionCount && replicate != model.StressReplicate
-}
+func IsBoundary(replicate int) bool { return slices.Contains(sharedBoundaries[:], replicate) }
 
 // listConeTargets returns the sorted targets of a change, and false if it is wide.
 func (e *Evaluation) listConeTargets(change *spec.Change) (targets []int, isNarrow bool) {
@@ -74,7 +81,7 @@ func (t *trial) planFirstPair() {
 		m = t.applyAcceptance(t.applyChangeTerms(m))
 		return m.Check.measuresErrors() && m.ComputeScore() >= maxScore
 	}
-	cone := t.addCone(model.Cone{IsFixed: true})
+	cone := t.addCone(plannedCone{model.Cone{IsFixed: true}, true})
 	switch pair := t.findPair(PairKey{Kind: PairFaultFreeChange, Cone: cone}); {
 	case pair == missingPair:
 	case slices.ContainsFunc(pair.Measurements, isOutage):
@@ -89,7 +96,7 @@ func (t *trial) startsWithCone() bool { return t.cones[0] != exactCone }
 
 // NewFirstConeRequest returns the request for the first pair of a verdict with the note NoteTargetsOnly.
 func (e *Evaluation) NewFirstConeRequest() PairRequest {
-	return e.NewRequest(PairKey{Cone: e.addCone(model.Cone{IsFixed: true})})
+	return e.NewRequest(PairKey{Cone: e.addCone(plannedCone{model.Cone{IsFixed: true}, true})})
 }
 
 // describeCones says if no pair of the verdict is exact.
@@ -139,7 +146,9 @@ func (t *trial) planCone() {
 			subjects = append(subjects, m.Subject)
 		}
 	}
-	cone := model.Cone{IsWide: !t.isNarrow, IsFixed: t.isConfirming, AvoidsShortage: !t.isNarrow || t.test.replicateCount == intermediateCount}
+	// A shared boundary repeats the times and strengths of its faults. That suffices while only the choice of hosts is in question.
+	isSampleOfHosts := len(t.test.open) == 0 && !t.hasIntermittentDelay()
+	cone := plannedCone{model.Cone{IsWide: !t.isNarrow, IsFixed: t.isConfirming}, !t.isNarrow || t.isConfirming || isSampleOfHosts}
 	for _, subject := range subjects {
 		switch {
 		case subject.Service == NoService && cone.IsWide: // The stages of a wide cone are those of its boundary.
@@ -199,9 +208,9 @@ func (t *trial) listSuspects() (suspects []Measurement) {
 }
 
 // addCone returns the PairKey.Cone of a cone. Trials with equal cones share their pairs.
-func (e *Evaluation) addCone(cone model.Cone) int {
-	index := slices.IndexFunc(e.plannedCones, func(other model.Cone) bool {
-		return other.IsFixed == cone.IsFixed && other.AvoidsShortage == cone.AvoidsShortage && slices.Equal(other.Services, cone.Services)
+func (e *Evaluation) addCone(cone plannedCone) int {
+	index := slices.IndexFunc(e.plannedCones, func(other plannedCone) bool {
+		return other.IsFixed == cone.IsFixed && other.sharesBoundaries == cone.sharesBoundaries && slices.Equal(other.Services, cone.Services)
 	})
 	if index < 0 {
 		index, e.plannedCones = len(e.plannedCones), append(e.plannedCones, cone)
@@ -229,13 +238,38 @@ func (t *trial) reviewConfirmation() {
 	}
 }
 
+// reviewBoundaries follows each look of a wide change. An accident in one boundary can recur in a third of the cones. So unless
+// some harm that decides the result has half of its mean on every boundary, the test starts again with exact pairs.
+func (t *trial) reviewBoundaries() {
+	recurs := func(subject Subject) bool {
+		current := t.test.findEstimate(subject)
+		var groups [len(sharedBoundaries)][]Measurement
+		for replicate := firstDecisionCount; replicate < len(current.measurements); replicate++ {
+			if t.getPair(PairChange, replicate).ConeSize > 0 {
+				groups[replicate%len(groups)] = append(groups[replicate%len(groups)], current.measurements[replicate])
+			}
+		}
+		return !slices.ContainsFunc(groups[:], func(group []Measurement) bool {
+			return len(group) > 1 && 2*newEstimate(subject, group).mean < current.mean
+		})
+	}
+	deciding := t.test.failed
+	if len(deciding) == 0 {
+		deciding = t.test.probable
+	}
+	if t.test.result != "" && len(deciding) > 0 && !slices.ContainsFunc(deciding, recurs) {
+		t.test, t.cones = t.newTest(), make([]int, len(batchEnds))
+	}
+}
+
 // buildCone returns the Cone of the run of a key, or nil if that pair is exact.
 func (e *Evaluation) buildCone(key PairKey, run *model.RunSpec) *model.Cone {
 	if key.Cone == exactCone {
 		return nil
 	}
-	cone := e.plannedCones[key.Cone-1]
-	key.Cone, key.Replicate = exactCone, selectBoundary(key.Replicate)
+	planned := &e.plannedCones[key.Cone-1]
+	cone := planned.Cone
+	key.Cone, key.Replicate = exactCone, planned.selectBoundary(key.Replicate)
 	boundary := e.NewRequest(key).Run
 	cone.Replicate, cone.Faults, cone.PushDelay = boundary.Replicate, boundary.Faults, boundary.PushDelay
 	if !cone.IsWide {
