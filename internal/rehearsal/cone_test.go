@@ -125,6 +125,7 @@ func TestConesGiveTheResultOfExactPairsOnAnyExecutor(t *testing.T) {
 		{"an opaque key", "services: [db], set: {image: v2}, envelope: {cpu_cost: 1.4}", surge, recorded, verdict.Fail, true},
 		{"a step after another", "services: [db], multiply: {cpu_cost: 1.01}", surge, pushed, verdict.Fail, true},
 		{"a wide change", "services: all, multiply: {cpu_cost: 1.17}", surge, recorded, verdict.Fail, true},
+		{"a harmless wide change", "services: all, multiply: {cpu_cost: 1.01}", dbHostLoss, recorded, verdict.Pass, true},
 		{"an outage without faults", "services: [db], set: {crash: always}", "", recorded, verdict.Fail, true},
 		{"that outage in a fault", "services: [db], set: {crash: always}", dbHostLoss, recorded, verdict.Fail, false},
 		{"its push", "services: [db], set: {crash: always}", "change: staged", recorded, verdict.Fail, false},

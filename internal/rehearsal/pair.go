@@ -102,7 +102,7 @@ func (p *pairExecution) executeCandidate(ctx context.Context) (err error) {
 		p.candidateCost = measureCost(p.candidate.Stats)
 		return err
 	}
-	stored, err := p.getControl(ctx, p.Ticket, p.run, controlPlan{needsLog: true, isFull: p.controlPlan.isFull})
+	stored, err := p.getControl(ctx, p.Ticket, p.run, controlPlan{needsLog: true, isFull: true})
 	if err == nil {
 		p.candidate.Result, p.candidateCost = stored.Result, RunCost{Seconds: stored.cost.Seconds, IsFull: true}
 	}

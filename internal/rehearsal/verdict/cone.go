@@ -123,10 +123,25 @@ func (t *trial) resetCones() {
 	exactCount := 1
 	if !t.isNarrow && t.test.tenfoldCount == 0 {
 		exactCount = maxReplicateCount
+	} else if _, isNamed := t.listSampledServices(); !t.isNarrow && isNamed {
+		exactCount = firstDecisionCount
 	} else if !t.isNarrow {
 		exactCount = max(firstDecisionCount, t.test.minCount)
 	}
 	t.cones = slices.Repeat([]int{exactCone}, 1+findBatch(exactCount-1))
+}
+
+// listSampledServices returns the services of which a fault selects a fraction. isNamed is true if a small cone of those
+// contains all that only some replicates test.
+func (e *Evaluation) listSampledServices() (services []int, isNamed bool) {
+	for _, fault := range e.run.Faults {
+		if fault.Fraction > 0 && fault.Services == nil {
+			return nil, false
+		} else if fault.Fraction > 0 {
+			services = model.MergeServices(services, fault.Services)
+		}
+	}
+	return services, !e.hasIntermittentDelay() && e.prepared.IsSmallCone(services)
 }
 
 // planCone sets the cone of the next look's batch, unless that has one. The first pair must have a result.
@@ -165,6 +180,9 @@ func (t *trial) planCone() {
 	}
 	if cone.Services = model.MergeServices(cone.Services); !cone.IsFixed {
 		cone.Services = t.addDifferingCallees(cone.Services)
+	}
+	if sampled, _ := t.listSampledServices(); cone.IsWide && t.test.isScreening() {
+		cone.Services = model.MergeServices(cone.Services, sampled)
 	}
 	t.cones = append(t.cones, t.addCone(cone))
 }
