@@ -16,9 +16,11 @@ type hostConfig struct {
 	memoryCost, memoryLimit vec.Float
 	probeTicks              tick
 	// route is the index of policy in parameters.policies.
-	route    uint16
-	policy   traffic.RetryPolicy
-	settings traffic.Settings
+	route uint16
+	// mayExceedMemory is true if the process in some slot does.
+	mayExceedMemory bool
+	policy          traffic.RetryPolicy
+	settings        traffic.Settings
 	spec.Config
 }
 
@@ -27,7 +29,7 @@ func (r *reference) newHostConfig(config spec.Config) *hostConfig {
 	if config.Reload == spec.ReloadHot {
 		reloadCost = config.ReloadCPUCost
 	}
-	return &hostConfig{
+	converted := &hostConfig{
 		Config:       config,
 		cost:         vec.Divide(config.CPUCost, r.recorded.CPUCost),
 		reloadFactor: convertRatio(reloadCost),
@@ -49,6 +51,8 @@ func (r *reference) newHostConfig(config spec.Config) *hostConfig {
 			DropsExpired:     config.DropExpired,
 		},
 	}
+	converted.mayExceedMemory = converted.scaleMemoryUse(r.maxMemoryUse) > 1
+	return converted
 }
 
 func convertRatio(ratio spec.Ratio) vec.Float { return vec.Divide(ratio, spec.One) }

@@ -11,15 +11,23 @@ import (
 // getMemoryUse returns the peak memory of a slot's process under config, as a fraction of the limit. It is 0 if the
 // telemetry has no memory.
 func (r *reference) getMemoryUse(slot int, config *hostConfig) vec.Float {
-	recorded := vec.Divide(int(r.slots[slot%len(r.slots)].peakMemory), snapshot.CPUScale)
+	return config.scaleMemoryUse(r.getRecordedMemoryUse(slot % len(r.slots)))
+}
+
+func (r *reference) getRecordedMemoryUse(slot int) vec.Float {
+	recorded := vec.Divide(int(r.slots[slot].peakMemory), snapshot.CPUScale)
 	if r.memoryScales != nil {
-		recorded = recorded.Div(r.memoryScales[slot%len(r.slots)])
+		return recorded.Div(r.memoryScales[slot])
 	}
-	return recorded.Mul(config.memoryCost).Div(config.memoryLimit)
+	return recorded
+}
+
+func (c *hostConfig) scaleMemoryUse(recorded vec.Float) vec.Float {
+	return recorded.Mul(c.memoryCost).Div(c.memoryLimit)
 }
 
 func (s *service) exceedsMemoryLimit(slot int, config *hostConfig) bool {
-	return s.getMemoryUse(slot, config) > 1
+	return config.mayExceedMemory && s.getMemoryUse(slot, config) > 1
 }
 
 // getMeanMemoryUse is the autoscaler's memory metric. It does not depend on the load, so adding hosts does not lower it.

@@ -29,7 +29,9 @@ type reference struct {
 	// costPeriods is nil unless pushes gave hosts different costs during the recording.
 	costPeriods []costPeriod
 	// memoryScales holds each slot's highest recorded memory_cost per memory_limit, relative to recorded. It is nil if all are 1.
-	memoryScales        []vec.Float
+	memoryScales []vec.Float
+	// maxMemoryUse is the highest result of getRecordedMemoryUse.
+	maxMemoryUse        vec.Float
 	hasMemoryIncrease   bool
 	hasCallFactorChange bool
 	rejectedKey         string
@@ -55,7 +57,13 @@ func newReference(fleet *snapshot.Fleet, source *recording) (r *reference, err e
 	}
 	r.rollingRestartTicks = ceilTicks(max(minRollingRestart, rollingRestartFactor*r.recorded.StartupTime))
 	r.profile = r.fitProfile(fleet.Services[r.index].GetMeanMetrics())
-	return r, r.resolveCostPeriods(fleet)
+	if err := r.resolveCostPeriods(fleet); err != nil {
+		return nil, err
+	}
+	for slot := range r.slots {
+		r.maxMemoryUse = r.maxMemoryUse.Max(r.getRecordedMemoryUse(slot))
+	}
+	return r, nil
 }
 
 // findRejectedKey returns a key whose stated or pushed value the model cannot apply on some host, or "".

@@ -42,6 +42,7 @@ type shard struct {
 	workspace      *traffic.Workspace
 	decider        decider
 	slotBuffer     []int
+	zoneBuffer     []int32
 	// requests holds the previous tick's messages to the platform, and sent this tick's part of transcript.
 	requests, sent, memberships []message
 }
@@ -59,6 +60,13 @@ func newShard(compiled *plan, connections *wiring, isReporting bool, options Opt
 	blocks, lanes := make([]alignedBlock, len(connections.blocks)), make([]blockLaneData, len(connections.blocks))
 	s.events = make([]blockEvents, len(blocks))
 	s.workspace = traffic.NewWorkspace()
+	slotCount := 0
+	for _, owned := range connections.blocks {
+		for lane := range owned.lanes.All() {
+			slotCount += estimateSlotCount(connections.layouts[owned.block].services[lane])
+		}
+	}
+	memory := slotMemory{make([]host, slotCount), make([]hostSummary, slotCount)}
 	for blockIndex, owned := range connections.blocks {
 		layout := connections.layouts[owned.block]
 		b := &blocks[blockIndex].block
@@ -67,7 +75,8 @@ func newShard(compiled *plan, connections *wiring, isReporting bool, options Opt
 		b.Initialize(layout.isWide, s.workspace)
 		s.blocks = append(s.blocks, b)
 		for lane := range owned.lanes.All() {
-			b.services[lane].initialize(b, lane, compiled.services[layout.services[lane].index])
+			b.ReserveSlots(lane, estimateSlotCount(layout.services[lane]))
+			b.services[lane].initialize(b, lane, compiled.services[layout.services[lane].index], &memory)
 			s.serviceCount++
 			if b.services[lane].measuresTicks {
 				s.measuredServices = append(s.measuredServices, &b.services[lane])

@@ -1,10 +1,5 @@
 package model
 
-import (
-	"cmp"
-	"slices"
-)
-
 // A service may have requestQuotaFactor times its recorded slots, plus requestQuotaBase, in requests that no zone has
 // granted. The platform drops further ones.
 const (
@@ -70,41 +65,56 @@ func (s *service) addHosts(count int, activity *pendingActivity) {
 	if count == 0 {
 		return
 	}
-	countByZone := make([]int32, s.shard.zoneCount)
+	countByZone := append(s.shard.zoneBuffer[:0], make([]int32, s.shard.zoneCount)...)
+	s.shard.zoneBuffer = countByZone
 	for slot := range s.hosts {
 		countByZone[s.hosts[slot].homeZone] += encodeBool(s.hosts[slot].phase != phaseAbsent)
 	}
-	// Ties are broken differently for each service, or the first zone would run out of spares first.
-	start := int(s.id) % len(s.zones)
-	zones := slices.Concat(s.zones[start:], s.zones[:start])
 	for slot := 0; count > 0; slot++ {
 		if s.summaries[slot].classes == 0 {
-			zone := slices.MinFunc(zones, func(a, b uint16) int { return cmp.Compare(countByZone[a], countByZone[b]) })
+			zone := s.findSmallestZone(countByZone)
 			countByZone[zone]++
 			requestHost(slot, zone)
 		}
 	}
 }
 
-// removalOrder lists the kinds of host that a scale-down removes, from first to last.
+// findSmallestZone breaks ties differently for each service, or the first zone would run out of spares first.
+func (s *service) findSmallestZone(countByZone []int32) uint16 {
+	start := int(uint32(s.id) % uint32(len(s.zones)))
+	smallest := s.zones[start]
+	for _, zones := range [...][]uint16{s.zones[start:], s.zones[:start]} {
+		for _, zone := range zones {
+			if countByZone[zone] < countByZone[smallest] {
+				smallest = zone
+			}
+		}
+	}
+	return smallest
+}
+
+// removalOrder lists the kinds of host that a scale-down removes, from first to last. No host has classCount.
 var removalOrder = [...]struct {
-	required, excluded classSet
+	required, excluded hostClass
 	acceptsRecorded    bool
 }{
-	{1 << classRequested, 0, true},
-	{1 << classPending, 0, true},
-	{1 << classPresent, 1 << classAdmitted, true},
-	{1 << classPresent, 1 << classReady, true},
-	{1 << classPresent, 0, false},
-	{1 << classPresent, 0, true},
+	{classRequested, classCount, true},
+	{classPending, classCount, true},
+	{classPresent, classAdmitted, true},
+	{classPresent, classReady, true},
+	{classPresent, classCount, false},
+	{classPresent, classCount, true},
 }
 
 // removeHosts empties up to count slots.
 func (s *service) removeHosts(count int, activity *pendingActivity) {
 	for _, rank := range removalOrder {
+		if s.counts[rank.required] == 0 || rank.excluded != classCount && s.counts[rank.excluded] == s.counts[classPresent] {
+			continue
+		}
 		for slot := len(s.hosts) - 1; slot >= 0 && count > 0; slot-- {
 			classes := s.summaries[slot].classes
-			if classes&(rank.required|rank.excluded) != rank.required || !rank.acceptsRecorded && s.isRecordedMember(slot) {
+			if classes.count(rank.required) <= classes.count(rank.excluded) || !rank.acceptsRecorded && s.isRecordedMember(slot) {
 				continue
 			}
 			s.countHost(slot, activity)

@@ -70,8 +70,26 @@ func (c *hostTotals) countMachines() int32 { return c.counts[classPresent] - c.c
 // countProvisioned leaves out the hosts that the autoscaler still awaits.
 func (c *hostTotals) countProvisioned() int32 { return c.counts[classPresent] - c.counts[classPending] }
 
+// slotMemory holds the unused part of the arrays from which the services of a shard take their slots.
+type slotMemory struct {
+	hosts     []host
+	summaries []hostSummary
+}
+
+// estimateSlotCount returns a count that a service exceeds in few runs.
+func estimateSlotCount(service *reference) int { return len(service.slots) + len(service.slots)/4 + 2 }
+
+// cutCapacity removes count elements from unused, and returns them as an empty slice.
+func cutCapacity[T any](unused *[]T, count int) (empty []T) {
+	empty, *unused = (*unused)[:0:count], (*unused)[count:]
+	return empty
+}
+
 // resizeSlots adds or removes empty slots at the end.
 func (s *service) resizeSlots(count int) {
+	if count == len(s.hosts) {
+		return
+	}
 	added := max(count-len(s.hosts), 0)
 	s.hosts, s.summaries = slices.Grow(s.hosts, added), slices.Grow(s.summaries, added)
 	for slot := len(s.hosts); slot < count; slot++ {

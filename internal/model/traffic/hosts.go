@@ -269,6 +269,13 @@ func (b *Block) getRowLanes(lane int) vec.LaneSet {
 	return 1 << lane
 }
 
+// ReserveSlots lets the service in lane grow to slotCount slots without an allocation.
+func (b *Block) ReserveSlots(lane, slotCount int) {
+	hosts, lastRow, _ := b.locateHost(lane, slotCount-1)
+	added := max(lastRow+1-len(hosts.Rows), 0)
+	hosts.Rows, hosts.Details = slices.Grow(hosts.Rows, added), slices.Grow(hosts.Details, added)
+}
+
 // ResizeSlots sets the slot count of the service in lane. The slots that it removes must be empty.
 func (b *Block) ResizeSlots(lane, slotCount int) {
 	hosts, lastRow, _ := b.locateHost(lane, slotCount-1)

@@ -4,6 +4,7 @@ package autoscaler
 
 import (
 	"fmt"
+	"math"
 	"sort"
 
 	"github.com/kobaltline/twin/controller"
@@ -37,16 +38,12 @@ func (Controller) Decide(input *controller.AutoscalerInput, decision *controller
 	if settings.TargetCPU <= 0 {
 		return fmt.Errorf("target_cpu is %d millionths: expected a positive value", settings.TargetCPU)
 	}
-	recommender := recommender{settings: settings, hosts: &input.Observation}
-	switch settings.Algorithm {
-	case controller.AlgorithmHPA:
-	case controller.AlgorithmTargetTracking:
-		recommender.targetTracking = true
-	default:
+	recommender := newRecommender(settings, &input.Observation)
+	if !recommender.targetTracking && settings.Algorithm != controller.AlgorithmHPA {
 		return fmt.Errorf("unknown algorithm %q", settings.Algorithm)
 	}
 
-	utilization := int(input.Observation.CPU / GetResolution(settings.TargetCPU))
+	utilization := int(input.Observation.CPU / recommender.resolution)
 	recommended := recommender.recommendHosts(utilization)
 	current := input.Observation.Total()
 	highest, err := advanceWindow(input, recommended, decision)
@@ -79,12 +76,37 @@ func (Controller) Decide(input *controller.AutoscalerInput, decision *controller
 // findStableRange returns the wake thresholds around utilization between which
 // the recommendation stays the same. It relies on recommendHosts being monotonic.
 func (r *recommender) findStableRange(utilization, recommended int) (below, atLeast controller.Millionths) {
-	resolution := GetResolution(r.settings.TargetCPU)
-	lowest := sort.Search(utilization, func(candidate int) bool {
-		return r.recommendHosts(candidate) >= recommended
-	})
-	stableSteps := sort.Search(max(int(controller.One/resolution)-utilization, 0), func(offset int) bool {
-		return r.recommendHosts(utilization+1+offset) > recommended
-	})
-	return int64(lowest) * resolution, int64(utilization+1+stableSteps) * resolution
+	lowest := r.findUtilizationAbove(recommended-1, 0, utilization)
+	end := r.findUtilizationAbove(recommended, utilization+1, max(int(controller.One/r.resolution), utilization)+1)
+	return int64(lowest) * r.resolution, int64(end) * r.resolution
+}
+
+// findUtilizationAbove returns the lowest utilization from start to before end whose recommendation exceeds hostCount, or end.
+func (r *recommender) findUtilizationAbove(hostCount, start, end int) int {
+	guess := min(max(r.guessUtilizationAbove(hostCount), start), end)
+	switch {
+	case guess > start && r.recommendHosts(guess-1) > hostCount:
+		end = guess - 1
+	case guess < end && r.recommendHosts(guess) <= hostCount:
+		start = guess + 1
+	default:
+		return guess
+	}
+	return start + sort.Search(end-start, func(offset int) bool { return r.recommendHosts(start+offset) > hostCount })
+}
+
+// guessUtilizationAbove is usually the result of findUtilizationAbove if all hosts are ready. It affects only speed.
+func (r *recommender) guessUtilizationAbove(hostCount int) int {
+	target, total := r.settings.TargetCPU, r.hosts.Total()
+	switch {
+	case hostCount < r.settings.MinHosts:
+		return 0
+	case hostCount >= r.settings.MaxHosts || total == 0:
+		return math.MaxInt
+	}
+	required, tolerated := target*int64(hostCount)/int64(total), target*r.settings.Tolerance/controller.One
+	if hostCount >= total {
+		return int(max(required, target+tolerated)/r.resolution) + 1
+	}
+	return int(min(required, target-tolerated-1)/r.resolution) + 1
 }

@@ -91,7 +91,7 @@ func TestRecommendationIsMonotonic(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for seed := range uint32(5000) {
 		input := workload.Generator{Random: random, Seed: seed}.NewAutoscalerInput()
-		recommender := recommender{&input.Settings, &input.Observation, input.Settings.Algorithm == targetTracking}
+		recommender := newRecommender(&input.Settings, &input.Observation)
 		for utilization := range 120 {
 			if recommender.recommendHosts(utilization) > recommender.recommendHosts(utilization+1) {
 				t.Fatalf("recommendation falls after %d%% for %+v", utilization, input)
@@ -108,7 +108,7 @@ func TestWakeConditionsMatchPolling(t *testing.T) {
 		input := newInput([]string{hpa, targetTracking}[seed%2], observation{Ready: 10, CPU: 50 * percent})
 		input.Settings.ScaleDownWindow, input.Settings.TargetCPU = periodsPerWindow*input.Settings.Period, int64(20+seed%50)*percent
 		hosts, wake := &input.Observation, controller.Wake{At: 1}
-		recommender := recommender{&input.Settings, hosts, seed%2 == 1}
+		recommender := newRecommender(&input.Settings, hosts)
 		history, observed := []int{hosts.Total()}, *hosts
 		for period := range 1000 {
 			history = append(history[max(0, len(history)-periodsPerWindow):], recommender.recommendHosts(int(hosts.CPU/GetResolution(input.Settings.TargetCPU))))

@@ -7,6 +7,12 @@ type recommender struct {
 	settings       *controller.AutoscalerSettings
 	hosts          *controller.AutoscalerObservation
 	targetTracking bool
+	// resolution is GetResolution of the target.
+	resolution controller.Millionths
+}
+
+func newRecommender(settings *controller.AutoscalerSettings, hosts *controller.AutoscalerObservation) recommender {
+	return recommender{settings, hosts, settings.Algorithm == controller.AlgorithmTargetTracking, GetResolution(settings.TargetCPU)}
 }
 
 // recommendHosts returns the host count for a utilization in units of GetResolution,
@@ -34,7 +40,7 @@ func (r *recommender) recommendHPA(utilization int) int {
 		return max(current, r.countRequiredHosts(adjusted, current))
 	}
 	counted := r.hosts.Ready + r.hosts.Missing
-	adjusted := (utilization*r.hosts.Ready + int(max(controller.One, r.settings.TargetCPU)/GetResolution(r.settings.TargetCPU))*r.hosts.Missing) / counted
+	adjusted := (utilization*r.hosts.Ready + int(max(controller.One, r.settings.TargetCPU)/r.resolution)*r.hosts.Missing) / counted
 	if r.compareWithTarget(adjusted) >= 0 {
 		return current
 	}
@@ -57,7 +63,7 @@ func (r *recommender) recommendTargetTracking(utilization int) int {
 // compareWithTarget returns -1, 0 or 1 as utilization is below, within or
 // above the tolerance around the target.
 func (r *recommender) compareWithTarget(utilization int) int {
-	difference := (int64(utilization)*GetResolution(r.settings.TargetCPU) - r.settings.TargetCPU) * controller.One
+	difference := (int64(utilization)*r.resolution - r.settings.TargetCPU) * controller.One
 	tolerated := r.settings.Tolerance * r.settings.TargetCPU
 	switch {
 	case difference > tolerated:
@@ -71,7 +77,7 @@ func (r *recommender) compareWithTarget(utilization int) int {
 
 // countRequiredHosts returns ceil(utilization / target * hostCount).
 func (r *recommender) countRequiredHosts(utilization, hostCount int) int {
-	load := int64(utilization) * GetResolution(r.settings.TargetCPU) * int64(hostCount)
+	load := int64(utilization) * r.resolution * int64(hostCount)
 	return int((load + r.settings.TargetCPU - 1) / r.settings.TargetCPU)
 }
 
