@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kobaltline/twin/internal/base/hugepages"
 	"github.com/kobaltline/twin/internal/cluster/worker"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rpc/pki"
@@ -82,6 +83,8 @@ func (f *workerFlags) runWorker(command *cobra.Command) error {
 	// The extra thread lets socket and heartbeat goroutines run without waiting for
 	// the preemption of a partition.
 	runtime.GOMAXPROCS(config.Cores + 1)
+	// The kernel can keep more of a huge page resident than the runtime uses, so the upper half of the limit has small ones.
+	hugepages.AdviseHeap(config.MemoryLimitBytes / 2)
 	config.SetRuntimeLimit = debug.SetMemoryLimit
 	running, err := worker.Start(config)
 	if err != nil {
