@@ -73,7 +73,7 @@ func newBenchLoadCommand() *cobra.Command {
 	flags.Float64Var(&options.Rate, "rate", 0.5, "mean submissions per second")
 	flags.DurationVar(&options.Duration, "duration", 2*time.Minute, "time during which changes arrive")
 	flags.DurationVar(&options.SlideInterval, "slide-every", time.Minute, "time between two snapshots")
-	options.MaxWarming = client.DefaultMaxWarming
+	flags.DurationVar(&options.MaxWarming, "max-warming", client.DefaultMaxWarming, "longest delay of a generated snapshot; its CPU time counts")
 	flags.DurationVar(&options.Timeout, "timeout", time.Hour, "timeout of one rehearsal")
 	flags.IntVar(&options.VerifyCount, "verify", 3, "verdicts to compute again with the sequential engine")
 	return command

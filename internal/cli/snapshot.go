@@ -33,13 +33,15 @@ func newSnapshotStoreCommands() []*cobra.Command {
 }
 
 func newSnapshotCreateCommand() *cobra.Command {
-	maxWarming := client.DefaultMaxWarming
+	var maxWarming time.Duration
 	command := &cobra.Command{
 		Use: "create FLEET_DIR", Short: "Store a fleet directory as a snapshot", Args: cobra.ExactArgs(1),
 		RunE: callAndPrint(func(ctx context.Context, cluster *client.Client, arguments []string) (createdSnapshot, error) {
 			return createSnapshot(ctx, cluster, arguments[0], maxWarming)
 		}, writeCreatedSnapshot),
 	}
+	command.Flags().DurationVar(&maxWarming, "max-warming", client.DefaultMaxWarming,
+		"longest time for which the previous recording stays current while the workers prepare this one")
 	return command
 }
 
