@@ -166,6 +166,8 @@ func TestStartNeedsAProbeBeforeTheDeadline(t *testing.T) {
 	// The deadline is the grace plus two probe periods, and a boot of 20 s takes at most 23.1 s.
 	expectBetween(t, "restarts with a period to spare", countRestarts("startup_time: 20s, repair.startup_grace: 14s"), 0, 0)
 	expectBetween(t, "restarts with a second to spare", countRestarts("startup_time: 20s, repair.startup_grace: 4s"), 6, 1000)
+	expectBetween(t, "restarts by a kubelet, within the deadline", countRestarts("startup_time: 20s, repair.startup_grace: 4s, probes_before_restart: true"), 0, 0)
+	expectBetween(t, "restarts by a kubelet, beyond the deadline", countRestarts("startup_time: 29s, repair.startup_grace: 4s, probes_before_restart: true"), 12, 10000)
 }
 
 func TestStartupTimeoutRestartsOnlySlowStarts(t *testing.T) {
@@ -328,6 +330,7 @@ func TestEveryConfigKeyAffectsTheTrace(t *testing.T) {
 	contexts := map[string]string{
 		"drop_expired": "load_shedding: false", "repair.probe_timeout": "load_shedding: false", "replicas": "autoscaler.enabled: false",
 		"restart_waits_for_ready": "reload: restart, startup_time: 90s", "restart_overlaps": "reload: restart", "live_before_ready": "startup_time: 240s",
+		"probes_before_restart": "startup_time: 15s, repair.startup_grace: 0s, repair.max_unhealthy: 1",
 	}
 	const inertChange = "services: all\nset: {cpu_cost: 1}"
 	for _, key := range spec.ListKeys() {

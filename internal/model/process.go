@@ -102,6 +102,9 @@ func (s *service) drawBootTicks(slot int) tick {
 	factor := s.random.drawFactor(slot, purposeMachineSpeed, 0, machineSpread).Mul(s.random.drawFactor(slot, purposeBootTime, now, bootSpread))
 	bootTime := multiplyDuration(s.applySlowStarts(slot, config.StartupTime), factor)
 	probeWait := multiplyDuration(config.Repair.ProbePeriod, s.random.drawFraction(slot, purposeFirstProbe, now))
+	if config.ProbesBeforeRestart && config.Repair.StartupTimeout == 0 {
+		probeWait = 0 // The deadline is the earliest time of the deciding probe. StartupTimeout is the latest.
+	}
 	// Rounding up adds half a tick, which is the mean wait for a probe at the default period. It must not reorder that
 	// probe and repair's deadline, though, and within one tick a boot ends before repair decides.
 	duration := max(ceilTicks(bootTime), 1)

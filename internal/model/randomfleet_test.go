@@ -24,7 +24,7 @@ var alternativeValues = map[string][]string{
 	"memory_cost": {"2", "0.5"}, "memory_limit": {"0.5", "2"}, "restart_on_exit": {"false"}, "restart_waits_for_ready": {"true"},
 	"restart_overlaps": {"true"}, "drain_time": {"0s"}, "replicas": {"5", "0", "90"}, "repair.probe_timeout": {"100ms", "1m"},
 	"autoscaler.metric": {"concurrency", "requests", "memory"},
-	"membership_push":   {"false"}, "max_backends": {"3"}, "live_before_ready": {"true"},
+	"membership_push":   {"false"}, "max_backends": {"3"}, "live_before_ready": {"true"}, "probes_before_restart": {"true"},
 	"autoscaler.enabled": {"false"}, "autoscaler.algorithm": {"target_tracking"}, "autoscaler.period": {"70s", "1s"},
 	"autoscaler.target_cpu": {"0.3", "0.8"}, "autoscaler.tolerance": {"0.9", "0"}, "autoscaler.scale_down_window": {"0s", "20m"},
 	"autoscaler.min_hosts": {"1", "20"}, "autoscaler.max_hosts": {"20", "60"},
@@ -42,7 +42,7 @@ func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.I
 func drawSettings(random *rand.Rand, rarity int, isFleetWide bool) string {
 	entries := []string{"banner: hello"}
 	for _, key := range spec.ListKeys() {
-		if key.Name == "repair.startup_timeout" || key.Name == spec.InjectedRequestKey || key.Name == spec.AssumedCoresKey ||
+		if key.Name == "repair.startup_timeout" || key.Name == spec.InjectedRequestKey || key.Name == spec.AssumedCoresKey || key.Name == "probes_before_restart" ||
 			key.Name == spec.LiveBeforeReadyKey || key.Name == spec.SidecarRatioKey || key.Name == spec.MissingCallShareKey { // A further draw would change the run of every seed, the golden ones included.
 			continue
 		}

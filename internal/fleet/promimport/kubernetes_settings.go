@@ -12,7 +12,7 @@ import (
 // kubernetesDefaults states how the kubelet and the controller manager behave with their default flags. The
 // kubelet restarts containers however many are unhealthy, and never replaces a pod for failed probes.
 var kubernetesDefaults = spec.Settings{
-	"reload": "restart", "restart_on_exit": "true", "restart_waits_for_ready": "true", "membership_push": "false",
+	"reload": "restart", "restart_on_exit": "true", "restart_waits_for_ready": "true", "membership_push": "false", "probes_before_restart": "true",
 	"autoscaler.algorithm": "hpa", "autoscaler.period": "15s", "autoscaler.tolerance": "0.1",
 	"repair.backoff": "10s", "repair.max_backoff": "5m", "repair.max_unhealthy": "1", "repair.restarts_before_reimage": "1000000",
 	"platform.max_repairing": "1",

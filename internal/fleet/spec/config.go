@@ -75,6 +75,7 @@ type Config struct {
 	RestartWaitsForReady bool
 	RestartOverlaps      bool
 	LiveBeforeReady      bool
+	ProbesBeforeRestart  bool
 	MembershipPush       bool
 	DrainTime            Duration
 	Replicas             int

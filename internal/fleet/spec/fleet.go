@@ -112,7 +112,7 @@ func (f *FleetConfig) UnmarshalJSON(data []byte) (err error) {
 
 // namesBuiltInSinceModelVersion6 holds the built-in keys that a stored configuration may have as undeclared application keys.
 var namesBuiltInSinceModelVersion6 = []string{
-	"assumed_cpu_cores", "injected_cpu_request", "live_before_ready", "missing_call_share", repairTimeoutKey, "sidecar_cpu_ratio",
+	"assumed_cpu_cores", "injected_cpu_request", "live_before_ready", "missing_call_share", "probes_before_restart", repairTimeoutKey, "sidecar_cpu_ratio",
 }
 
 // UnmarshalStored decodes the configuration of a snapshot. Its settings skip the checks of a user's file, which

@@ -117,7 +117,7 @@ func WriteFleet(t testing.TB, end time.Time, services ...string) string {
 		fmt.Fprintf(&hosts, "spare-%d,,zone-%d\n", index, index%3)
 	}
 	for _, service := range services {
-		fmt.Fprintf(&imported, "  %s: {pod.workload_kind: Deployment, pod.namespace: shop, autoscaler.enabled: false, startup_time: 5s, drain_time: 30s,\n"+
+		fmt.Fprintf(&imported, "  %s: {pod.workload_kind: Deployment, pod.namespace: shop, autoscaler.enabled: false, startup_time: 15s, drain_time: 30s,\n"+
 			"    restart_overlaps: true, repair.enabled: true, repair.probe_period: 10s, repair.probe_timeout: 1s, repair.failure_threshold: 3, repair.startup_grace: 0s}\n", service)
 		for index := range PodCount {
 			fmt.Fprintf(&hosts, "%s-%d,%[1]s,zone-%[3]d\n", service, index, index%3)
@@ -131,7 +131,7 @@ func WriteFleet(t testing.TB, end time.Time, services ...string) string {
 		"hosts.csv": "host,service,zone\n" + hosts.String(), "telemetry.csv": "timestamp,host,cpu,memory\n" + samples.String(),
 		"imported.yaml": "defaults: {reload: restart, restart_on_exit: true, restart_waits_for_ready: true, membership_push: false, autoscaler.algorithm: hpa,\n" +
 			"  autoscaler.period: 15s, autoscaler.tolerance: 0.1, repair.backoff: 10s, repair.max_backoff: 5m, repair.max_unhealthy: 1,\n" +
-			"  repair.restarts_before_reimage: 1000000, platform.max_repairing: 1, platform.provision_time: 8s}\nservices:\n" + imported.String(),
+			"  repair.restarts_before_reimage: 1000000, probes_before_restart: true, platform.max_repairing: 1, platform.provision_time: 8s}\nservices:\n" + imported.String(),
 	} {
 		testsupport.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}
