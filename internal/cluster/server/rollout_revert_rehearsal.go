@@ -116,8 +116,7 @@ func (l *leaderState) prepareRevert(ctx context.Context, recordingID string, req
 	inverse, fleet := difference.Change, &r.pinned.Config
 	inverse.Name, inverse.Rollout = "revert of rollout "+required.Rollout.ID, required.Rollout.Plan
 	inverse = fleet.PinEnvelope(mix.AddWidestEnvelope(fleet, inverse, []*spec.Change{original}), policy.Envelope)
-	inverse.Envelope.CPUCost = min(inverse.Envelope.CPUCost, policy.Envelope.CPUCost)
-	inverse.Envelope.StartupTime = min(inverse.Envelope.StartupTime, policy.Envelope.StartupTime)
+	mix.LimitEnvelope(inverse, policy.Envelope)
 	if isUnmodelledChange(fleet, inverse) {
 		inverse.Accept = selectAcceptances(&r.pinned.Fleet, original)
 	}

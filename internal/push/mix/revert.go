@@ -142,8 +142,7 @@ func AddRestoredCosts(inverse *spec.Change, pinned *snapshot.Fleet, required *pl
 				added.Multiply[key] = factor * spec.One / cmp.Or(envelope, spec.One)
 			}
 		}
-		envelope := inverse.GetEdit(target.Service, "").Envelope
-		envelope = cmp.Or(envelope, inverse.Envelope)
+		envelope := inverse.GetEnvelope(target.Service)
 		addFactor("startup_time", computeRestoredStartupFactor(pinned, required.Rollout, required.Control[target.Service].Record), tolerance.StartupTime, envelope.StartupTime)
 		// A recording that began before the rollout ended has samples with the restored cost.
 		if cost := required.Rollout.Measurements[target.Service].CPUCost; cost > 0 && !required.Rollout.EndedAt.After(pinned.SampleTime(0)) {

@@ -173,11 +173,35 @@ func FindStartControl(recording *snapshot.Snapshot, required *plan.Mix) (control
 	return control, err == nil && derived.ID == required.Rollout.Snapshot
 }
 
-// AddWidestEnvelope gives change, if it has an opaque key, the widest factors that any of originals has.
+// AddWidestEnvelope gives change, if it has an opaque key, the widest factors that any of originals has, overall and for each service.
 func AddWidestEnvelope(fleet *spec.FleetConfig, change *spec.Change, originals []*spec.Change) *spec.Change {
 	var widest spec.Envelope
 	for _, original := range originals {
 		widest.CPUCost, widest.StartupTime = max(widest.CPUCost, original.Envelope.CPUCost), max(widest.StartupTime, original.Envelope.StartupTime)
 	}
-	return fleet.PinEnvelope(change, widest)
+	pinned := fleet.PinEnvelope(change, widest)
+	if pinned == change {
+		return change
+	}
+	pinned.ServiceEnvelopes = map[string]spec.Envelope{}
+	for _, service := range change.Services.Names {
+		var own spec.Envelope
+		for _, original := range originals {
+			if factors := original.GetEnvelope(service); original.TargetsService(service) {
+				own.CPUCost, own.StartupTime = max(own.CPUCost, factors.CPUCost), max(own.StartupTime, factors.StartupTime)
+			}
+		}
+		if min(own.CPUCost, own.StartupTime) > 0 && own != pinned.Envelope {
+			pinned.ServiceEnvelopes[service] = own
+		}
+	}
+	return pinned
+}
+
+// LimitEnvelope lowers each factor of change that exceeds that of limit.
+func LimitEnvelope(change *spec.Change, limit spec.Envelope) {
+	change.Envelope = spec.Envelope{CPUCost: min(change.Envelope.CPUCost, limit.CPUCost), StartupTime: min(change.Envelope.StartupTime, limit.StartupTime)}
+	for _, service := range slices.Sorted(maps.Keys(change.ServiceEnvelopes)) {
+		change.ServiceEnvelopes[service] = change.GetEnvelope(service)
+	}
 }
