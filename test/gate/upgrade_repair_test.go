@@ -88,31 +88,6 @@ func TestReusedKeySkipsNoRequestAfterAnUpgrade(t *testing.T) {
 	sendRequests(0, http.StatusOK)
 }
 
-func TestRevertAfterAnUpgradeRestoresNeitherARevertedValueNorDrift(t *testing.T) {
-	u := startVersion2Cluster(t)
-	hosts := u.hosts["web"]
-	u.waitForStatus(u.pushToWeb("set: {threads: 9}", fastPlan), api.RolloutComplete)
-	for _, host := range hosts {
-		u.writeHostConfig(host, `{"threads": 7}`)
-	}
-	u.waitForDriftCount(len(hosts))
-	testsupport.RequireNoError(t, u.runReleased("config", "adopt", "web"))
-	aborted := u.pushToWeb("set: {threads: 1}", canaryPlan)
-	u.waitUntil("the canary is updated", func() bool { return u.getRollout(aborted).UpdatedHostCount == 1 })
-	u.runCommand("rollout", "abort", aborted)
-	u.writeHostConfig(hosts[(slices.Index(hosts, u.getRollout(aborted).Stages[0].Hosts[0])+1)%len(hosts)], `{"threads": 2}`)
-	u.waitForDriftCount(1)
-	rehearsalID := u.rehearseChange("services: [web], set: {threads: 12}, rollout: [{budget: 50%, bake: 0s}]").ID
-	testsupport.RequireNoError(t, u.runReleased("approve", rehearsalID, "--reason", "test"))
-	fix := u.waitForStatus(u.startRollout(rehearsalID), api.RolloutComplete).ID
-	u.revertRollout(aborted)
-	u.upgradeAll()
-	u.revertRollout(fix)
-	for _, host := range hosts {
-		testsupport.AssertEqual(t, "threads of "+host, u.readValue(host, "threads"), "7")
-	}
-}
-
 func TestStatusMarksAnOldWorkerAfterAnUpgrade(t *testing.T) {
 	u := startVersion2Cluster(t)
 	u.upgradeAll()

@@ -102,6 +102,7 @@ func (s *serviceConverter) convertHosts() {
 			Instance: old.Instance, RequestID: old.RequestID, Incarnation: old.getScope().Incarnation, Generation: 1,
 			Observed: old.held, ReportedPaths: old.known.ListRoots(), ReconciledPaths: managed.Select(old.stated.Covers).ListRoots(),
 			Timeline: sortTimeline(old.timeline), IsUnhealthy: old.isUnhealthy,
+			Released: old.stated.Select(func(path revision.Path) bool { return !managed.Covers(path) }),
 		}
 		if old.Error == legacy.ExclusionError {
 			host.Trust = plan.TrustNone

@@ -114,7 +114,7 @@ func convertFindings(checkpoint *legacy.Checkpoint) plan.Findings {
 func (s *serviceConverter) listUnknownPaths(old *oldRollout, edit legacy.RolloutEdit) (paths revision.Paths) {
 	for _, setting := range edit.Settings {
 		isUnknown := func(host *oldHost) bool { return host.Keys[setting.Key].IsOriginalUnknown }
-		if setting.IsOldUnknown || slices.ContainsFunc(s.hosts, isUnknown) || s.mayHaveDiscardedAdoption(old, edit, setting.Key) {
+		if slices.ContainsFunc(s.hosts, isUnknown) || s.mayHaveDiscardedAdoption(old, edit, setting.Key) {
 			paths = paths.Add(revision.ParsePath(setting.Key))
 		}
 	}

@@ -106,6 +106,11 @@ func (s *serviceConverter) convertCommitted() {
 	}
 	s.originals = revision.Revision{Paths: paths}.Capture(leaves, votes, nil)
 	s.record.Committed = s.buildRevision(s.config, paths)
+	// Ledger version 1 knew no hosts, so none may have stated a path.
+	unstated := paths.Select(func(path revision.Path) bool {
+		return s.record.Name != "" && !slices.ContainsFunc(s.hosts, func(host *oldHost) bool { return host.stated.Overlaps(path) })
+	})
+	s.record.HostSpecific = plan.ListHostSpecificPaths(leaves, votes, s.originals).Add(unstated...)
 	if len(paths) > 0 || len(s.hosts) > 0 {
 		s.decision.Services[s.record.Name] = s.record
 	}

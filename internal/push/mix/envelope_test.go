@@ -16,7 +16,7 @@ func TestCatchUpAndRevertKeepTheEnvelopeOfEachService(t *testing.T) {
 		{Services: services, Envelope: newEnvelope(150), ServiceEnvelopes: map[string]spec.Envelope{"api": newEnvelope(105), "db": newEnvelope(110)}},
 		{Services: spec.ServiceSet{Names: []string{"db"}}, Envelope: newEnvelope(130)},
 	}
-	change := AddWidestEnvelope(&spec.FleetConfig{}, &spec.Change{Services: services, Edit: spec.Edit{Set: spec.Settings{"opaque": "1"}}}, originals)
+	change := AddWidestEnvelope(&spec.FleetConfig{}, &spec.Change{Services: services, Edits: []spec.ScopedEdit{{Services: services, Edit: spec.Edit{Set: spec.Settings{"opaque": "1"}}}}}, originals)
 	listEnvelopes := func() []spec.Envelope {
 		return []spec.Envelope{change.GetEnvelope("api"), change.GetEnvelope("db"), change.GetEnvelope("web")}
 	}

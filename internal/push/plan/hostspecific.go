@@ -1,0 +1,74 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/push/revision"
+)
+
+// ListHostSpecificPaths returns those of the captured paths that have no default, although no majority of votes lacks them.
+func ListHostSpecificPaths(paths revision.Paths, votes []revision.Vote, captured revision.Revision) revision.Paths {
+	defaults := captured.SelectConfig(revision.Scope{})
+	return paths.Select(func(path revision.Path) bool {
+		balance := 0
+		for _, vote := range votes {
+			switch {
+			case !vote.IsCounted || vote.Abstentions.Has(path) && !vote.Pending.Has(path):
+			case vote.Values.GetValue(path) == "":
+				balance++
+			default:
+				balance--
+			}
+		}
+		return balance <= 0 && defaults.GetValue(path) == ""
+	})
+}
+
+// listImageValues returns Host.Own for a disk that the ledger does not know: what its image has in the host-specific paths.
+// It omits the values that a rollout has delivered, because an image can be the copy of a host.
+func (service *serviceState) listImageValues(report *Report, observed revision.Values) (own []revision.Leaf) {
+	for _, path := range service.HostSpecific {
+		values := observed.SelectPaths(revision.Paths{path})
+		if text, isWritten := report.Replaced[path]; isWritten {
+			values, _ = revision.ParseValues(path, text) // Invalid text counts as no value.
+		}
+		own = append(own, slices.DeleteFunc(slices.Clone(values), service.wasPushed)...)
+	}
+	return sortLeaves(own)
+}
+
+// wasPushed reports whether a rollout has or had the value of leaf, as far as the service's records tell.
+func (service *serviceState) wasPushed(leaf revision.Leaf) bool {
+	hasLeaf := func(r revision.Revision) bool {
+		return slices.ContainsFunc(r.ListScopes(), func(scope revision.Scope) bool {
+			config := r.SelectConfig(scope)
+			return config.GetValue(leaf.Path) == leaf.Value && config.FindSource(leaf.Path).Rollout != ""
+		})
+	}
+	return hasLeaf(service.Committed) || slices.ContainsFunc(service.locks, func(l lock) bool { return hasLeaf(l.After) }) ||
+		slices.Contains(service.Originals[leaf.Path].Reverted, leaf.Value) || slices.Contains(service.findLastPush(leaf.Path).Withdrawn, leaf)
+}
+
+// captureImageValues returns targets whose Before states the hosts' own values of the host-specific paths, so that the rehearsals after the revert have them.
+func (s *State) captureImageValues(targets []Target) []Target {
+	targets = slices.Clone(targets)
+	for index := range targets {
+		target, service := &targets[index], s.findService(targets[index].Service)
+		isPushed := func(path revision.Path) bool {
+			return slices.ContainsFunc(target.Before.ListScopes(), func(scope revision.Scope) bool { return target.Before.SelectConfig(scope).FindSource(path).Rollout != "" })
+		}
+		leaves := service.HostSpecific.Select(func(path revision.Path) bool { return target.Paths.Covers(path) && !isPushed(path) })
+		if len(leaves) == 0 {
+			continue
+		}
+		var votes []revision.Vote
+		for _, host := range service.hosts {
+			view := s.getView(host)
+			vote := view.castVote(nil)
+			vote.Values = view.addOwnValues(target.Before.SelectConfig(host.GetScope())).ListValues()
+			votes = append(votes, vote)
+		}
+		target.Before = target.Before.Capture(leaves, votes, nil)
+	}
+	return targets
+}
