@@ -85,6 +85,10 @@ func (c *Checker) checkRehearsed(host *Host, changed []string, file Document, st
 			if !isCovered(leaf, config.Paths) {
 				return isPushed && host.written[leaf] == file[leaf] || isPushed && slices.Contains(changed, leaf)
 			}
+			// An image can have the value of another service's change, which this service takes for the host's own.
+			if change := c.changes[file[leaf]]; change != nil && !slices.Contains(change.Services, host.Service) && config.Document[leaf] == "" {
+				isPushed = false
+			}
 			isOwn := !isPushed && (!slices.Contains(changed, leaf) && host.written[leaf] == "" || host.overwritten[leaf+"="+file[leaf]] != "")
 			return !isOwn || c.isPushedOnly(host.Service, leaf, config.Document[leaf])
 		})
