@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +17,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/migration"
 	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/push/revision"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
@@ -98,16 +100,21 @@ func migrateStoppedHistory(t *testing.T, stopped *stoppedHistory) fleet {
 		a.stored = &twinv1.HostState{Values: host.Held}
 		a.restart()
 	}
-	_, err := f.runCommand("migration", "", func(_ *server, view *ledger.View, decision *plan.Decision) error {
-		overrides, err := migration.Convert(view, recording, decision)
-		testsupport.AssertEqual(t, "overrides", overrides, nil)
-		for id, converted := range decision.Rollouts {
-			f.statuses[id] = converted.Status
-			f.check.RecordRequest(checker.Change{ID: id, Plan: serial})
-		}
-		return err
+	mirror := records.NewMirror(records.DefaultMaxReverseBake)
+	decision := mirror.State.BeginDecision(f.getWallTime())
+	f.readLedger(func(view *ledger.View) {
+		testsupport.AssertEqual(t, "overrides", testsupport.RequireValue(migration.Convert(view, recording, decision)), nil)
 	})
-	testsupport.RequireNoError(t, err)
+	for id, converted := range decision.Rollouts {
+		f.statuses[id] = converted.Status
+		f.check.RecordRequest(checker.Change{ID: id, Plan: serial})
+	}
+	// A new leader repeats the staged parts, and every server reads between them.
+	parts := testsupport.RequireValue(mirror.EncodeDecision(decision, builtIn)).SplitFirst(1000)
+	for _, part := range slices.Concat(parts[:len(parts)/2], parts) {
+		testsupport.AssertEqual(t, "hosts before the last part", len(f.getState().ListHosts("api")), 0)
+		f.requireCommand("commit_decision", part)
+	}
 	return f
 }
 

@@ -11,7 +11,11 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-const migrationRetryInterval = 50 * time.Millisecond
+const (
+	migrationRetryInterval = 50 * time.Millisecond
+	// maxMigrationPartBytes keeps each command below replication.MaxCommandBytes, even if its records do not compress.
+	maxMigrationPartBytes = 4 << 20
+)
 
 // migrateLivePush returns nil once the ledger has the records of the live push, which a new cluster gets in the same way. It returns an error
 // if the term ends first. Halts need no such record. Other commands and permits wait for it.
@@ -69,11 +73,16 @@ func (l *leaderState) attemptMigration(ctx context.Context) error {
 		}
 		return err
 	})
-	if err == nil {
-		err = l.ledger.CommitDecision(ctx, "", command)
+	if err != nil {
+		return err
 	}
-	if err == nil && hasRollouts {
+	for _, part := range command.SplitFirst(maxMigrationPartBytes) {
+		if err := l.ledger.CommitDecision(ctx, "", part); err != nil {
+			return err
+		}
+	}
+	if hasRollouts {
 		l.logger.Info("live push migrated", "records", len(command.Records), "kept_host_values", len(overrides))
 	}
-	return err
+	return nil
 }

@@ -50,6 +50,19 @@ func (s *serviceConverter) addHost(config legacy.HostConfig) {
 	host.drifted, host.behind, s.hosts = parsePaths(drifted), parsePaths(behind), append(s.hosts, host)
 }
 
+// addUnreportedHosts adds the hosts that have the values of an aborted rollout of ledger version 1, so that they get overrides.
+func (s *serviceConverter) addUnreportedHosts() {
+	for _, layer := range s.config.Layers {
+		for _, name := range slices.Sorted(maps.Keys(layer.Hosts)) {
+			member, isRecorded := s.recording.FindMember(name)
+			if _, isKnown := s.view.OpenLegacy().GetHostConfig(name); !isKnown && !layer.IsLocked && isRecorded && s.findHost(name) == nil {
+				s.hosts = append(s.hosts, &oldHost{HostConfig: legacy.HostConfig{Member: legacy.Member{Name: name, Service: s.record.Name, Zone: member.Zone}}})
+				slices.SortFunc(s.hosts, func(a, b *oldHost) int { return cmp.Compare(a.Name, b.Name) })
+			}
+		}
+	}
+}
+
 func (s *serviceConverter) findHost(name string) *oldHost {
 	if index, found := slices.BinarySearchFunc(s.hosts, name, func(host *oldHost, name string) int { return cmp.Compare(host.Name, name) }); found {
 		return s.hosts[index]

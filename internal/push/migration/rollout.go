@@ -202,7 +202,7 @@ func (c *converter) listWrites(old *oldRollout, index int, targets []plan.Target
 			continue
 		}
 		service := c.services[record.Service]
-		if host := service.findHost(name); host != nil {
+		if host := service.findHost(name); host != nil && c.hasHosts {
 			before, source := service.record.Committed, revision.Source{Rollout: old.ID}
 			if old.HasEnded() {
 				before, source.Limits = target.Before, old.limits
@@ -230,7 +230,10 @@ func (c *converter) convertStages(old *oldRollout, converted *plan.Rollout, targ
 	for index := range old.stages {
 		stage := c.newStage(old, &old.stages[index], targets)
 		stage.Rollout, stage.Indexes = old.ID, map[string]int{old.ID: old.stages[index].Index}
-		converted.StagedAt, converted.FirstStagePosition = old.stages[index].StartedAt, migratedIncarnation
+		// Ledger version 1 knew no hosts, which therefore all arrive after the migration.
+		if converted.StagedAt = old.stages[index].StartedAt; c.hasHosts {
+			converted.FirstStagePosition = migratedIncarnation
+		}
 		switch {
 		case len(stage.Writes) == 0:
 		case old.stages[index].Index == old.lastStage:

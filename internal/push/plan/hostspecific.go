@@ -49,26 +49,22 @@ func (service *serviceState) wasPushed(leaf revision.Leaf) bool {
 		slices.Contains(service.Originals[leaf.Path].Reverted, leaf.Value) || slices.Contains(service.findLastPush(leaf.Path).Withdrawn, leaf)
 }
 
-// captureImageValues returns targets whose Before states the hosts' own values of the host-specific paths, so that the rehearsals after the revert have them.
-func (s *State) captureImageValues(targets []Target) []Target {
-	targets = slices.Clone(targets)
-	for index := range targets {
-		target, service := &targets[index], s.findService(targets[index].Service)
-		isPushed := func(path revision.Path) bool {
-			return slices.ContainsFunc(target.Before.ListScopes(), func(scope revision.Scope) bool { return target.Before.SelectConfig(scope).FindSource(path).Rollout != "" })
-		}
-		leaves := service.HostSpecific.Select(func(path revision.Path) bool { return target.Paths.Covers(path) && !isPushed(path) })
-		if len(leaves) == 0 {
-			continue
-		}
-		var votes []revision.Vote
-		for _, host := range service.hosts {
-			view := s.getView(host)
-			vote := view.castVote(nil)
-			vote.Values = view.addOwnValues(target.Before.SelectConfig(host.GetScope())).ListValues()
-			votes = append(votes, vote)
-		}
-		target.Before = target.Before.Capture(leaves, votes, nil)
+// captureImageValues returns r with the hosts' own values of those host-specific paths to which it gives no pushed value, so that rehearsals have them.
+func (s *State) captureImageValues(name string, r revision.Revision) revision.Revision {
+	service := s.findService(name)
+	leaves := service.HostSpecific.Select(func(path revision.Path) bool {
+		isPushed := func(scope revision.Scope) bool { return r.SelectConfig(scope).FindSource(path).Rollout != "" }
+		return r.Paths.Covers(path) && !slices.ContainsFunc(r.ListScopes(), isPushed)
+	})
+	if len(leaves) == 0 {
+		return r
 	}
-	return targets
+	var votes []revision.Vote
+	for _, host := range service.hosts {
+		view := s.getView(host)
+		vote := view.castVote(nil)
+		vote.Values = view.addOwnValues(r.SelectConfig(host.GetScope())).ListValues()
+		votes = append(votes, vote)
+	}
+	return r.Capture(leaves, votes, nil)
 }

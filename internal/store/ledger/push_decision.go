@@ -24,6 +24,8 @@ var recordListDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), z
 type Decision struct {
 	Expected []RecordVersion `json:"expected"`
 	Records  RecordList      `json:"records"`
+	// IsStaged only stores Records as a part of the first decision, which follows and makes them count.
+	IsStaged bool `json:"staged,omitempty"`
 	// Evidence is nil if the decision needs no verdict.
 	Evidence *Evidence `json:"evidence,omitempty"`
 	// Directions holds those in which no halt may be in force.
@@ -79,6 +81,20 @@ type HaltReference struct {
 	Cause string `json:"cause,omitempty"`
 }
 
+// SplitFirst divides the ledger's first decision into staged ones with about maxBytes of records each, and a last one that makes all count.
+// The last one has the first record, and expects only the first version.
+func (d Decision) SplitFirst(maxBytes int) (parts []Decision) {
+	remaining, byteCount := d.Records[1:], 0
+	for end := 0; end < len(remaining); end++ {
+		if byteCount += len(remaining[end].Data); byteCount > maxBytes {
+			parts = append(parts, Decision{Records: remaining[:end+1], IsStaged: true})
+			remaining, byteCount, end = remaining[end+1:], 0, -1
+		}
+	}
+	d.Records, d.Expected = slices.Concat(d.Records[:1], remaining), d.Expected[:1]
+	return append(parts, d)
+}
+
 // MarshalJSON encodes the list as compressed JSON.
 func (l RecordList) MarshalJSON() ([]byte, error) {
 	encoded, err := json.Marshal([]Record(l))
@@ -118,6 +134,13 @@ func applyCommitDecision(tx *transaction, decision Decision) (none struct{}, err
 	}
 	if err := cmp.Or(checkRecordKeys(decision.Records), tx.checkDirections(decision.Directions), tx.checkEvidence(&decision)); err != nil {
 		return none, err
+	}
+	if decision.IsStaged {
+		if tx.HasPushRecords() {
+			return none, newRefusal(ErrConflict, "records can be staged only before the first decision")
+		}
+		tx.putPushRecords(1, decision.Records)
+		return none, nil
 	}
 	for _, stage := range decision.ReleasedStages {
 		tx.releaseCharge(stage)
