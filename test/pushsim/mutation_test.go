@@ -61,7 +61,7 @@ var mutations = []mutation{
 	newMutation("unverified-hosts-get-secrets", "plan/desired.go", "if host.Trust != TrustUnverified {", "if true {"),
 	newMutation("controllers-get-secrets", "plan/desired.go", "if view.IsController {", "if false {"),
 	newMutation("controllers-join-stages", "plan/desired.go", "if !host.IsController {\n\t\t\tsummary.connected", "if true {\n\t\t\tsummary.connected"),
-	newMutation("reimaged-hosts-join", "plan/report.go", "host.JoinNumber = previous.JoinNumber", "host.JoinNumber = service.Number + 1"),
+	newMutation("reimaged-hosts-join", "plan/report.go", "host.Own = previous.JoinNumber,", "host.Own = service.Number+1,"),
 	newMutation("bakes-are-skipped", "plan/health.go", "d.Progress.Clock-stage.PhaseStart-bake", "0*bake"),
 	newMutation("bakes-start-before-permits-expire", "gate/gate.go", "case g.state.IsSettled(stage) || ", "case true || "),
 	newMutation("service-limit-is-ignored", "plan/state.go", "MaxServicePercent: p.MaxServicePercent}", "MaxServicePercent: 100 * spec.One}").

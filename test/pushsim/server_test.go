@@ -179,8 +179,8 @@ func (s *server) judgeStage(stage *plan.Stage, _ time.Duration) plan.Health {
 		// No host is left for a repeated stage.
 		if rollout, _ := s.mirror.State.GetRollout(stage.Rollout); rollout.PassedStageCount > 0 || healthyCount > 0 {
 			health.Judgement = plan.JudgementPassed
-		} else if rollout.StageCount > 1 && stage.IsReleased {
-			health.Judgement, health.Reason = plan.JudgementFailed, "two stages without evidence"
+		} else if stage.IsReleased {
+			health.Judgement, health.Reason = plan.JudgementFailed, "no evidence"
 		}
 	}
 	return health

@@ -79,14 +79,22 @@ func (d *Decision) RejectStep(step *Step, recordingID, message string, isFinal b
 
 // StartRollback starts a stage of the writes that need no verdict, if one fits, and reports whether it did. Hosts that are down go first.
 func (d *Decision) StartRollback() bool {
-	var candidates []*Write
+	// The services take turns, because each can spare only some of its hosts in every stage.
+	var rounds [][]*Write
 	for _, service := range d.state.listUnsettledServices() {
+		roundIndex := 0
 		for _, write := range service.summary.pending {
-			if write.IsReverse {
-				candidates = append(candidates, write)
+			if !write.IsReverse {
+				continue
 			}
+			if roundIndex == len(rounds) {
+				rounds = append(rounds, nil)
+			}
+			rounds[roundIndex] = append(rounds[roundIndex], write)
+			roundIndex++
 		}
 	}
+	candidates := slices.Concat(rounds...)
 	if len(candidates) == 0 {
 		return false
 	}

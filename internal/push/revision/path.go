@@ -69,9 +69,12 @@ func (p Paths) CoversAll(paths Paths) bool {
 }
 
 // Overlaps reports whether an element overlaps path.
-func (p Paths) Overlaps(path Path) bool {
+func (p Paths) Overlaps(path Path) bool { return p.hasMember(path) || p.Covers(path) }
+
+// hasMember reports whether path contains an element other than itself.
+func (p Paths) hasMember(path Path) bool {
 	index, _ := slices.BinarySearch(p, path+".")
-	return index < len(p) && path.Contains(p[index]) || p.Covers(path)
+	return index < len(p) && path.Contains(p[index])
 }
 
 // OverlapsAny reports whether an element overlaps one of paths.
