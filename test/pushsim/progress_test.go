@@ -71,6 +71,18 @@ func (f fleet) queueValues(id, values string, request plan.Request) {
 func TestEveryRolloutMakesProgress(t *testing.T) { runCases(t, progressCases) }
 
 var progressCases = map[string]func(*testing.T){
+	"start-is-rehearsed-again-after-the-completion-of-what-it-supersedes": func(t *testing.T) {
+		f := newFleet(t, "mode=old", 3)
+		f.slowDownRehearsals("B")
+		f.startValues("A", "mode=first", atOnce)
+		f.waitForHolders("mode=first", 1)
+		f.queueValues("B", "mode=second", plan.Request{Supersedes: []string{"A"}})
+		f.advanceTime(3 * slowDuration)
+		f.requireFiles("mode=second")
+		f.requireStatus("A", plan.StatusComplete)
+		isStart := func(entry logEntry) bool { return entry.subject == "B" && entry.details[0] == plan.StepStart }
+		testsupport.AssertEqual(t, "rehearsals of the start", f.countEvents("rehearsal", isStart), 2)
+	},
 	"newer-rollouts-take-service-budget": func(t *testing.T) {
 		f := newFleet(t, "", 3)
 		var keys []string

@@ -63,6 +63,8 @@ type rehearsal struct {
 	recording         string
 	interventionCount uint64
 	startedAt         time.Duration
+	// supersededCount is the result of countSuperseded at its start.
+	supersededCount int
 	// result is nil while the rehearsal runs.
 	result *Result
 }
@@ -200,6 +202,7 @@ func (g *Gate) startRehearsal(index int) {
 	}
 	g.lastRehearsalID++
 	e.rehearsal = &rehearsal{id: g.lastRehearsalID, startedAt: g.clock, recording: g.state.GetRecordingID(), interventionCount: g.state.GetProgress().InterventionCount}
+	e.rehearsal.supersededCount = g.countSuperseded(e)
 	mixes, err := g.state.ListRequiredMixes(e.step)
 	if err != nil {
 		e.rehearsal.result = &Result{Failure: err.Error()}
@@ -222,6 +225,8 @@ func (g *Gate) concludeRehearsal(e *entry) *plan.Decision {
 	case len(result.Evidence) == 0:
 		e.setObstacle(result.Obstacle)
 		g.deferEntry(e)
+	case g.countSuperseded(e) < done.supersededCount: // Its completion may have replaced the old values of the start.
+		e.rehearsal = nil
 	case !isCurrent && e.repeatCount < maxRepeatCount:
 		e.repeatCount++
 		e.rehearsal = nil
@@ -242,6 +247,18 @@ func (g *Gate) concludeRehearsal(e *entry) *plan.Decision {
 		g.requeueEntry(e)
 	}
 	return nil
+}
+
+// countSuperseded counts the open rollouts that the start of e would abort.
+func (g *Gate) countSuperseded(e *entry) (count int) {
+	if rollout, _ := g.state.GetRollout(e.claim.Rollout); rollout != nil && rollout.Status == plan.StatusQueued {
+		for _, id := range rollout.Supersedes {
+			if superseded, _ := g.state.GetRollout(id); superseded != nil {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 func (e *entry) setObstacle(obstacle string) {
