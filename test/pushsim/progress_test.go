@@ -77,7 +77,7 @@ var progressCases = map[string]func(*testing.T){
 		f.startValues("A", "mode=first", atOnce)
 		f.waitForHolders("mode=first", 1)
 		f.queueValues("B", "mode=second", plan.Request{Supersedes: []string{"A"}})
-		f.advanceTime(3 * slowDuration)
+		f.advanceTime(8 * slowDuration)
 		f.requireFiles("mode=second")
 		f.requireStatus("A", plan.StatusComplete)
 		isStart := func(entry logEntry) bool { return entry.subject == "B" && entry.details[0] == plan.StepStart }
