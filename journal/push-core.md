@@ -73,7 +73,8 @@ That model gave shared budgets to small rollouts first, which is why strict orde
 
 - Catch-ups and commits need a worker. So does a revert after a change of a related service, and every revert of a migrated rollout that had ended.
 - A rollback also withdraws other unfinished rollouts from its hosts, until their next stages. A running rollout is rehearsed at its next step after a revert, not at once.
-- A path stays managed after its revert, until `twin config release`. New and reimaged hosts then get the captured default. **For a key that differs on every host, that is no value**, unless `fleet.yaml` has one.
+- A path stays managed after its revert, until `twin config release`. New and reimaged hosts then get the captured default, also a host that had differed from the majority.
+- The revert of a rollout of a6dcb8e that may have replaced adopted values of single hosts is refused. 5bbaea3b recovered those from snapshots.
 - A host that lacks a halted rollout's value gets nothing, even if it is new. Two zones cannot have concurrent rollouts of one path.
 - After a restore, a host that misses a revert shows drift.
 
@@ -133,6 +134,14 @@ My own wrong guess: the first 800 seeds restored nothing, because a store withou
 Every state of the second, and every 23rd of the first, converts without an override. The final states continue in the simulator with no write, and their reverts restore each host's first values.
 The conversion repeats the bake of each running rollout's last stage, and keeps the 1,000 latest ended rollouts revertible.
 
+The leader migrates once every server has version 4, and 4 s later, when the last old permit has expired. It stages the records in commands of 4 MiB, and the last command makes them count.
+Until then rehearsals and `config show` convert the old tables on each change, halts use those tables, and other commands wait.
+One conversion of 4,000 hosts, 300 services and 1,000 rollouts took 2.4 s of CPU and 0.7 MB. Larger ledgers were not measured.
+
+`test/pushsim/testdata/record_stopped_histories.sh` stops random histories of the old code. The simulator continues them with the agents' states, reverts every rollout, and compares the files with the old tests' independent model.
+The first 200 showed three faults of the conversion and one of the rules. The next 1,500 showed two more: an agent's write of an unmanaged key counted as drift, and so did a reimage just before the upgrade.
+Seven of those 1,500 still differ. In six, a host's disk or its agent's data was replaced shortly before, and it gets the default instead of its own value. One revert is refused. CI runs 19 histories.
+
 ## The switch
 
 ### A. The leader, the agents and stage health
@@ -167,13 +176,42 @@ Tests that pinned a deleted mechanism, for review:
 
 ### B. Rehearsals
 
-1. Build `plan.Recording`: the groups of the call graph, each service's digest, given values, imported ones from `FleetConfig.SelectObserved`, and the inert and secret paths. Secrets by name pattern, and declassified ones, are not handled.
-2. Turn a `plan.Mix` into a derived snapshot and a change, in `push/mix`, and answer `gate.Rehearsal`. A mix has real secret values: replace them with references. `Path` has lost the escape of a key; take it from `fleet.yaml`.
-3. Recorded effects need the times at which hosts had each value. Read them from the `revision`, `permit` and `closed_stage` records, which have no reader or retention yet.
-4. Set `Request.FixedServices`, and use `Mix.References`. A key that `fleet.yaml` restates does not move them yet. Measured CPU costs and startup times have no place.
-5. Add the controls that rule 6 lacks: without the keys that live controllers get only at a commit, and a commit's live mix with the hosts that will catch up. The empty service holds platform keys and controller upgrades; only the migration's test has one.
-6. Report an alarm, a quarantine or a changed old value of a `multiply` as `Result.Failure`. Follow renamed zones, and halt a rollout whose service is retired.
-7. Then batch.
+`push/mix` turns a `plan.Mix` into a derived snapshot, and `server/rollout_step.go` gets its verdicts. No rehearsal reads a rollout's history: a service's record has what it needs.
+
+| Need | Record |
+|---|---|
+| The times at which hosts had each value, for recorded effects | `Timeline` of the service and of each host |
+| The value before twin's first push, and reverted values that `fleet.yaml` still states | `Service.Originals` |
+| The baseline and the latest fixes | `Service.References` |
+| Measured CPU costs and startup times | `Service.CPUCosts` and `StartupTimes` |
+
+A mix has only the services that can affect the step's own, and of single hosts only the modelled values. So equal steps get equal snapshots, and a quiet committed mix reuses the verdicts of the start.
+People's rehearsals omit the overrides of single hosts. Steps of opaque keys alone do not conflict with each other, because no mix has their effects.
+
+| Draft | Rule now | Found by |
+|---|---|---|
+| A revert was rehearsed on the committed config alone. | Also on the live mix | `test/gate` |
+| The live mix gave a host that had not reported a path its pushed value. | It lacks it. | `test/gate` |
+| A new region renamed the zones, and so removed their values. | `FollowZones` | `gate/new-region-removes-zone-values` |
+| An unverified host got a captured mapping with a secret member. | It gets nothing. | `test/gate` |
+| A host that missed a commit got the majority's members of a mapping from its revert. | `Host.Own` covers pushed paths, and `CapturedMembers` bounds it. | Stopped random histories |
+| A reimaged host lost a key that differs on every host. | It keeps its image's value (`Service.HostSpecific`), unless twin knows that value as a pushed one. | `history/audit` |
+| A revert omitted the values that an aborted revert had left before it. | It restores them. | `history/audit` |
+| A superseding start kept its old values after the superseded rollout had completed. | It is rehearsed again. | `history/audit` |
+| After a restore, the adoption of one canary's lost value made it the default. | Hosts that have not reported it count against a majority. | The property test of `test/gate` |
+
+| Test | Change |
+|---|---|
+| `push/mix` | Ported to revisions. Dropped: added hosts that complete a push, and adopted layers. Steps after a fix may end 0.8% later than one change, with an approval, because the snapshots and so the seeds differ. |
+| `cluster/server`: held values, inverses and the calls of a revert | Deleted with those functions; `push/mix` tests reverts |
+| `TestFleetYAMLMayStateARevertedValueLater`, `TestRevertRestoresNoExpiredCorrection`, `TestDeletingARecordingRestoresTheCorrectionsThatItExpired` | Replaced by tests of a release and of adoptions, because no correction expires |
+| `TestRevertIsRehearsedWithoutTheHaltedValueThatHostsHaveSkipped` | Expects that those hosts get no halted value |
+| `TestStageIsRehearsedAgainAfterACatchUpHasRevertedDrift`, `TestRecheckOfAnInvalidChangeHalts` | Deleted: no catch-up overwrites drift, and there are no rechecks |
+| `TestStageIsAlsoRehearsedWithoutKeysThatTheLiveControllerHasNotGotYet` | Lost its control without a controller, which rule 6 now blocks too |
+| `unrehearsed_config_test.go` | An image with a secret, a join under a halt and a host's own value expect the accepted losses. |
+| The property test of `test/gate` | Its keys are modelled, and its services call each other. |
+| `TestRevertAfterAnUpgradeRestoresAdoptedHostValues`, `…RestoresNeitherARevertedValueNorDrift` | One test, which expects a refusal |
+| The checker of `history/audit` | Counts a host once. Allows overlapping catch-ups and rollbacks within the budget, a rollback's withdrawal of other rollouts, the partial revert of an aborted one, and the gate's canceled rehearsals. |
 
 ### C. Commands and documents
 
