@@ -28,11 +28,13 @@ func ListHostSpecificPaths(paths revision.Paths, votes []revision.Vote, captured
 // It omits the values that a rollout has delivered, because an image can be the copy of a host.
 func (service *serviceState) listImageValues(report *Report, observed revision.Values) (own []revision.Leaf) {
 	for _, path := range service.HostSpecific {
-		values := observed.SelectPaths(revision.Paths{path})
-		if text, isWritten := report.Replaced[path]; isWritten {
-			values, _ = revision.ParseValues(path, text) // Invalid text counts as no value.
+		values := observed
+		for written := path; written != ""; written = written.GetParent() {
+			if text, isWritten := report.Replaced[written]; isWritten {
+				values, _ = revision.ParseValues(written, text) // Invalid text counts as no value.
+			}
 		}
-		own = append(own, slices.DeleteFunc(slices.Clone(values), service.wasPushed)...)
+		own = append(own, slices.DeleteFunc(slices.Clone(values.SelectPaths(revision.Paths{path})), service.wasPushed)...)
 	}
 	return sortLeaves(own)
 }

@@ -204,7 +204,7 @@ func (s *State) hasCandidate(rollout *rolloutState) bool {
 }
 
 // isDeployed reports whether a rollout without candidates may complete: its last stage has passed, or it has had none,
-// and every connected host has its values and is healthy.
+// and every connected host has reported its values and is healthy.
 func (s *State) isDeployed(rollout *rolloutState) bool {
 	if s.findLastStage(rollout.ID) != nil || rollout.PassedStageCount > 0 {
 		return !s.needsEvidence(rollout)
@@ -221,7 +221,7 @@ func (s *State) isDeployed(rollout *rolloutState) bool {
 		}
 	}
 	isPlatformOnly := len(rollout.targets) == 1 && rollout.targets[0].Service == ""
-	return hasHolder || isPlatformOnly
+	return hasHolder && s.listUnrecorded(rollout, Presence.isConnected).Count == 0 || isPlatformOnly
 }
 
 // listAwaitedHosts returns the hosts that have just disconnected, and would otherwise get a stage of a forward rollout.
