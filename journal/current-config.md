@@ -1,5 +1,7 @@
 # The ledger knows what the hosts run
 
+The [push core](push-core.md) has replaced this design.
+
 ## Problem
 
 At bc927a7 a rollout was a layer on each agent's disk, and the gate assumed that a later recording reflected it. The next snapshot
