@@ -111,6 +111,11 @@ func (s *serviceConverter) convertCommitted() {
 		return s.record.Name != "" && !slices.ContainsFunc(s.hosts, func(host *oldHost) bool { return host.stated.Overlaps(path) })
 	})
 	s.record.HostSpecific = plan.ListHostSpecificPaths(leaves, votes, s.originals).Add(unstated...)
+	for _, key := range slices.Sorted(maps.Keys(s.pushedValues)) {
+		for _, value := range s.pushedValues[key] {
+			s.record.AddPushedValues(s.parseValues(key, value))
+		}
+	}
 	if len(paths) > 0 || len(s.hosts) > 0 {
 		s.decision.Services[s.record.Name] = s.record
 	}

@@ -1,10 +1,16 @@
 package plan
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/push/revision"
 )
+
+// maxPushedDigestCount bounds Service.PushedDigests.
+const maxPushedDigestCount = 256
 
 // ListHostSpecificPaths returns those of the captured paths that have no default, although no majority of votes lacks them.
 func ListHostSpecificPaths(paths revision.Paths, votes []revision.Vote, captured revision.Revision) revision.Paths {
@@ -39,16 +45,25 @@ func (service *serviceState) listImageValues(report *Report, observed revision.V
 	return sortLeaves(own)
 }
 
-// wasPushed reports whether a rollout has or had the value of leaf, as far as the service's records tell.
-func (service *serviceState) wasPushed(leaf revision.Leaf) bool {
-	hasLeaf := func(r revision.Revision) bool {
-		return slices.ContainsFunc(r.ListScopes(), func(scope revision.Scope) bool {
-			config := r.SelectConfig(scope)
-			return config.GetValue(leaf.Path) == leaf.Value && config.FindSource(leaf.Path).Rollout != ""
-		})
+// AddPushedValues remembers those of values that are in host-specific paths. Beyond maxPushedDigestCount, no path stays host-specific.
+func (service *Service) AddPushedValues(values revision.Values) {
+	for _, leaf := range values.Select(service.HostSpecific.Covers) {
+		if !service.wasPushed(leaf) {
+			service.PushedDigests = append(slices.Clip(service.PushedDigests), computeLeafDigest(leaf))
+		}
 	}
-	return hasLeaf(service.Committed) || slices.ContainsFunc(service.locks, func(l lock) bool { return hasLeaf(l.After) }) ||
-		slices.Contains(service.Originals[leaf.Path].Reverted, leaf.Value) || slices.Contains(service.findLastPush(leaf.Path).Withdrawn, leaf)
+	if len(service.PushedDigests) > maxPushedDigestCount {
+		service.HostSpecific, service.PushedDigests = nil, nil
+	}
+}
+
+func (service *Service) wasPushed(leaf revision.Leaf) bool {
+	return slices.Contains(service.PushedDigests, computeLeafDigest(leaf))
+}
+
+func computeLeafDigest(leaf revision.Leaf) string {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %s", leaf.Path, leaf.Value))
+	return hex.EncodeToString(digest[:6])
 }
 
 // captureImageValues returns r with the hosts' own values of those host-specific paths to which it gives no pushed value, so that rehearsals have them.

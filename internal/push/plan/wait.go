@@ -8,6 +8,9 @@ import (
 // WaitingForAgents is the Rollout.WaitingFor of a leader that sees no host.
 const WaitingForAgents = "the agents: no host is connected"
 
+// WaitingForEvidence is that of a rollout whose last stage was inconclusive, and whose hosts all have its values.
+const WaitingForEvidence = "a host that lacks the values, because the last stage was inconclusive; or abort the rollout, which keeps the values"
+
 // WaitingForOperator precedes, in Rollout.WaitingFor, the cause of a halt by the gate.
 const WaitingForOperator = "an operator: "
 
@@ -107,6 +110,9 @@ func (s *State) DescribeObstacle(rolloutID string, usage *Usage) string {
 	}
 	if missing.Count > 0 {
 		return fmt.Sprintf("the agent on %v", missing)
+	}
+	if s.needsEvidence(rollout) {
+		return WaitingForEvidence
 	}
 	return "a target host: the latest recording has none, and none is connected"
 }
