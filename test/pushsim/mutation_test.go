@@ -74,6 +74,13 @@ var mutations = []mutation{
 	newMutation("commits-of-one-service-are-rehearsed-side-by-side", "plan/footprint.go", " || sharesCommitted && ", " || false && sharesCommitted && ").
 		requireCase("completions-starve-no-revert"),
 	newMutation("recordings-void-rehearsals-without-a-bound", "gate/queue.go", "const maxRepeatCount = 1", "const maxRepeatCount = 1000").requireCase("slow-stage-blocks-all-rollouts"),
+	newMutation("new-disks-lose-host-specific-values", "plan/hostspecific.go", "balance <= 0 && ", "false && balance <= 0 && ").
+		requireCase("new-disk-keeps-its-value-of-a-key-that-differs-on-every-host"),
+	newMutation("images-keep-pushed-values", "plan/start.go", "service.AddPushedValues(values)", "").requireCase("new-disk-keeps-its-value-of-a-key-that-differs-on-every-host"),
+	newMutation("reverts-spread-the-members-of-the-majority", "plan/desired.go", "if isRestored && ", "if false && isRestored && ").
+		requireCase("host-that-missed-the-commit-gets-no-value-of-the-majority-from-the-revert"),
+	newMutation("superseding-starts-keep-outdated-old-values", "gate/queue.go", "case g.countSuperseded(e) < ", "case false && g.countSuperseded(e) < ").
+		requireCase("start-is-rehearsed-again-after-the-completion-of-what-it-supersedes"),
 	newMutation("narrow-rollouts-always-go-first", "gate/queue.go", " && !g.hasOvertaken[e.claim.Service]", "").requireCase("narrow-and-wide-rollouts-take-turns"),
 	newMutation("narrow-rollouts-never-go-first", "gate/queue.go", " && !g.hasOvertaken[e.claim.Service]", " && false").requireCase("narrow-and-wide-rollouts-take-turns"),
 	newMutation("budgets-go-to-the-newest-claim", "gate/queue.go", "g.queue = append(g.queue, &entry{claim: claim, queuedAt: g.clock})",
