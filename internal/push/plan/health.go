@@ -186,12 +186,7 @@ func (d *Decision) JudgeStage(stage *Stage) bool {
 
 // findLastStage returns the open forward stage of a rollout, or nil.
 func (s *State) findLastStage(rolloutID string) *Stage {
-	for _, stage := range s.stages {
-		if stage.Rollout == rolloutID {
-			return stage
-		}
-	}
-	return nil
+	return s.stages[s.lastStageIDs[rolloutID]]
 }
 
 // isConcluded reports whether the next step of its rollout may follow an open stage.

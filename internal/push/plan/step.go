@@ -2,6 +2,7 @@ package plan
 
 import (
 	"iter"
+	"maps"
 	"slices"
 )
 
@@ -108,9 +109,13 @@ func (s *State) AwaitsReports(rolloutID string) bool {
 
 // listUnrecorded returns the agents of a rollout's services that have no record there, and for whose presence isSelected is true.
 func (s *State) listUnrecorded(rollout *rolloutState, isSelected func(Presence) bool) (hosts HostSet) {
-	for name, named := range s.unrecorded {
-		if isSelected(named.presence) && s.findService(named.service).findLock(rollout.ID) != nil {
-			hosts.AddHost(name, "")
+	for _, target := range rollout.targets {
+		if presences := s.unrecorded[target.Service]; len(presences) > 0 {
+			for _, name := range slices.Sorted(maps.Keys(presences)) {
+				if isSelected(presences[name]) {
+					hosts.AddHost(name, "")
+				}
+			}
 		}
 	}
 	return hosts

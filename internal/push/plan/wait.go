@@ -66,7 +66,7 @@ func (s *State) GetHealth(rolloutID string) (health Health, isOpen bool) {
 // DescribeObstacle returns why PlanStep has no step for the claim of a forward rollout.
 func (s *State) DescribeObstacle(rolloutID string, usage *Usage) string {
 	rollout := s.rollouts[rolloutID]
-	if !s.hasConnectedHost() {
+	if s.connectedCount == 0 {
 		return WaitingForAgents
 	}
 	if s.hasCandidate(rollout) {
@@ -77,7 +77,8 @@ func (s *State) DescribeObstacle(rolloutID string, usage *Usage) string {
 		}
 		return "budget: its remaining hosts are in the stages of other rollouts"
 	}
-	var broken, behind, missing HostSet
+	var broken, behind HostSet
+	missing := s.listUnrecorded(rollout, func(Presence) bool { return true })
 	for _, target := range rollout.targets {
 		for _, host := range s.services[target.Service].hosts {
 			switch view := s.getView(host); {
@@ -103,11 +104,6 @@ func (s *State) DescribeObstacle(rolloutID string, usage *Usage) string {
 	case behind.Count > 0:
 		return fmt.Sprintf("the catch-up of %v with earlier rollouts; resume or revert any of those that is halted or has failed, or let its fix complete", behind)
 	}
-	for name, named := range s.presences {
-		if s.hosts[name] == nil && s.findService(named.service).findLock(rolloutID) != nil {
-			missing.AddHost(name, "")
-		}
-	}
 	if missing.Count > 0 {
 		return fmt.Sprintf("the agent on %v", missing)
 	}
@@ -115,15 +111,6 @@ func (s *State) DescribeObstacle(rolloutID string, usage *Usage) string {
 		return WaitingForEvidence
 	}
 	return "a target host: the latest recording has none, and none is connected"
-}
-
-func (s *State) hasConnectedHost() bool {
-	for _, named := range s.presences {
-		if named.presence.isConnected() {
-			return true
-		}
-	}
-	return false
 }
 
 // describeLimit returns the limit that keeps a further healthy host of service out of the stage.
