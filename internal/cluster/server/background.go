@@ -7,8 +7,8 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/store/ledger"
-	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 )
 
 // auditSampleSize is the number of most recent rehearsals from which an audit draws.
@@ -16,19 +16,37 @@ const auditSampleSize = 200
 
 // runPrewarmer starts the control runs of the latest recording with the committed config, and again when either changes.
 func (l *leaderState) runPrewarmer() {
-	changed, unsubscribe := l.ledger.Subscribe(ledger.TableSnapshots, legacy.TableCommitted)
+	snapshotsChanged, unsubscribe := l.ledger.Subscribe(ledger.TableSnapshots)
 	defer unsubscribe()
+	recordsChanged, unsubscribeRecords := l.ledger.Subscribe(ledger.TablePushRecords)
+	defer unsubscribeRecords()
 	for prewarmedID := ""; l.term.Err() == nil; {
+		version := l.readConfigVersion()
 		// A submission reports the error, and starts the runs itself.
 		if pinned, err := l.pinCommitted(l.term); err == nil && pinned.ID != prewarmedID {
 			prewarmedID = pinned.ID
 			_ = l.ledger.ReadLocal(func(view *ledger.View) error { return l.prewarmSnapshot(view, pinned.Snapshot) })
 		}
-		select {
-		case <-changed:
-		case <-l.term.Done():
+		for hasChanged := false; !hasChanged; {
+			select {
+			case <-snapshotsChanged:
+				hasChanged = true
+			case <-recordsChanged:
+				hasChanged = l.readConfigVersion() != version
+			case <-l.term.Done():
+				return
+			}
 		}
 	}
+}
+
+// readConfigVersion returns a number that changes with the committed config, or 0 if the replica is unreadable.
+func (s *Server) readConfigVersion() (version uint64) {
+	_ = s.push.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) error {
+		version = mirror.State.GetConfigVersion()
+		return nil
+	})
+	return version
 }
 
 func (l *leaderState) prewarmSnapshot(view *ledger.View, target *snapshot.Snapshot) error {
