@@ -132,7 +132,8 @@ type RolloutStage struct {
 	Snapshot string `json:"snapshot,omitempty"`
 	// CatchUp marks a stage after the rollout's end, for hosts that missed it.
 	CatchUp bool `json:"catch_up,omitempty"`
-	// ReleasedAt is set if the stage freed its share of the budgets before the next one started.
+	// ReleasedAt is set if the stage freed its share of the budgets before the next one started, if a rollback took one of its hosts,
+	// or if its hosts count under another rollout, whose values the same write has.
 	ReleasedAt time.Time `json:"released_at,omitzero"`
 	// Hosts is filled in for GET /v1/rollouts/{id}?hosts=true.
 	Hosts []string `json:"hosts,omitempty"`

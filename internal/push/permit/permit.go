@@ -128,6 +128,7 @@ func newPermit(state *plan.State, view *ledger.View, answer *plan.Answer, halts 
 		}
 	}
 	listed := cmp.Or(state.GetStage(answer.Stage), &plan.Stage{})
+	owner := cmp.Or(listed.Rollout, answer.Write.GetFirstRollout())
 	for _, source := range answer.Write.Sources {
 		rollout, _ := state.GetRollout(source.Rollout)
 		index, isNumbered := listed.Indexes[source.Rollout]
@@ -137,7 +138,7 @@ func newPermit(state *plan.State, view *ledger.View, answer *plan.Answer, halts 
 		// A value without a rollout is an earlier one of the hosts, so the agent restores its spelling.
 		stage := &twinv1.PermitStage{
 			Rollout: source.Rollout, Stage: uint32(index), Reverse: source.IsReverse || source.Rollout == "",
-			CatchUp: answer.Stage == "" || rollout == nil || rollout.Status == plan.StatusRevertQueued, Merged: listed.Rollout != "" && listed.Rollout != source.Rollout,
+			CatchUp: answer.Stage == "" || rollout == nil || rollout.Status == plan.StatusRevertQueued, Merged: owner != "" && owner != source.Rollout,
 		}
 		for _, halt := range halts {
 			if !halt.isCleared && halt.StopsSource(source) {

@@ -105,6 +105,16 @@ func (d *Decision) StartRollback() bool {
 		return false
 	}
 	builder.tryEqualWrites(candidates)
+	isRolledBack := map[string]bool{}
+	for _, write := range builder.writes {
+		isRolledBack[write.Host] = true
+	}
+	for _, stage := range d.state.ListStages() {
+		isPreempted := slices.ContainsFunc(stage.Writes, func(write Write) bool { return isRolledBack[write.Host] })
+		if isPreempted && !slices.Contains(yielded, stage) {
+			yielded = append(yielded, stage)
+		}
+	}
 	for _, stage := range yielded {
 		if stage.YieldedAt.IsZero() && !stage.IsReleased {
 			next := *stage

@@ -73,6 +73,10 @@ func (m *Mirror) summarizeStage(stage *plan.Stage) (rolloutIDs []string, summari
 					ID: stage.ID, Owner: stage.Rollout, IsReverse: source.IsReverse, IsCatchUp: stage.Rollout == "" && (!source.IsReverse || source.Budget > 0),
 					Budget: stage.Budget, Bake: stage.Bake, StartedAt: stage.StartedAt,
 				}
+				// The hosts of a catch-up or a rollback with several rollouts count against the policy once, under the first.
+				if len(summaries) > 0 {
+					summary.ClosedAt = stage.StartedAt
+				}
 				for _, rehearsed := range stage.Evidence {
 					summary.Snapshots = append(summary.Snapshots, rehearsed.Snapshot)
 				}
