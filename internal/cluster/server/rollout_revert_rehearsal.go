@@ -70,7 +70,6 @@ func (l *leaderState) rehearseRevertMixes(ctx context.Context, recordingID strin
 			err = l.readLedger(ctx, func(view *ledger.View) error { return l.checkRevertVerdicts(view, &r) })
 		}
 		if err != nil {
-			l.cancelGateRehearsals(r.ids)
 			return nil, err
 		}
 		if rehearsed := (plan.Rehearsed{Change: r.change.Digest(), Snapshot: r.snapshotID}); !slices.Contains(evidence, rehearsed) {

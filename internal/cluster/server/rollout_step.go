@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/gate"
@@ -154,6 +153,7 @@ func selectAcceptances(fleet *snapshot.Fleet, change *spec.Change) []spec.Accept
 }
 
 // collectEvidence rehearses all of needed side by side. It returns a stepFailure as soon as one has a failed verdict.
+// The rehearsals run to their end in any case: a later attempt finds their verdicts, and the report of a failed one explains it.
 func (l *leaderState) collectEvidence(ctx context.Context, needed ...gateRehearsal) (evidence []plan.Rehearsed, err error) {
 	attempt, ids := rand.Text(), make([][]string, len(needed))
 	for index, current := range needed {
@@ -167,27 +167,10 @@ func (l *leaderState) collectEvidence(ctx context.Context, needed ...gateRehears
 	}
 	for index, current := range needed {
 		if err = l.waitForVerdicts(ctx, current, ids[index]); err != nil {
-			// The failed rehearsal continues, because its report explains the failure.
-			l.cancelGateRehearsals(slices.Concat(ids[index+1:]...))
 			break
 		}
 	}
-	if ctx.Err() != nil {
-		l.cancelGateRehearsals(slices.Concat(ids...))
-	}
 	return evidence, err
-}
-
-// cancelGateRehearsals frees the workers. The next leader's gate finds the verdicts of those that the end of the term leaves running.
-func (l *leaderState) cancelGateRehearsals(ids []string) {
-	for _, id := range ids {
-		if l.term.Err() == nil && l.findUnfinished(id) != nil {
-			// A rehearsal that is not canceled only costs time.
-			_ = l.callLedger(l.term, func(ctx context.Context) error {
-				return l.abortRehearsal(ctx, id, api.Errorf(api.CodeCanceled, "the gate no longer needs the rehearsal"))
-			})
-		}
-	}
 }
 
 // waitForVerdicts returns nil once all required verdicts pass. ids names the rehearsals that get the missing ones.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/kobaltline/twin/internal/push/health"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/push/revision"
@@ -103,7 +104,7 @@ func (c *converter) convertRollout(old *oldRollout) {
 func convertFindings(checkpoint *legacy.Checkpoint) plan.Findings {
 	findings := plan.Findings{IsRepeat: checkpoint.IsRepeat}
 	for _, suspect := range checkpoint.Suspects {
-		findings.Suspects = append(findings.Suspects, plan.Suspect(suspect))
+		findings.Suspects = append(findings.Suspects, plan.Suspect{Service: suspect.Service, Check: health.Check(suspect.Check), Surprise: suspect.Surprise})
 	}
 	if checkpoint.Absences != nil {
 		findings.ExcessLosses = checkpoint.Absences.Excess

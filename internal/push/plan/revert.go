@@ -16,6 +16,7 @@ func (s *State) selectRemainingPaths(rolloutID string, targets []Target) []Targe
 		for _, scope := range committed.ListScopes() {
 			owned = owned.Add(listOwnedPaths(committed.SelectConfig(scope), rolloutID)...)
 		}
+		target.ReplacedPaths = target.ReplacedPaths.Add(target.Paths.Select(func(path revision.Path) bool { return !owned.Overlaps(path) })...)
 		target.Paths = target.Paths.Select(owned.Overlaps)
 		target.After = target.After.SelectPaths(target.Paths)
 		target.Edits = slices.DeleteFunc(slices.Clone(target.Edits), func(edit Edit) bool { return !target.Paths.Covers(edit.Path) })

@@ -87,12 +87,9 @@ func newForwardSource(rolloutID string) (source Source) {
 // FindLockOwner returns an open rollout that holds one of the paths of targets or awaits it before rollout does, or nil.
 // It ignores those that rollout supersedes.
 func (s *State) FindLockOwner(rollout *Rollout, targets []Target) *Rollout {
-	for index := range targets {
-		for _, l := range s.findService(targets[index].Service).locks {
-			isAhead := l.rollout.ID != rollout.ID && (l.rollout.Status != StatusQueued || l.rollout.Sequence < rollout.Sequence)
-			if isAhead && !slices.Contains(rollout.Supersedes, l.rollout.ID) && l.Paths.OverlapsAny(targets[index].Paths) {
-				return l.rollout.Rollout
-			}
+	for _, lock := range s.ListLocks(targets, rollout) {
+		if !slices.Contains(rollout.Supersedes, lock.Rollout.ID) {
+			return lock.Rollout
 		}
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/health"
 )
 
 // Checkpoint is the planner's state in the ledger, from which a new leader continues. Its
@@ -103,9 +102,9 @@ type Measurement struct {
 // Suspect is a health.Suspect with its surprise, in the form that the ledger stores.
 type Suspect struct {
 	// Service is empty for the hosts of all changed services.
-	Service  string       `json:"service,omitempty"`
-	Check    health.Check `json:"check"`
-	Surprise int64        `json:"surprise"`
+	Service  string `json:"service,omitempty"`
+	Check    uint8  `json:"check"`
+	Surprise int64  `json:"surprise"`
 }
 
 // CPUCost is the mean factor that a rollout's opaque keys had on the CPU of HostCount hosts of one service.
