@@ -49,7 +49,7 @@ var mutations = []mutation{
 	newMutation("rollbacks-deliver-halted-values", "plan/write.go", "|| view.hasHeldValue(change)", "|| true").requireCase("rollback-of-restoring-fix-writes-halted-value"),
 	newMutation("permits-ignore-halts", "plan/write.go", "if s.isHalted(source) || ", "if ").addEdit("permit/permit.go", "!halt.isCleared && halt.StopsSource(source)", "false"),
 	newMutation("drift-is-overwritten", "plan/desired.go", "return target.SetLeaves(kept...)", "return target.SetLeaves(kept[:0]...)"),
-	newMutation("paths-are-not-locked", "plan/step.go", "if isAhead && ", "if false && isAhead && "),
+	newMutation("paths-are-not-locked", "plan/progress.go", "if isAhead && ", "if false && isAhead && "),
 	newMutation("old-values-are-not-captured", "plan/start.go", "committed.Capture(leaves, votes, given)", "committed.Capture(nil, votes, given)").
 		addEdit("plan/desired.go", "if v.ReconciledPaths.CoversAll(managed) {", "if true {"),
 	newMutation("missed-own-values-are-overwritten", "plan/desired.go", "if v.ReconciledPaths.CoversAll(managed) {", "if true {"),
