@@ -48,6 +48,39 @@ A kustomization that either revision includes is no source of its own: otherwise
 The shared case `diff-assigns-edit-to-other-service` ran the example script. `TestEditOfOneWorkloadIsRehearsedOnThatService` replaces that half of it.
 
 
+## Measurements
+
+The machine had a load average of 40 to 60 on 32 cores, and each figure is from one run.
+
+| Step | Before | After |
+|---|---|---|
+| Defaults in a table by field name, instead of one regular expression: parsing a Deployment | 1.34 ms | 0.27 ms |
+| The same: an admitted request, median and p99 with one caller | 32; 51 ms | 23; 42 ms |
+| No second linearizable read for the lookup of reviews | 23; 42 ms | 21; 40 ms |
+| Indexes of references, labels and kinds: the diff of a review that edits 1,000 workloads, client and server | 76 s | 1.8 s |
+
+The target is a p99 of 50 ms. Eight callers without a pause get 60 to 87 ms. An admission takes about 7 ms of the leader's CPU, most of it to decode the 50 verdicts
+twice, and otherwise waits for the start's four linearizable reads.
+
+The test of 20 pull requests has a fleet that it writes itself. A second set of 20, model-written afterwards, ran on fleets imported from a real Prometheus with synthetic series:
+
+| Pods; seconds until ready | Pass without a person, at first | With `probes_before_restart` |
+|---|---|---|
+| 4 with an autoscaler; 8 | 18 | Not run |
+| 3; 10 | Not run | 18 |
+| 6; 15 | 8 | 18 |
+| 8; 20 | Not run | 7 |
+| 3; 28 | 7 | Not run |
+
+The two that remain lack telemetry: a probe's timeout, and the grace period. From 20 s on, the pods are at the default probe's deadline, so a slower version would be restarted.
+At 15 s the cause was [a fault of the model](bugs/start-within-kubelet-deadline-is-restarted.md).
+
+## Wrong guesses
+
+- The first bindings trusted the unchanged objects of a review. A second workload of the same service, a Rollout that the cluster lacks, or another autoscaler's target could then
+  bind an edit to a rehearsal that did not have it. A review can still contain a compensating edit that is never applied.
+- An object without a workload went to its neighbors, so a HelmRelease was rehearsed on other services. Its own name now comes first.
+
 ## Toward stages
 
 The controller has no state, and gets every decision from the server. To become the pods' agent it needs a watch of pods beside `workloadIndex`, and the admission must start

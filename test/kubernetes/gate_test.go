@@ -130,12 +130,20 @@ func checkNewRecordingIsRehearsed(t *testing.T, i *installation) {
 	i.Expect(0, "curl --silent http://"+i.httpAddress+"/metrics", `twin_kubernetes_decision_seconds_count{endpoint="enforce",outcome="pending"}`)
 }
 
-func checkNewConfigMapIsBound(_ *testing.T, i *installation) {
+func checkNewConfigMapIsBound(t *testing.T, i *installation) {
 	i.Run("sed -i s/cart-settings/cart-settings-2/ deploy/cart.yaml")
 	i.reviewEdit(0)
 	i.Run(inShop + "create configmap cart-settings-2 --from-literal LOG_LEVEL=other")
 	i.Expect(1, apply, unreviewed)
-	i.Run(apply + "; " + inShop + "delete configmap cart-settings") // The first apply has corrected the ConfigMap.
+	i.Run(apply) // The first apply has corrected the ConfigMap.
+	waitUntilSucceeds(t, i.Repository, inShop+"delete configmap cart-settings")
+
+	// The repository lacks another workload that reads the ConfigMap.
+	i.Run("sed 's/: api\\([,}]\\)/: other\\1/; /^---/,$d' deploy/api.yaml | kubectl create " + asOnCall + "--filename -")
+	i.Replace("deploy/api.yaml", "LOG_LEVEL: debug", "LOG_LEVEL: warn")
+	i.reviewEdit(0)
+	i.Expect(1, apply, "apps/Deployment/other reads this ConfigMap")
+	i.Run("git reset --quiet --hard HEAD^; " + inShop + asOnCall + "delete deployment other")
 }
 
 func checkCreationAndDeletionNeedApprovals(_ *testing.T, i *installation) {

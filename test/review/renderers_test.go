@@ -72,6 +72,18 @@ func TestChartIsRenderedWithItsValues(t *testing.T) {
 	reviewEdit(r, 2, "environments/eu.yaml", "no source reads it")
 }
 
+func TestChartIsRenderedWithItsDependencies(t *testing.T) {
+	r := newChartRepository(t)
+	r.Write("web/Chart.yaml", "apiVersion: v2\nname: shop\nversion: 1.0.0\ndependencies: [{name: web, version: 0.1.0, repository: 'file://../charts/web'}]")
+	r.Write("web/values.yaml", "web: {replicaCount: 9}")
+	r.Commit()
+	r.Replace(valuesPath, "replicaCount: 8", "replicaCount: 1")
+	reviewEdit(r, 0, "No setting differs")
+	r.Replace(valuesPath, `tag: ""`, "tag: next")
+	reviewEdit(r, 0, "## PASS: web: image")
+	r.Expect(1, `cd charts/web && twin review HEAD~2 HEAD --local "$FLEET"`, "## FAIL: web: image, replicas")
+}
+
 func TestChartThatDoesNotRenderGivesTheRenderersMessage(t *testing.T) {
 	r := newChartRepository(t)
 	r.Write("charts/web/templates/check.yaml", `{{ required "a region is required" .Values.region }}`)

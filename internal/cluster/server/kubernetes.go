@@ -32,13 +32,14 @@ func (l *leaderState) admitObject(r *http.Request) (api.ObjectDecision, error) {
 	if err != nil || edit.IsEmpty() {
 		return api.ObjectDecision{Allowed: true}, err
 	}
-	candidates, err := l.listReviews(edit.Object.GetKey(), func(binding *manifest.Binding) bool { return binding.Covers(&edit, configMaps) })
+	coversEdit := func(binding *manifest.Binding) bool { return binding.Covers(&edit, configMaps) }
+	candidates, err := l.listReviews(edit.Object.GetKey(), coversEdit)
 	if err != nil || len(candidates) == 0 {
 		return api.ObjectDecision{Reason: fmt.Sprintf("no review has %s. %s", &edit, reviewAdvice)}, err
 	}
 	var refusal api.ObjectDecision
 	for _, candidate := range candidates {
-		decision, err := l.judgeReview(r, candidate, request.Readers)
+		decision, err := l.judgeReview(r, candidate, candidate.findBinding(edit.Object.GetKey(), coversEdit), request.Readers)
 		if err != nil || decision.Allowed || decision.RetryAfterSeconds > 0 {
 			return decision, err
 		}
@@ -88,12 +89,10 @@ func (l *leaderState) listReviews(key string, matches func(*manifest.Binding) bo
 	return reviews, err
 }
 
-func (l *leaderState) judgeReview(r *http.Request, review *boundRehearsal, readers []string) (api.ObjectDecision, error) {
+func (l *leaderState) judgeReview(r *http.Request, review *boundRehearsal, binding *manifest.Binding, readers []string) (api.ObjectDecision, error) {
 	decision := api.ObjectDecision{Rehearsal: review.id}
-	// A review without any workload has needed an approval for that.
-	hasWorkloads := slices.ContainsFunc(review.bindings, func(binding manifest.Binding) bool { return binding.Service != "" })
 	for _, reader := range readers {
-		if hasWorkloads && review.findBinding(reader, func(*manifest.Binding) bool { return true }) == nil {
+		if !binding.CoversReader(reader) {
 			decision.Reason = fmt.Sprintf("%.300s reads this ConfigMap, and rehearsal %s lacks that workload. Review the edit together with its manifest", reader, review.id)
 			return decision, nil
 		}

@@ -84,7 +84,7 @@ func DiffFiles(oldPath, newPath, service string, checkEdit EditChecker) (*spec.C
 
 // diffObjects returns the change from one set of objects to another. It does not matter which file has an object.
 func diffObjects(oldObjects, newObjects []object, service string) (*spec.Change, error) {
-	before, after, err := groupObjects(oldObjects, newObjects, service != "")
+	before, after, err := groupObjects(oldObjects, newObjects, service != "", func(WorkloadID) bool { return false })
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +92,8 @@ func diffObjects(oldObjects, newObjects []object, service string) (*spec.Change,
 }
 
 // groupObjects returns both versions of each workload, with the objects that belong to it. It fills in omitted namespaces of its arguments.
-func groupObjects(oldObjects, newObjects []object, hasService bool) (before, after Workloads, err error) {
+// isRecorded reports whether the fleet has a workload that the objects may lack.
+func groupObjects(oldObjects, newObjects []object, hasService bool, isRecorded func(WorkloadID) bool) (before, after Workloads, err error) {
 	fillOmittedNamespaces(oldObjects, newObjects)
 	fillOmittedNamespaces(newObjects, oldObjects)
 	before, oldOthers, oldErr := readWorkloads(oldObjects, nil)
@@ -111,7 +112,7 @@ func groupObjects(oldObjects, newObjects []object, hasService bool) (before, aft
 			return nil, nil, fmt.Errorf("workload %q: its new kind %.40q is not one of %s", id.Name, other.kind, strings.Join(workloadKinds, ", "))
 		}
 	}
-	return before, after, assignObjects(before, after, oldOthers, newOthers, hasService)
+	return before, after, assignObjects(before, after, oldOthers, newOthers, hasService, isRecorded)
 }
 
 // fillOmittedNamespaces gives an object the namespace that only others states, if both versions have it once.
@@ -168,11 +169,17 @@ func listNamedWorkloads(before, after Workloads) []WorkloadID {
 
 // assignObjects adds each object to the only workload, or to those that use it in either version. Any other goes to the
 // zero ID if hasService is set, and otherwise to the workloads of its namespace, or to all.
-func assignObjects(before, after Workloads, oldObjects, newObjects []object, hasService bool) (err error) {
+func assignObjects(before, after Workloads, oldObjects, newObjects []object, hasService bool, isRecorded func(WorkloadID) bool) (err error) {
 	ids, prefixes := listNamedWorkloads(before, after), nameObjects(slices.Concat(oldObjects, newObjects))
 	users, ownersByObject := userIndex{}, map[objectID][]WorkloadID{}
 	for _, id := range ids {
 		users.addWorkload(id, []any{before.findOrAdd(id).source.getTemplate(), after.findOrAdd(id).source.getTemplate()})
+	}
+	for _, other := range slices.Concat(oldObjects, newObjects) { // such as a HelmRelease, whose workload a controller renders
+		if id := (WorkloadID{other.Namespace, cmp.Or(other.getTargetName(), other.Name)}); len(users.listUsers(other)) == 0 && isRecorded(id) {
+			ids = append(ids, id)
+			users.addWorkload(id, nil)
+		}
 	}
 	for _, other := range slices.Concat(oldObjects, newObjects) {
 		if len(ids) == 1 {

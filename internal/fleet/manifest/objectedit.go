@@ -188,6 +188,8 @@ type Binding struct {
 	Counts []string `json:"counts"`
 	// ConfigMaps holds the content digest of each of ObjectEdit.AddedConfigMaps that the manifests have, by name.
 	ConfigMaps map[string]string `json:"config_maps,omitempty"`
+	// Owners holds the names of the workloads on which the edit of a ConfigMap is rehearsed. It is empty if there are none, which needs an approval.
+	Owners []string `json:"owners,omitempty"`
 	// Service is set for a workload. Paths then holds its edited fields, and ContentDigest covers their new values.
 	Service       string   `json:"service,omitempty"`
 	Paths         []string `json:"paths,omitempty"`
@@ -205,6 +207,12 @@ func (b *Binding) Covers(edit *ObjectEdit, configMaps []*Object) bool {
 	}
 	hasCount := slices.Contains(b.Counts, cmp.Or(edit.newReplicas, "1")) || slices.Contains(b.Counts, keptCount) && edit.keepsCount()
 	return b.Digest == edit.Digest && b.matchesNamespace(edit.Object.Namespace) && hasCount && !slices.ContainsFunc(configMaps, isAltered)
+}
+
+// CoversReader reports whether the edit of a ConfigMap is rehearsed on a workload that reads it, given as Object.GetKey. Flagger's copy counts as its original.
+func (b *Binding) CoversReader(key string) bool {
+	name := key[strings.LastIndexByte(key, '/')+1:]
+	return len(b.Owners) == 0 || slices.Contains(b.Owners, name) || slices.Contains(b.Owners, strings.TrimSuffix(name, "-primary"))
 }
 
 // IsApplied reports whether a workload has the reviewed values.

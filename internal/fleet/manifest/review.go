@@ -22,7 +22,10 @@ func ReviewObjects(baseText, headText string, fields map[string]json.RawMessage,
 	if err := cmp.Or(oldErr, newErr); err != nil {
 		return nil, nil, err
 	}
-	before, after, err := groupObjects(oldObjects, newObjects, false)
+	before, after, err := groupObjects(oldObjects, newObjects, false, func(id WorkloadID) bool {
+		service, err := findService(fleet, "", id)
+		return service != "" || err != nil
+	})
 	if err != nil {
 		return nil, nil, file{}.wrapError(err)
 	}
@@ -30,7 +33,7 @@ func ReviewObjects(baseText, headText string, fields map[string]json.RawMessage,
 	if change == nil {
 		return nil, nil, file{}.wrapError(cmp.Or(err, errors.New("nothing that runs differs between the manifests")))
 	}
-	bindings, err := bindObjects(oldObjects, newObjects, change, services, findCommonNamespace(change, fleet))
+	bindings, err := bindObjects(oldObjects, newObjects, change, services, listConfigOwners(before, after), findCommonNamespace(change, fleet))
 	if err == nil {
 		change, err = MergeChanges(fields, change, other)
 	}
@@ -142,8 +145,25 @@ func findCommonNamespace(change *spec.Change, fleet *snapshot.Fleet) string {
 	return namespace
 }
 
+// listConfigOwners returns the names of the workloads that each ConfigMap belongs to.
+func listConfigOwners(before, after Workloads) map[objectID][]string {
+	owners := map[objectID][]string{}
+	for _, id := range listNamedWorkloads(before, after) {
+		for _, workload := range []*Workload{before.findOrAdd(id), after.findOrAdd(id)} {
+			for otherID := range workload.otherObjects {
+				if names := owners[otherID]; otherID.kind == "ConfigMap" && (len(names) == 0 || names[len(names)-1] != id.Name) {
+					owners[otherID] = append(names, id.Name)
+				}
+			}
+		}
+	}
+	return owners
+}
+
 // bindObjects returns a Binding for each gated object that differs, and for each workload whose service does.
-func bindObjects(oldObjects, newObjects []object, change *spec.Change, services map[WorkloadID]string, defaultNamespace string) (bindings []Binding, err error) {
+func bindObjects(
+	oldObjects, newObjects []object, change *spec.Change, services map[WorkloadID]string, owners map[objectID][]string, defaultNamespace string,
+) (bindings []Binding, err error) {
 	versions := map[objectID][2]*Object{}
 	var ids []objectID
 	for index, objects := range [][]object{oldObjects, newObjects} {
@@ -160,7 +180,7 @@ func bindObjects(oldObjects, newObjects []object, change *spec.Change, services 
 	}
 	for _, id := range ids {
 		edit := CompareObjects(versions[id][0], versions[id][1])
-		binding := Binding{Key: edit.Object.GetKey(), Namespace: cmp.Or(id.Namespace, defaultNamespace), Digest: edit.Digest, ConfigMaps: map[string]string{}}
+		binding := Binding{Key: edit.Object.GetKey(), Namespace: cmp.Or(id.Namespace, defaultNamespace), Digest: edit.Digest, Owners: owners[id], ConfigMaps: map[string]string{}}
 		if edit.Object.getTemplate() != nil && !edit.isDeletion && services[id.WorkloadID] != "" {
 			binding.Service, binding.Paths, binding.ContentDigest = services[id.WorkloadID], edit.paths, edit.Object.ComputeContentDigest(edit.paths)
 		} else if edit.IsEmpty() {

@@ -121,6 +121,16 @@ func TestFurtherObjectsDoNotHideAnEdit(t *testing.T) {
 	}
 }
 
+func TestObjectBelongsToTheServiceOfItsName(t *testing.T) {
+	const release = "{apiVersion: helm.toolkit.fluxcd.io/v2, kind: HelmRelease, metadata: {name: search}, spec: {values: {image: {tag: a}}}}"
+	for _, context := range []string{"", reviewedDeployment} {
+		change, _, err := ReviewObjects(convertToJSON(context, release), convertToJSON(context, strings.Replace(release, "tag: a", "tag: b", 1)), nil, nil,
+			newFleet(t, map[string]string{"cart": "shop", "search": "shop"}))
+		testsupport.RequireNoError(t, err)
+		testsupport.AssertEqual(t, "name", change.Name, "search: helmrelease.search.spec.values.image.tag")
+	}
+}
+
 func TestSelectionHasTheContextOfAnEditAndNoOtherWorkload(t *testing.T) {
 	const flags = "{apiVersion: v1, kind: ConfigMap, metadata: {name: flags}, data: {search: a}}"
 	other := strings.NewReplacer("cart", "blog", "flags", "other", "version", "build").Replace(reviewedDeployment)
