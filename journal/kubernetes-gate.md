@@ -45,8 +45,6 @@ Every source is rendered, because a ConfigMap of one may belong to a workload of
 so a chart with random values does not differ in every review. Only the changed objects and their context go to the server.
 A kustomization that either revision includes is no source of its own: otherwise a base that an overlay drops would seem to be still applied.
 
-The shared case `diff-assigns-edit-to-other-service` ran the example script. `TestEditOfOneWorkloadIsRehearsedOnThatService` replaces that half of it.
-
 
 ## Measurements
 
