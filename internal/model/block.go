@@ -19,7 +19,8 @@ type block struct {
 	*blockLaneData
 	shard     *shard
 	telemetry sampleSource
-	// sample is the latest result of telemetry.
+	// sample is the result of telemetry for sampleIndex.
+	sampleIndex   int32
 	sample        *traffic.Sample
 	firstPosition int
 	ownedLanes    vec.LaneSet
@@ -42,8 +43,8 @@ type blockEvents struct {
 	pendingWork
 	// nextTimers holds when each lane needs fireTimers. earliestTimer is not later than any of them.
 	earliestTimer tick
+	_             [4]byte // fills a cache line
 	nextTimers    [vec.LaneCount]tick
-	_             [2]byte // fills a cache line
 }
 
 // pendingWork selects the lanes that need scalar work. A block without any executes only for a timer or a new sample.
@@ -60,16 +61,15 @@ type pendingWork struct {
 	loadLanes vec.LaneSet
 	// changingLanes is empty if the latest tick left the traffic steady, and no service executed after it.
 	changingLanes vec.LaneSet
-	_             vec.LaneSet // completes a word
 }
 
 // hasPendingWork is faster than a comparison with the zero value, which is a call.
 func (w *pendingWork) hasPendingWork() bool {
-	words := (*[7]uint32)(unsafe.Pointer(w))
-	return words[0]|words[1]|words[2]|words[3]|words[4]|words[5]|words[6] != 0
+	words := (*[3]uint64)(unsafe.Pointer(w))
+	return words[0]|words[1]|words[2]|uint64(w.changingLanes) != 0
 }
 
-var _ [7 * 4]byte = [unsafe.Sizeof(pendingWork{})]byte{}
+var _ [3*8 + 2]byte = [unsafe.Sizeof(pendingWork{})]byte{}
 
 // blockLaneData is the part of a block that only events need.
 type blockLaneData struct {
@@ -93,10 +93,13 @@ type blockState struct {
 // executeBlocks executes this tick for the blocks that have work.
 func (s *shard) executeBlocks() {
 	active := s.activeBlocks[:0]
-	for index := range s.events {
-		events := &s.events[index]
-		if s.clock.BeginsSample() || events.earliestTimer <= s.now || events.hasPendingWork() {
-			active = append(active, s.blocks[index])
+	if s.clock.BeginsSample() {
+		active = append(active, s.blocks...)
+	} else {
+		for index, all, now := 0, s.events, s.now; index < len(all); index++ {
+			if events := &all[index]; events.earliestTimer <= now || events.hasPendingWork() {
+				active = append(active, s.blocks[index])
+			}
 		}
 	}
 	s.activeBlocks = active
@@ -123,11 +126,11 @@ func (s *shard) advanceHosts(blocks []*block) {
 // findDueTimers returns the lanes that need fireTimers, and sets earliestTimer for the others.
 func (b *block) findDueTimers() (due vec.LaneSet) {
 	earliest, now := neverTick, b.shard.now
-	for lane := range b.ownedLanes.All() {
-		if b.nextTimers[lane] <= now {
+	for lane, timer := range &b.nextTimers {
+		if timer <= now {
 			due |= 1 << lane
 		} else {
-			earliest = min(earliest, b.nextTimers[lane])
+			earliest = min(earliest, timer)
 		}
 	}
 	b.earliestTimer = earliest
@@ -147,18 +150,23 @@ func (s *service) advanceTimers() {
 
 // serveTraffic computes the tick's requests, and lets the services react to them.
 func (s *shard) serveTraffic(blocks []*block) {
+	blocks[0].selectSample()
 	blocks[0].prefetchTraffic()
 	for index, b := range blocks {
 		if index+2 < len(blocks) {
 			blocks[index+2].prefetchHeader()
 		}
 		if index+1 < len(blocks) {
+			blocks[index+1].selectSample()
 			blocks[index+1].prefetchTraffic()
 		}
 		if b.calleeLanes != 0 {
 			b.inheritEffects()
 		}
-		b.applyTransients()
+		if b.previousBootLanes|b.bootLanes != 0 {
+			b.applyBoots()
+		}
+		b.StartReloads(b.reloadLanes)
 		if b.loadLanes != 0 {
 			b.updateLoads()
 		}
@@ -177,20 +185,28 @@ func (s *shard) serveTraffic(blocks []*block) {
 		b.calleeLanes |= b.routeLanes
 		b.touchedLanes |= b.changes.Due | b.watchedLanes
 		lanes := b.probeLanes | b.changes.Load | b.changes.Health | b.overloadedLanes | b.touchedLanes
-		b.routeLanes, b.changingLanes = 0, lanes|b.changes.Unsteady
-		b.queueServices(lanes, b.touchedLanes|b.probeLanes|b.overloadedLanes)
+		b.routeLanes, b.reloadLanes, b.changingLanes = 0, 0, lanes|b.changes.Unsteady
+		if lanes != 0 {
+			b.queueServices(lanes, b.touchedLanes|b.probeLanes|b.overloadedLanes)
+		}
 	}
 	s.executeServices((*service).prefetchReactions, (*service).reactToTraffic)
 }
 
-// applyTransients sets the inputs that last for one tick.
-func (b *block) applyTransients() {
+// selectSample makes the shard's current sample that of the block.
+func (b *block) selectSample() {
+	if index := b.shard.sampleIndex; index != b.sampleIndex {
+		b.sampleIndex, b.sample = index, b.telemetry.selectSample(int(index), &b.Block)
+	}
+}
+
+// applyBoots sets the demand of the booting callers, which lasts for one tick.
+func (b *block) applyBoots() {
 	for lane := range (b.previousBootLanes | b.bootLanes).All() {
 		b.BootDemand[lane], b.bootDemands[lane] = vec.Float(b.bootDemands[lane]), 0
 		b.MarkChanged(1 << lane)
 	}
-	b.StartReloads(b.reloadLanes)
-	b.previousBootLanes, b.reloadLanes, b.bootLanes = b.bootLanes, 0, 0
+	b.previousBootLanes, b.bootLanes = b.bootLanes, 0
 }
 
 // reactToTraffic probes the hosts, publishes the values that changed, and calls the controllers.

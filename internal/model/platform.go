@@ -93,16 +93,19 @@ func (p *platform) getConfig(hasChange bool) *spec.PlatformConfig {
 func (p *platform) step(now tick, inbox []message) ([]message, error) {
 	p.now, p.inbox, p.replies = now, inbox, p.replies[:0]
 	p.answerRequests()
-	p.inbox = slices.DeleteFunc(p.inbox, func(m message) bool { return m.kind == messageRequest || m.kind == messageRelease })
-	slices.SortStableFunc(p.inbox, func(a, b message) int { return cmp.Compare(a.service, b.service) })
-	// The pushes of one tick share a delay, so that none depends on the others of its tick.
-	delay := p.pushQueue.getDelay(now)
+	pushes := p.inbox[:0]
 	for _, m := range p.inbox {
 		if m.kind == messagePushRequest {
-			p.pushMembership(m, delay)
-		} else {
+			pushes = append(pushes, m)
+		} else if m.kind == messageStageHealth {
 			p.receiveStageHealth(m)
 		}
+	}
+	slices.SortFunc(pushes, func(a, b message) int { return cmp.Compare(a.service, b.service) })
+	// The pushes of one tick share a delay, so that none depends on the others of its tick.
+	delay := p.pushQueue.getDelay(now)
+	for _, m := range pushes {
+		p.pushMembership(m, delay)
 	}
 	for index := range p.rolloutStates {
 		if err := p.advanceRollout(&p.rolloutStates[index]); err != nil {

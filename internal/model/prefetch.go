@@ -100,7 +100,6 @@ func (b *block) prefetchTraffic() {
 	if b.loadLanes != 0 {
 		vec.Prefetch(viewBytes(unsafe.Slice(b.blockLaneData, 1))[:unsafe.Offsetof(blockState{}.bootDemands)])
 	}
-	b.PrefetchRetries(b.loadLanes | b.calleeLanes)
 	b.PrefetchServe(b.sample, s.clock.BeginsSample(), b.loadLanes|b.reloadLanes, b.calleeLanes)
 }
 

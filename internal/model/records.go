@@ -160,6 +160,7 @@ func (s *service) flushActivities() {
 
 func (s *service) recordTick() {
 	b, lane := s.block, s.lane
+	b.selectSample()
 	demand := b.sample.Demand[lane].Div(vec.Float(s.hostCapacity))
 	lateRate := b.LateShare[lane].Mul(vec.Float(1).Sub(b.ErrorRate[lane]).Max(0))
 	writeRecord(s.shard, &tickRecord{

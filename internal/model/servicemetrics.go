@@ -34,8 +34,8 @@ const maxMetric = 1 << 33
 // observeMetrics returns nil unless the autoscaler declares a metric. The result is valid until the next call.
 func (s *service) observeMetrics() (metrics *controller.ServiceMetrics) {
 	d := &s.shard.decider
-	for _, optional := range optionalMetrics {
-		if d.controllers.Autoscaler.ReadsInput(optional.input) {
+	for index := 0; d.controllers.Autoscaler.IsProcess() && index < len(optionalMetrics); index++ {
+		if optional := &optionalMetrics[index]; d.controllers.Autoscaler.ReadsInput(optional.input) {
 			metrics = &d.metrics
 			optional.observe(s, metrics)
 		}

@@ -28,7 +28,7 @@ type shard struct {
 	measuredServices []*service
 	platform         *platform
 	callState
-	// sampleIndex is that of each block's sample. Restore changes neither.
+	// sampleIndex is that of the current tick. Restore does not change it.
 	sampleIndex int32
 	// That sample covers the ticks from sampleStart to before sampleEnd.
 	sampleStart, sampleEnd int
@@ -72,6 +72,10 @@ func newShard(compiled *plan, connections *wiring, isReporting bool, options Opt
 		b := &blocks[blockIndex].block
 		b.shard, b.telemetry, b.firstPosition, b.ownedLanes = s, layout.getSampleSource(), blockIndex*vec.LaneCount, owned.lanes
 		b.blockEvents, b.blockLaneData = &s.events[blockIndex], &lanes[blockIndex]
+		b.sampleIndex = -1
+		for lane := range (^owned.lanes).All() {
+			b.nextTimers[lane] = neverTick
+		}
 		b.Initialize(layout.isWide, s.workspace)
 		s.blocks = append(s.blocks, b)
 		for lane := range owned.lanes.All() {
@@ -102,7 +106,7 @@ func (s *shard) Step(step int, inputs []sim.Batch, output *sim.Output) error {
 		}
 		s.deliverReplies(replies)
 	}
-	s.selectSample()
+	s.setClock()
 	s.executeBlocks()
 	if err := s.decider.callProcesses(); err != nil {
 		return err
@@ -145,7 +149,7 @@ func (s *shard) receiveBatches(inputs []sim.Batch) {
 		}
 	}
 	for index, received := range s.receivedLanes {
-		if received != (receivedLanes{}) {
+		if received.health|received.load != 0 {
 			s.events[index].calleeLanes |= received.health
 			s.events[index].loadLanes |= received.load
 		}
@@ -184,15 +188,12 @@ func (s *shard) getService(position int32) *service {
 	return &s.blocks[position/vec.LaneCount].services[uint32(position)%vec.LaneCount]
 }
 
-// selectSample makes this tick's sample the current one, and sets the clock.
-func (s *shard) selectSample() {
+// setClock makes this tick's sample the current one.
+func (s *shard) setClock() {
 	if index := s.sampleOfTick[s.now]; index != s.sampleIndex {
 		s.sampleIndex = index
 		s.sampleStart, _ = slices.BinarySearch(s.sampleOfTick, index)
 		s.sampleEnd, _ = slices.BinarySearch(s.sampleOfTick, index+1)
-		for _, b := range s.blocks {
-			b.sample = b.telemetry.selectSample(int(index), &b.Block)
-		}
 	}
 	s.clock = traffic.NewClock(int(s.now), s.sampleStart, s.sampleEnd-1)
 }

@@ -121,10 +121,11 @@ func (t *blockTelemetry) getWeights(hostsIndex, sample int) []vec.ShortColumn {
 }
 
 func (t *blockTelemetry) selectSample(index int, block *traffic.Block) *traffic.Sample {
-	for hostsIndex := range t.rowStarts[1:] {
-		block.Hosts[hostsIndex].Weights = t.getWeights(hostsIndex, index)
+	columns, start := t.getColumns(index), sampleColumnCount
+	for hostsIndex, end := range t.rowStarts[1:] {
+		block.Hosts[hostsIndex].Weights, start = columns[start:end], end
 	}
-	return t.getSample(index)
+	return viewSample(columns)
 }
 
 // transposer builds the telemetry of one block.

@@ -258,6 +258,7 @@ func (b *Block) AddService(lane int, profile Profile, settings *Settings, calls 
 	b.storeSettings(lane, hosts.settings, rowLanes, settings)
 	b.shortQueueTime[lane] = hosts.settings.shortLimit[rowLanes.First()].Mul(b.departureInterval[lane])
 	b.threshold[lane], b.waitExponent[lane] = hosts.settings.threshold[rowLanes.First()], hosts.settings.waitExponent[rowLanes.First()]
+	b.commonSlowdown[lane] = hosts.settings.workerFactor[rowLanes.First()]
 	b.queueLimit[lane], b.lossSlack[lane] = settings.QueueLimit, hosts.settings.lossSlack[rowLanes.First()]
 	if calls.findMinTimeout() < b.latencyStep[lane].Mul(2) { // UpdateLateShare compares them.
 		b.RequireLatency(lane)
@@ -354,7 +355,9 @@ func (b *Block) MarkHostsChanged(lanes vec.LaneSet) { b.staleLanes |= lanes }
 // changed, until the next call with the block's Workspace.
 func (b *Block) Serve(clock *Clock, sample *Sample) (changes Changes, crossings []HostID) {
 	b.workspace.crossings = b.workspace.crossings[:0]
-	b.prefetchCalls()
+	if b.unhealthyLanes != 0 {
+		b.prefetchCalls()
+	}
 	if b.accumulatedTicks < clock.now {
 		kernels.accumulateMetrics(b, clock.now)
 	}
@@ -378,7 +381,10 @@ func (b *Block) Serve(clock *Clock, sample *Sample) (changes Changes, crossings 
 		b.weighHosts(b.staleLanes)
 	}
 	b.queueLanes |= b.staleLanes
-	lanes := b.queueLanes | b.changedLanes | b.updateRetryLoads(b.unsettledLanes)
+	lanes := b.queueLanes | b.changedLanes
+	if b.unsettledLanes != 0 {
+		lanes |= b.updateRetryLoads(b.unsettledLanes)
+	}
 	b.staleLanes, b.changedLanes = 0, 0
 	if lanes|b.reloadLanes != 0 {
 		var loaded vec.LaneSet
@@ -396,7 +402,9 @@ func (b *Block) Serve(clock *Clock, sample *Sample) (changes Changes, crossings 
 	var dueLater vec.LaneSet
 	changes.Due, dueLater = kernels.deriveMetrics(b, sample, clock)
 	b.reloadLanes = 0
-	b.endBursts()
+	if b.burstyLanes != 0 {
+		b.endBursts()
+	}
 	changes.Unsteady = dueLater | b.queueLanes | b.WarmingLanes | b.unsettledLanes | b.BurstingLanes | b.changedLanes
 	return changes, b.workspace.crossings
 }
@@ -416,7 +424,7 @@ func (b *Block) settleRetries(sample *Sample, lanes vec.LaneSet) (changed, loade
 			b.retriedLanes.Assign(1<<lane, b.calls[lane].hasRetries())
 		}
 		b.unsettledLanes = lanes
-		if iteration == maxRetryIterations {
+		if lanes == 0 || iteration == maxRetryIterations {
 			break
 		}
 		lanes = b.updateRetryLoads(lanes)
@@ -429,6 +437,9 @@ func (b *Block) updateQueues(sample *Sample, lanes vec.LaneSet) vec.LaneSet {
 	changed, queued, lossy, slow := kernels.scaleLoad(b, sample, lanes)
 	changed, b.queueLanes = changed|b.queueLanes, 0
 	lossy, slow = lossy&lanes, (slow|b.backlogLanes|b.latencyLanes|b.otherMetricLanes)&lanes
+	if lossy|slow|(b.lossyLanes|b.slowLanes)&lanes == 0 {
+		return 0
+	}
 	for lane := range (b.lossyLanes & lanes &^ lossy).All() {
 		b.lost[lane] = 0
 	}

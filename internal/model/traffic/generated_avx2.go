@@ -127,11 +127,10 @@ func chooseWeightAVX2(recorded, limit, mean simd.Vector) simd.Vector {
 }
 
 func warmRowsAVX2(hosts *Hosts, progress *vec.Column, lanes vec.LaneSet) (warming vec.LaneSet) {
-	for lanes != 0 {
-		offset := takeVectorAVX2(&lanes)
-		switch offset {
-		case 0:
-			const offset = 0
+	{
+
+		for isDue := lanes&0xff != 0; isDue; isDue = false {
+			offset := 0
 			rows := listRowsAVX2(hosts, offset)
 			for index := range rows {
 				row := &rows[index]
@@ -145,8 +144,9 @@ func warmRowsAVX2(hosts *Hosts, progress *vec.Column, lanes vec.LaneSet) (warmin
 				row.coldLanes = row.coldLanes&^getVectorLanesAVX2(offset) | simd.FindLanes(isCold, offset)
 				warming |= row.coldLanes & getVectorLanesAVX2(offset)
 			}
-		case simd.Width:
-			const offset = simd.Width
+		}
+		for isDue := lanes&0xff00 != 0; isDue; isDue = false {
+			offset := simd.Width
 			rows := listRowsAVX2(hosts, offset)
 			for index := range rows {
 				row := &rows[index]
@@ -160,8 +160,6 @@ func warmRowsAVX2(hosts *Hosts, progress *vec.Column, lanes vec.LaneSet) (warmin
 				row.coldLanes = row.coldLanes&^getVectorLanesAVX2(offset) | simd.FindLanes(isCold, offset)
 				warming |= row.coldLanes & getVectorLanesAVX2(offset)
 			}
-		default:
-			panic("offset is neither 0 nor simd.Width")
 		}
 	}
 	simd.EndKernel()
@@ -182,59 +180,53 @@ func loadCostAVX2(details *HostDetails, settings *SettingsRow, offset int) simd.
 }
 
 func weighRowsAVX2(hosts *Hosts, inputs *hostInputs, sums *weightSums, corrections *weightCorrections, lanes vec.LaneSet) {
-	for lanes != 0 {
-		offset, zero := takeVectorAVX2(&lanes), simd.Constant(&zero)
-		switch offset {
-		case 0:
-			const offset = 0
+	{
+
+		for isDue := lanes&0xff != 0; isDue; isDue = false {
+			offset, zero := 0, simd.Constant(&zero)
 			meanWeight, weightLimit := simd.Load(&inputs.meanWeight, offset), loadWeightLimitAVX2(inputs, offset)
-			liveWeight, peakWeight, exceptions := zero, zero, uint32(0)
+			liveWeight, peakWeight := zero, zero
 			for index, end := 0, len(listRowsAVX2(hosts, offset)); index < end; index = hosts.skipCursor(index, end) {
 				for cursor := hosts.newRowCursor(index, end); ; cursor = cursor.getNext() {
 					weight := chooseWeightAVX2(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight)
 					liveWeight = liveWeight.Add(weight.Mul(simd.LoadShort(&cursor.row.liveCapacity, offset)))
-					peakWeight, exceptions = peakWeight.Max(weight), exceptions|cursor.row.getCostExceptions()
+					peakWeight = peakWeight.Max(weight)
 					if cursor.row == cursor.lastRow {
 						break
 					}
 				}
 			}
-			slowdown := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&hosts.settings.workerFactor, offset))
+			slowdown := simd.Load(&inputs.commonSlowdown, offset)
 			simd.Store(&sums.liveWeight, offset, liveWeight)
 			simd.Store(&sums.work, offset, liveWeight.Mul(slowdown))
 			simd.Store(&sums.peakWork, offset, peakWeight.Mul(slowdown))
 			simd.Store(&sums.peakSlowdown, offset, slowdown)
-			irregular := (vec.LaneSet(exceptions|exceptions>>vec.LaneCount) | hosts.mixedLanes) & getVectorLanesAVX2(offset)
-			if irregular|hosts.irregularLanes&getVectorLanesAVX2(offset) != 0 {
-				hosts.irregularLanes = hosts.irregularLanes&^getVectorLanesAVX2(offset) | irregular
+			if hosts.irregularLanes&getVectorLanesAVX2(offset) != 0 {
 				correctWeightsAVX2(hosts, inputs, sums, corrections, offset)
 			}
-		case simd.Width:
-			const offset = simd.Width
+		}
+		for isDue := lanes&0xff00 != 0; isDue; isDue = false {
+			offset, zero := simd.Width, simd.Constant(&zero)
 			meanWeight, weightLimit := simd.Load(&inputs.meanWeight, offset), loadWeightLimitAVX2(inputs, offset)
-			liveWeight, peakWeight, exceptions := zero, zero, uint32(0)
+			liveWeight, peakWeight := zero, zero
 			for index, end := 0, len(listRowsAVX2(hosts, offset)); index < end; index = hosts.skipCursor(index, end) {
 				for cursor := hosts.newRowCursor(index, end); ; cursor = cursor.getNext() {
 					weight := chooseWeightAVX2(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight)
 					liveWeight = liveWeight.Add(weight.Mul(simd.LoadShort(&cursor.row.liveCapacity, offset)))
-					peakWeight, exceptions = peakWeight.Max(weight), exceptions|cursor.row.getCostExceptions()
+					peakWeight = peakWeight.Max(weight)
 					if cursor.row == cursor.lastRow {
 						break
 					}
 				}
 			}
-			slowdown := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&hosts.settings.workerFactor, offset))
+			slowdown := simd.Load(&inputs.commonSlowdown, offset)
 			simd.Store(&sums.liveWeight, offset, liveWeight)
 			simd.Store(&sums.work, offset, liveWeight.Mul(slowdown))
 			simd.Store(&sums.peakWork, offset, peakWeight.Mul(slowdown))
 			simd.Store(&sums.peakSlowdown, offset, slowdown)
-			irregular := (vec.LaneSet(exceptions|exceptions>>vec.LaneCount) | hosts.mixedLanes) & getVectorLanesAVX2(offset)
-			if irregular|hosts.irregularLanes&getVectorLanesAVX2(offset) != 0 {
-				hosts.irregularLanes = hosts.irregularLanes&^getVectorLanesAVX2(offset) | irregular
+			if hosts.irregularLanes&getVectorLanesAVX2(offset) != 0 {
 				correctWeightsAVX2(hosts, inputs, sums, corrections, offset)
 			}
-		default:
-			panic("offset is neither 0 nor simd.Width")
 		}
 	}
 	simd.EndKernel()
@@ -247,11 +239,14 @@ func correctWeightsAVX2(hosts *Hosts, inputs *hostInputs, sums *weightSums, corr
 		zero, commonCost, commonSlowdown := simd.Constant(&zero), simd.Load(&inputs.commonCost, offset), simd.Load(&sums.peakSlowdown, offset)
 		deadWeight, extraCost, extraWork, unsampledWork, extraCalls := zero, zero, zero, zero, zero
 		peakWork, peakSlowdown := simd.Load(&sums.peakWork, offset), commonSlowdown
-		for index := range listRowsAVX2(hosts, offset) {
-			row := &hosts.Rows[index]
-			if (row.irregularLanes|row.coldLanes|hosts.mixedLanes)&getVectorLanesAVX2(offset) == 0 {
+		hosts.irregularLanes &^= getVectorLanesAVX2(offset)
+		for index, rows, mixed := 0, listRowsAVX2(hosts, offset), hosts.mixedLanes; index < len(rows); index++ {
+			row := &rows[index]
+			irregular := (row.irregularLanes | row.coldLanes | mixed) & getVectorLanesAVX2(offset)
+			if irregular == 0 {
 				continue
 			}
+			hosts.irregularLanes |= irregular
 			details, settings := &hosts.Details[index], hosts.getSettings(index)
 			weight, capacity := loadWeightAVX2(hosts, inputs, index, offset), simd.LoadShort(&row.liveCapacity, offset)
 			share, cost := weight.Mul(capacity), loadCostAVX2(details, settings, offset)
@@ -274,11 +269,14 @@ func correctWeightsAVX2(hosts *Hosts, inputs *hostInputs, sums *weightSums, corr
 		zero, commonCost, commonSlowdown := simd.Constant(&zero), simd.Load(&inputs.commonCost, offset), simd.Load(&sums.peakSlowdown, offset)
 		deadWeight, extraCost, extraWork, unsampledWork, extraCalls := zero, zero, zero, zero, zero
 		peakWork, peakSlowdown := simd.Load(&sums.peakWork, offset), commonSlowdown
-		for index := range listRowsAVX2(hosts, offset) {
-			row := &hosts.Rows[index]
-			if (row.irregularLanes|row.coldLanes|hosts.mixedLanes)&getVectorLanesAVX2(offset) == 0 {
+		hosts.irregularLanes &^= getVectorLanesAVX2(offset)
+		for index, rows, mixed := 0, listRowsAVX2(hosts, offset), hosts.mixedLanes; index < len(rows); index++ {
+			row := &rows[index]
+			irregular := (row.irregularLanes | row.coldLanes | mixed) & getVectorLanesAVX2(offset)
+			if irregular == 0 {
 				continue
 			}
+			hosts.irregularLanes |= irregular
 			details, settings := &hosts.Details[index], hosts.getSettings(index)
 			weight, capacity := loadWeightAVX2(hosts, inputs, index, offset), simd.LoadShort(&row.liveCapacity, offset)
 			share, cost := weight.Mul(capacity), loadCostAVX2(details, settings, offset)
@@ -307,6 +305,7 @@ func broadcastInputsAVX2(target, source *hostInputs, lane int) {
 		simd.Store(&target.UsesRecordedShares, offset, simd.Broadcast(&source.UsesRecordedShares[lane]))
 		simd.Store(&target.scale, offset, simd.Broadcast(&source.scale[lane]))
 		simd.Store(&target.commonCost, offset, simd.Broadcast(&source.commonCost[lane]))
+		simd.Store(&target.commonSlowdown, offset, simd.Broadcast(&source.commonSlowdown[lane]))
 		simd.Store(&target.reloadFactor, offset, simd.Broadcast(&source.reloadFactor[lane]))
 		simd.Store(&target.variation, offset, simd.Broadcast(&source.variation[lane]))
 		simd.Store(&target.departureInterval, offset, simd.Broadcast(&source.departureInterval[lane]))
@@ -458,10 +457,6 @@ func replaceLanesAVX2(column *vec.Column, offset int, value simd.Vector) vec.Lan
 	return simd.FindLanes(isChanged, offset)
 }
 
-func copyLanesAVX2(target, source *vec.Column, lanes vec.LaneSet, offset int) {
-	simd.Store(target, offset, simd.Load(source, offset).Merge(simd.Load(target, offset), simd.SelectLanes(lanes, offset)))
-}
-
 func addToColumnAVX2(column *vec.Column, offset int, value simd.Vector) {
 	simd.Store(column, offset, simd.Load(column, offset).Add(value))
 }
@@ -492,11 +487,10 @@ func roundMantissaAVX2(value simd.Vector) simd.Vector {
 }
 
 func accumulateMetricsAVX2(b *Block, end int32) {
-	for lanes, sums := b.activeLanes, &b.sums; lanes != 0; {
-		offset := takeVectorAVX2(&lanes)
-		switch offset {
-		case 0:
-			const offset = 0
+	{
+		lanes, sums := b.activeLanes, &b.sums
+		for isDue := lanes&0xff != 0; isDue; isDue = false {
+			offset := 0
 			metric, cpu := simd.Load(&b.Metric, offset), simd.Load(&b.CPU, offset)
 			demand, offered := simd.Load(&b.demand, offset), simd.Load(&b.offeredDemand, offset)
 			failed := simd.Load(&b.failedDemand, offset)
@@ -511,8 +505,9 @@ func accumulateMetricsAVX2(b *Block, end int32) {
 			simd.Store(&sums.OfferedDemand, offset, offeredSum)
 			simd.Store(&sums.FailedDemand, offset, failedSum)
 			simd.Store(&sums.CPU, offset, cpuSum)
-		case simd.Width:
-			const offset = simd.Width
+		}
+		for isDue := lanes&0xff00 != 0; isDue; isDue = false {
+			offset := simd.Width
 			metric, cpu := simd.Load(&b.Metric, offset), simd.Load(&b.CPU, offset)
 			demand, offered := simd.Load(&b.demand, offset), simd.Load(&b.offeredDemand, offset)
 			failed := simd.Load(&b.failedDemand, offset)
@@ -527,8 +522,6 @@ func accumulateMetricsAVX2(b *Block, end int32) {
 			simd.Store(&sums.OfferedDemand, offset, offeredSum)
 			simd.Store(&sums.FailedDemand, offset, failedSum)
 			simd.Store(&sums.CPU, offset, cpuSum)
-		default:
-			panic("offset is neither 0 nor simd.Width")
 		}
 	}
 	b.accumulatedTicks = end
@@ -538,11 +531,10 @@ func accumulateMetricsAVX2(b *Block, end int32) {
 func deriveMetricsAVX2(b *Block, sample *Sample, clock *Clock) (due, dueLater vec.LaneSet) {
 	newest := uint32(clock.now) % WindowTicks
 	b.accumulatedTicks = clock.now + 1
-	for lanes, errors, disturbances := b.activeLanes, b.getErrors(), b.getDisturbances(); lanes != 0; {
-		offset, zero, unit := takeVectorAVX2(&lanes), simd.Constant(&zero), simd.Constant(&signalUnit)
-		switch offset {
-		case 0:
-			const offset = 0
+	{
+		lanes, errors, disturbances := b.activeLanes, b.getErrors(), b.getDisturbances()
+		for isDue := lanes&0xff != 0; isDue; isDue = false {
+			offset, zero, unit := 0, simd.Constant(&zero), simd.Constant(&signalUnit)
 			demand, metric := simd.Load(&sample.Demand, offset), simd.Load(&b.Metric, offset)
 			offered := demand.Mul(simd.Load(&b.FirstLoad, offset))
 			failed := demand.Mul(combineProbabilitiesAVX2(simd.Load(&errors.ErrorRate, offset), simd.Load(&disturbances.LateShare, offset)))
@@ -578,8 +570,9 @@ func deriveMetricsAVX2(b *Block, sample *Sample, clock *Clock) (due, dueLater ve
 			slack := highest.Mul(simd.Constant(&signalSlack)).Add(simd.Constant(&one))
 			excess = below.Sub(lowest.Mul(unit).Sub(slack).Max(zero)).Max(highest.Mul(unit).Add(slack).Sub(above))
 			dueLater |= simd.FindLanes(excess.Max(simd.Broadcast(&clock.lastTick).Sub(after)).Greater(zero), offset)
-		case simd.Width:
-			const offset = simd.Width
+		}
+		for isDue := lanes&0xff00 != 0; isDue; isDue = false {
+			offset, zero, unit := simd.Width, simd.Constant(&zero), simd.Constant(&signalUnit)
 			demand, metric := simd.Load(&sample.Demand, offset), simd.Load(&b.Metric, offset)
 			offered := demand.Mul(simd.Load(&b.FirstLoad, offset))
 			failed := demand.Mul(combineProbabilitiesAVX2(simd.Load(&errors.ErrorRate, offset), simd.Load(&disturbances.LateShare, offset)))
@@ -615,8 +608,6 @@ func deriveMetricsAVX2(b *Block, sample *Sample, clock *Clock) (due, dueLater ve
 			slack := highest.Mul(simd.Constant(&signalSlack)).Add(simd.Constant(&one))
 			excess = below.Sub(lowest.Mul(unit).Sub(slack).Max(zero)).Max(highest.Mul(unit).Add(slack).Sub(above))
 			dueLater |= simd.FindLanes(excess.Max(simd.Broadcast(&clock.lastTick).Sub(after)).Greater(zero), offset)
-		default:
-			panic("offset is neither 0 nor simd.Width")
 		}
 	}
 	simd.EndKernel()
@@ -638,14 +629,13 @@ func computeLossThresholdAVX2(n simd.Vector) simd.Vector {
 }
 
 func sumLossesAVX2(hosts *Hosts, inputs *hostInputs, lost *vec.Column, lanes vec.LaneSet) {
-	for lanes != 0 {
-		offset, sum := takeVectorAVX2(&lanes), simd.Constant(&zero)
-		switch offset {
-		case 0:
-			const offset = 0
+	{
+
+		for isDue := lanes&0xff != 0; isDue; isDue = false {
+			offset, sum := 0, simd.Constant(&zero)
 			meanWeight, weightLimit := simd.Load(&inputs.meanWeight, offset), loadWeightLimitAVX2(inputs, offset)
 			scale := simd.Load(&inputs.scale, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
-			commonSlowdown := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&hosts.settings.workerFactor, offset))
+			commonSlowdown := simd.Load(&inputs.commonSlowdown, offset)
 			n, threshold := computeLossParametersAVX2(hosts.settings, simd.Load(&inputs.variation, offset), offset)
 			isMixed := uint32(hosts.mixedLanes)
 			for index, end := 0, len(listRowsAVX2(hosts, offset)); index < end; {
@@ -658,9 +648,11 @@ func sumLossesAVX2(hosts *Hosts, inputs *hostInputs, lost *vec.Column, lanes vec
 					}
 					one, weight := simd.Constant(&one), chooseWeightAVX2(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight)
 					u := weight.Mul(slowdown).Mul(scale).Min(simd.Constant(&upperBound))
-					share := weight.Mul(simd.LoadShort(&cursor.row.liveCapacity, offset)).Masked(u.Greater(threshold))
-					loss := u.Min(one).Div(n.Mul(u.Max(one)).Mul(computeExponentialSlopeAVX2(n.Mul(computeDistanceAVX2(u)))))
-					sum = sum.Add(loss.Mul(share.Masked(loss.Greater(simd.Constant(&negligible)))))
+					if isLossy := u.Greater(threshold); simd.HoldsAnywhere(isLossy) {
+						share := weight.Mul(simd.LoadShort(&cursor.row.liveCapacity, offset)).Masked(isLossy)
+						loss := u.Min(one).Div(n.Mul(u.Max(one)).Mul(computeExponentialSlopeAVX2(n.Mul(computeDistanceAVX2(u)))))
+						sum = sum.Add(loss.Mul(share.Masked(loss.Greater(simd.Constant(&negligible)))))
+					}
 					index++
 					if cursor.row == cursor.lastRow {
 						break
@@ -668,11 +660,12 @@ func sumLossesAVX2(hosts *Hosts, inputs *hostInputs, lost *vec.Column, lanes vec
 				}
 			}
 			simd.Store(lost, offset, sum)
-		case simd.Width:
-			const offset = simd.Width
+		}
+		for isDue := lanes&0xff00 != 0; isDue; isDue = false {
+			offset, sum := simd.Width, simd.Constant(&zero)
 			meanWeight, weightLimit := simd.Load(&inputs.meanWeight, offset), loadWeightLimitAVX2(inputs, offset)
 			scale := simd.Load(&inputs.scale, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
-			commonSlowdown := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&hosts.settings.workerFactor, offset))
+			commonSlowdown := simd.Load(&inputs.commonSlowdown, offset)
 			n, threshold := computeLossParametersAVX2(hosts.settings, simd.Load(&inputs.variation, offset), offset)
 			isMixed := uint32(hosts.mixedLanes)
 			for index, end := 0, len(listRowsAVX2(hosts, offset)); index < end; {
@@ -685,9 +678,11 @@ func sumLossesAVX2(hosts *Hosts, inputs *hostInputs, lost *vec.Column, lanes vec
 					}
 					one, weight := simd.Constant(&one), chooseWeightAVX2(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight)
 					u := weight.Mul(slowdown).Mul(scale).Min(simd.Constant(&upperBound))
-					share := weight.Mul(simd.LoadShort(&cursor.row.liveCapacity, offset)).Masked(u.Greater(threshold))
-					loss := u.Min(one).Div(n.Mul(u.Max(one)).Mul(computeExponentialSlopeAVX2(n.Mul(computeDistanceAVX2(u)))))
-					sum = sum.Add(loss.Mul(share.Masked(loss.Greater(simd.Constant(&negligible)))))
+					if isLossy := u.Greater(threshold); simd.HoldsAnywhere(isLossy) {
+						share := weight.Mul(simd.LoadShort(&cursor.row.liveCapacity, offset)).Masked(isLossy)
+						loss := u.Min(one).Div(n.Mul(u.Max(one)).Mul(computeExponentialSlopeAVX2(n.Mul(computeDistanceAVX2(u)))))
+						sum = sum.Add(loss.Mul(share.Masked(loss.Greater(simd.Constant(&negligible)))))
+					}
 					index++
 					if cursor.row == cursor.lastRow {
 						break
@@ -695,23 +690,18 @@ func sumLossesAVX2(hosts *Hosts, inputs *hostInputs, lost *vec.Column, lanes vec
 				}
 			}
 			simd.Store(lost, offset, sum)
-		default:
-			panic("offset is neither 0 nor simd.Width")
 		}
 	}
 	simd.EndKernel()
 }
 
 func loadRowsAVX2(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *queueSums, lanes vec.LaneSet) {
-	for remaining, partial := lanes, &workspace.queueSums; remaining != 0; {
-		offset := takeVectorAVX2(&remaining)
-		switch offset {
-		case 0:
-			const offset = 0
-			vectorLanes, end := lanes&getVectorLanesAVX2(offset), &workspace.queuedRows[0]
-			for index := range listRowsAVX2(hosts, offset) {
-				end = sumRowAVX2(end, hosts, inputs, partial, vectorLanes, index, offset)
-			}
+	{
+		remaining, partial := lanes, &workspace.queueSums
+		for isDue := remaining&0xff != 0; isDue; isDue = false {
+			offset := 0
+			vectorLanes := lanes & getVectorLanesAVX2(offset)
+			end := sumUtilizationsAVX2(&workspace.queuedRows[0], hosts, inputs, partial, vectorLanes, offset)
 			for queue := &workspace.queuedRows[0]; queue != end; queue = queue.advance(vec.AllLanes) {
 				addShortQueueAVX2(hosts.getSettings(int(queue.index)), inputs, partial, offset, queue)
 				backlogLanes := simd.FindLanes(simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one)), offset)
@@ -719,17 +709,16 @@ func loadRowsAVX2(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *
 					addBacklogAVX2(hosts, inputs, partial, offset, queue)
 				}
 			}
-			sources, targets := partial.listColumns(), sums.listColumns()
+			sources, targets, isLoaded := partial.listColumns(), sums.listColumns(), simd.SelectLanes(lanes, offset)
 			for index := range sources {
-				copyLanesAVX2(&targets[index], &sources[index], lanes, offset)
+				simd.Store(&targets[index], offset, simd.Load(&sources[index], offset).Merge(simd.Load(&targets[index], offset), isLoaded))
 				simd.Store(&sources[index], offset, simd.Constant(&zero))
 			}
-		case simd.Width:
-			const offset = simd.Width
-			vectorLanes, end := lanes&getVectorLanesAVX2(offset), &workspace.queuedRows[0]
-			for index := range listRowsAVX2(hosts, offset) {
-				end = sumRowAVX2(end, hosts, inputs, partial, vectorLanes, index, offset)
-			}
+		}
+		for isDue := remaining&0xff00 != 0; isDue; isDue = false {
+			offset := simd.Width
+			vectorLanes := lanes & getVectorLanesAVX2(offset)
+			end := sumUtilizationsAVX2(&workspace.queuedRows[0], hosts, inputs, partial, vectorLanes, offset)
 			for queue := &workspace.queuedRows[0]; queue != end; queue = queue.advance(vec.AllLanes) {
 				addShortQueueAVX2(hosts.getSettings(int(queue.index)), inputs, partial, offset, queue)
 				backlogLanes := simd.FindLanes(simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one)), offset)
@@ -737,72 +726,98 @@ func loadRowsAVX2(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *
 					addBacklogAVX2(hosts, inputs, partial, offset, queue)
 				}
 			}
-			sources, targets := partial.listColumns(), sums.listColumns()
+			sources, targets, isLoaded := partial.listColumns(), sums.listColumns(), simd.SelectLanes(lanes, offset)
 			for index := range sources {
-				copyLanesAVX2(&targets[index], &sources[index], lanes, offset)
+				simd.Store(&targets[index], offset, simd.Load(&sources[index], offset).Merge(simd.Load(&targets[index], offset), isLoaded))
 				simd.Store(&sources[index], offset, simd.Constant(&zero))
 			}
-		default:
-			panic("offset is neither 0 nor simd.Width")
 		}
 	}
 	simd.EndKernel()
 }
 
-func sumRowAVX2(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *queueSums, lanes vec.LaneSet, index, offset int) *queuedRow {
+func sumUtilizationsAVX2(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *queueSums, lanes vec.LaneSet, offset int) *queuedRow {
 	switch offset {
 	case 0:
 		const offset = 0
-		row, settings, reloadFactor := &hosts.Rows[index], hosts.getSettings(index), simd.Load(&inputs.reloadFactor, offset)
-		weight, capacity := loadWeightAVX2(hosts, inputs, index, offset), simd.LoadShort(&row.liveCapacity, offset)
-		cost, sampledCapacity := simd.Load(&inputs.commonCost, offset), capacity
-		if row.hasExceptions() {
-			cost, sampledCapacity = loadCostAVX2(&hosts.Details[index], settings, offset), simd.LoadShort(&hosts.Details[index].sampledCapacity, offset)
+		zero, meanWeight, weightLimit := simd.Constant(&zero), simd.Load(&inputs.meanWeight, offset), loadWeightLimitAVX2(inputs, offset)
+		scale := simd.Load(&inputs.scale, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+		cpu, sampledCPU, saturation := zero, zero, zero
+		for index, end := 0, len(listRowsAVX2(hosts, offset)); index < end; {
+			for cursor := hosts.newRowCursor(index, end); ; cursor = cursor.getNext() {
+				row, settings := cursor.row, hosts.getSettings(index)
+				weight, capacity := chooseWeightAVX2(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight), simd.LoadShort(&row.liveCapacity, offset)
+				cost, sampledCapacity := simd.Load(&inputs.commonCost, offset), capacity
+				if row.getCostExceptions() != 0 {
+					cost, sampledCapacity = loadCostAVX2(&hosts.Details[index], settings, offset), simd.LoadShort(&hosts.Details[index].sampledCapacity, offset)
+				}
+				slowdown, isLive := cost.Mul(simd.Load(&settings.workerFactor, offset)), capacity.Greater(zero)
+				utilization := weight.Mul(slowdown).Mul(scale).Masked(isLive)
+				slowdown = slowdown.Mul(simd.Load(&inputs.reloadFactor, offset))
+				busyShare := utilization
+				if row.backlogLanes != 0 {
+					backlog := simd.Load(&hosts.Details[index].backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
+					busyShare = busyShare.Add(backlog.Div(simd.Constant(&tickSeconds)).Masked(isLive))
+				}
+				busyShare = busyShare.Min(simd.Constant(&one))
+				cpu, sampledCPU = cpu.Add(busyShare.Mul(capacity)), sampledCPU.Add(busyShare.Mul(sampledCapacity))
+				saturation = saturation.Add(getMagnitudeAVX2(busyShare.Sub(utilization)))
+				queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
+				simd.Store(&queue.utilization, offset, utilization)
+				simd.Store(&queue.slowdown, offset, slowdown)
+				simd.Store(&queue.share, offset, weight.Mul(capacity))
+				queue.index = int64(index)
+				queue = queue.advance((queuedLanes | row.backlogLanes | row.nextBacklogLanes) & lanes)
+				index++
+				if row == cursor.lastRow {
+					break
+				}
+			}
 		}
-		slowdown, isLive := cost.Mul(simd.Load(&settings.workerFactor, offset)), capacity.Greater(simd.Constant(&zero))
-		utilization := weight.Mul(slowdown).Mul(simd.Load(&inputs.scale, offset).Mul(reloadFactor)).Masked(isLive)
-		slowdown = slowdown.Mul(reloadFactor)
-		busyShare := utilization
-		if row.backlogLanes != 0 {
-			backlog := simd.Load(&hosts.Details[index].backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
-			busyShare = busyShare.Add(backlog.Div(simd.Constant(&tickSeconds)).Masked(isLive))
-		}
-		busyShare = busyShare.Min(simd.Constant(&one))
-		addToColumnAVX2(&sums.cpu, offset, busyShare.Mul(capacity))
-		addToColumnAVX2(&sums.sampledCPU, offset, busyShare.Mul(sampledCapacity))
-		addToColumnAVX2(&sums.saturation, offset, getMagnitudeAVX2(busyShare.Sub(utilization)))
-		queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
-		simd.Store(&queue.utilization, offset, utilization)
-		simd.Store(&queue.slowdown, offset, slowdown)
-		simd.Store(&queue.share, offset, weight.Mul(capacity))
-		queue.index = int64(index)
-		return queue.advance((queuedLanes | row.backlogLanes | row.nextBacklogLanes) & lanes)
+		simd.Store(&sums.cpu, offset, cpu)
+		simd.Store(&sums.sampledCPU, offset, sampledCPU)
+		simd.Store(&sums.saturation, offset, saturation)
+		return queue
 	case simd.Width:
 		const offset = simd.Width
-		row, settings, reloadFactor := &hosts.Rows[index], hosts.getSettings(index), simd.Load(&inputs.reloadFactor, offset)
-		weight, capacity := loadWeightAVX2(hosts, inputs, index, offset), simd.LoadShort(&row.liveCapacity, offset)
-		cost, sampledCapacity := simd.Load(&inputs.commonCost, offset), capacity
-		if row.hasExceptions() {
-			cost, sampledCapacity = loadCostAVX2(&hosts.Details[index], settings, offset), simd.LoadShort(&hosts.Details[index].sampledCapacity, offset)
+		zero, meanWeight, weightLimit := simd.Constant(&zero), simd.Load(&inputs.meanWeight, offset), loadWeightLimitAVX2(inputs, offset)
+		scale := simd.Load(&inputs.scale, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+		cpu, sampledCPU, saturation := zero, zero, zero
+		for index, end := 0, len(listRowsAVX2(hosts, offset)); index < end; {
+			for cursor := hosts.newRowCursor(index, end); ; cursor = cursor.getNext() {
+				row, settings := cursor.row, hosts.getSettings(index)
+				weight, capacity := chooseWeightAVX2(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight), simd.LoadShort(&row.liveCapacity, offset)
+				cost, sampledCapacity := simd.Load(&inputs.commonCost, offset), capacity
+				if row.getCostExceptions() != 0 {
+					cost, sampledCapacity = loadCostAVX2(&hosts.Details[index], settings, offset), simd.LoadShort(&hosts.Details[index].sampledCapacity, offset)
+				}
+				slowdown, isLive := cost.Mul(simd.Load(&settings.workerFactor, offset)), capacity.Greater(zero)
+				utilization := weight.Mul(slowdown).Mul(scale).Masked(isLive)
+				slowdown = slowdown.Mul(simd.Load(&inputs.reloadFactor, offset))
+				busyShare := utilization
+				if row.backlogLanes != 0 {
+					backlog := simd.Load(&hosts.Details[index].backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
+					busyShare = busyShare.Add(backlog.Div(simd.Constant(&tickSeconds)).Masked(isLive))
+				}
+				busyShare = busyShare.Min(simd.Constant(&one))
+				cpu, sampledCPU = cpu.Add(busyShare.Mul(capacity)), sampledCPU.Add(busyShare.Mul(sampledCapacity))
+				saturation = saturation.Add(getMagnitudeAVX2(busyShare.Sub(utilization)))
+				queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
+				simd.Store(&queue.utilization, offset, utilization)
+				simd.Store(&queue.slowdown, offset, slowdown)
+				simd.Store(&queue.share, offset, weight.Mul(capacity))
+				queue.index = int64(index)
+				queue = queue.advance((queuedLanes | row.backlogLanes | row.nextBacklogLanes) & lanes)
+				index++
+				if row == cursor.lastRow {
+					break
+				}
+			}
 		}
-		slowdown, isLive := cost.Mul(simd.Load(&settings.workerFactor, offset)), capacity.Greater(simd.Constant(&zero))
-		utilization := weight.Mul(slowdown).Mul(simd.Load(&inputs.scale, offset).Mul(reloadFactor)).Masked(isLive)
-		slowdown = slowdown.Mul(reloadFactor)
-		busyShare := utilization
-		if row.backlogLanes != 0 {
-			backlog := simd.Load(&hosts.Details[index].backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
-			busyShare = busyShare.Add(backlog.Div(simd.Constant(&tickSeconds)).Masked(isLive))
-		}
-		busyShare = busyShare.Min(simd.Constant(&one))
-		addToColumnAVX2(&sums.cpu, offset, busyShare.Mul(capacity))
-		addToColumnAVX2(&sums.sampledCPU, offset, busyShare.Mul(sampledCapacity))
-		addToColumnAVX2(&sums.saturation, offset, getMagnitudeAVX2(busyShare.Sub(utilization)))
-		queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
-		simd.Store(&queue.utilization, offset, utilization)
-		simd.Store(&queue.slowdown, offset, slowdown)
-		simd.Store(&queue.share, offset, weight.Mul(capacity))
-		queue.index = int64(index)
-		return queue.advance((queuedLanes | row.backlogLanes | row.nextBacklogLanes) & lanes)
+		simd.Store(&sums.cpu, offset, cpu)
+		simd.Store(&sums.sampledCPU, offset, sampledCPU)
+		simd.Store(&sums.saturation, offset, saturation)
+		return queue
 	default:
 		panic("offset is neither 0 nor simd.Width")
 	}
@@ -953,19 +968,17 @@ func addBacklogAVX2(hosts *Hosts, inputs *hostInputs, sums *queueSums, offset in
 
 func commitRowsAVX2(hosts *Hosts) (changed vec.LaneSet) {
 	for index := range hosts.Rows[:hosts.rowCounts[1]] {
-		for lanes := hosts.Rows[index].backlogLanes | hosts.Rows[index].nextBacklogLanes; lanes != 0; {
-			offset, details := takeVectorAVX2(&lanes), &hosts.Details[index]
-			switch offset {
-			case 0:
-				const offset = 0
+		{
+			lanes := hosts.Rows[index].backlogLanes | hosts.Rows[index].nextBacklogLanes
+			for isDue := lanes&0xff != 0; isDue; isDue = false {
+				offset, details := 0, &hosts.Details[index]
 				changed |= replaceLanesAVX2(&details.backlog, offset, simd.Load(&details.nextBacklog, offset))
 				changed |= replaceLanesAVX2(&details.burst, offset, simd.Constant(&zero))
-			case simd.Width:
-				const offset = simd.Width
+			}
+			for isDue := lanes&0xff00 != 0; isDue; isDue = false {
+				offset, details := simd.Width, &hosts.Details[index]
 				changed |= replaceLanesAVX2(&details.backlog, offset, simd.Load(&details.nextBacklog, offset))
 				changed |= replaceLanesAVX2(&details.burst, offset, simd.Constant(&zero))
-			default:
-				panic("offset is neither 0 nor simd.Width")
 			}
 		}
 	}
@@ -974,27 +987,25 @@ func commitRowsAVX2(hosts *Hosts) (changed vec.LaneSet) {
 }
 
 func deriveVariationAVX2(b *Block, lanes vec.LaneSet) {
-	for lanes != 0 {
-		offset, one := takeVectorAVX2(&lanes), simd.Constant(&one)
-		switch offset {
-		case 0:
-			const offset = 0
+	{
+
+		for isDue := lanes&0xff != 0; isDue; isDue = false {
+			offset, one := 0, simd.Constant(&one)
 			arrivalVariation := one.Div(simd.Load(&b.LiveCount, offset).Max(one))
 			variation := arrivalVariation.Add(simd.Load(&b.serviceVariation, offset)).Mul(simd.Constant(&half))
 			simd.Store(&b.variation, offset, variation)
 			simd.Store(&b.residualTime, offset, variation.Mul(simd.Load(&b.departureInterval, offset)))
 			n := simd.Load(&b.queueLimit, offset).Div(variation).Add(simd.Load(&b.lossSlack, offset)).Max(one)
 			simd.Store(&b.lossThreshold, offset, computeLossThresholdAVX2(n).Max(simd.Load(&b.threshold, offset)))
-		case simd.Width:
-			const offset = simd.Width
+		}
+		for isDue := lanes&0xff00 != 0; isDue; isDue = false {
+			offset, one := simd.Width, simd.Constant(&one)
 			arrivalVariation := one.Div(simd.Load(&b.LiveCount, offset).Max(one))
 			variation := arrivalVariation.Add(simd.Load(&b.serviceVariation, offset)).Mul(simd.Constant(&half))
 			simd.Store(&b.variation, offset, variation)
 			simd.Store(&b.residualTime, offset, variation.Mul(simd.Load(&b.departureInterval, offset)))
 			n := simd.Load(&b.queueLimit, offset).Div(variation).Add(simd.Load(&b.lossSlack, offset)).Max(one)
 			simd.Store(&b.lossThreshold, offset, computeLossThresholdAVX2(n).Max(simd.Load(&b.threshold, offset)))
-		default:
-			panic("offset is neither 0 nor simd.Width")
 		}
 	}
 	simd.EndKernel()
@@ -1008,11 +1019,10 @@ func readMeanWeightsAVX2(b *Block, sample *Sample) {
 }
 
 func scaleLoadAVX2(b *Block, sample *Sample, lanes vec.LaneSet) (changed, queued, lossy, slow vec.LaneSet) {
-	for disturbances, corrections := b.getDisturbances(), b.getCorrections(); lanes != 0; {
-		offset, zero, one, upperBound := takeVectorAVX2(&lanes), simd.Constant(&zero), simd.Constant(&one), simd.Constant(&upperBound)
-		switch offset {
-		case 0:
-			const offset = 0
+	{
+		disturbances, corrections := b.getDisturbances(), b.getCorrections()
+		for isDue := lanes&0xff != 0; isDue; isDue = false {
+			offset, zero, one, upperBound := 0, simd.Constant(&zero), simd.Constant(&one), simd.Constant(&upperBound)
 			load, liveWeight := loadOfferedLoadAVX2(b, disturbances, offset), simd.Load(&b.liveWeight, offset)
 			arrivals := load.Add(load.Mul(simd.Load(&disturbances.ArrivalBurst, offset)))
 			demand := arrivals.Mul(simd.Load(&sample.Demand, offset)).Add(simd.Load(&disturbances.BootDemand, offset))
@@ -1030,8 +1040,9 @@ func scaleLoadAVX2(b *Block, sample *Sample, lanes vec.LaneSet) (changed, queued
 			above := simd.FindLanes(peak.Greater(simd.Load(&b.threshold, offset)), offset)
 			slow |= above &^ simd.FindLanes(budget.Greater(simd.Load(&b.residualTime, offset).Mul(slowdown)), offset)
 			queued, lossy = queued|above, lossy|simd.FindLanes(peak.Greater(simd.Load(&b.lossThreshold, offset)), offset)
-		case simd.Width:
-			const offset = simd.Width
+		}
+		for isDue := lanes&0xff00 != 0; isDue; isDue = false {
+			offset, zero, one, upperBound := simd.Width, simd.Constant(&zero), simd.Constant(&one), simd.Constant(&upperBound)
 			load, liveWeight := loadOfferedLoadAVX2(b, disturbances, offset), simd.Load(&b.liveWeight, offset)
 			arrivals := load.Add(load.Mul(simd.Load(&disturbances.ArrivalBurst, offset)))
 			demand := arrivals.Mul(simd.Load(&sample.Demand, offset)).Add(simd.Load(&disturbances.BootDemand, offset))
@@ -1049,8 +1060,6 @@ func scaleLoadAVX2(b *Block, sample *Sample, lanes vec.LaneSet) (changed, queued
 			above := simd.FindLanes(peak.Greater(simd.Load(&b.threshold, offset)), offset)
 			slow |= above &^ simd.FindLanes(budget.Greater(simd.Load(&b.residualTime, offset).Mul(slowdown)), offset)
 			queued, lossy = queued|above, lossy|simd.FindLanes(peak.Greater(simd.Load(&b.lossThreshold, offset)), offset)
-		default:
-			panic("offset is neither 0 nor simd.Width")
 		}
 	}
 	simd.EndKernel()
@@ -1072,11 +1081,10 @@ func roundToGridAVX2(value, step simd.Vector) simd.Vector {
 }
 
 func deriveHealthAVX2(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet) {
-	for sums, disturbances, corrections := b.getQueueSums(), b.getDisturbances(), b.getCorrections(); lanes != 0; {
-		offset, zero, one := takeVectorAVX2(&lanes), simd.Constant(&zero), simd.Constant(&one)
-		switch offset {
-		case 0:
-			const offset = 0
+	{
+		sums, disturbances, corrections := b.getQueueSums(), b.getDisturbances(), b.getCorrections()
+		for isDue := lanes&0xff != 0; isDue; isDue = false {
+			offset, zero, one := 0, simd.Constant(&zero), simd.Constant(&one)
 			liveWeight := simd.Load(&b.liveWeight, offset)
 			isLive, isServing := liveWeight.Greater(zero), simd.LoadShort(&sample.IsServing, offset).Greater(zero)
 
@@ -1106,8 +1114,9 @@ func deriveHealthAVX2(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.
 			if noticeable|b.unhealthyLanes&getVectorLanesAVX2(offset) != 0 {
 				changed |= quantizeHealthAVX2(b, sample, offset)
 			}
-		case simd.Width:
-			const offset = simd.Width
+		}
+		for isDue := lanes&0xff00 != 0; isDue; isDue = false {
+			offset, zero, one := simd.Width, simd.Constant(&zero), simd.Constant(&one)
 			liveWeight := simd.Load(&b.liveWeight, offset)
 			isLive, isServing := liveWeight.Greater(zero), simd.LoadShort(&sample.IsServing, offset).Greater(zero)
 
@@ -1137,8 +1146,6 @@ func deriveHealthAVX2(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.
 			if noticeable|b.unhealthyLanes&getVectorLanesAVX2(offset) != 0 {
 				changed |= quantizeHealthAVX2(b, sample, offset)
 			}
-		default:
-			panic("offset is neither 0 nor simd.Width")
 		}
 	}
 	simd.EndKernel()
@@ -1188,11 +1195,10 @@ func roundLoadAVX2(load simd.Vector) simd.Vector {
 }
 
 func deriveOutputsAVX2(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec.LaneSet) {
-	for disturbances, corrections, errors := b.getDisturbances(), b.getCorrections(), b.getErrors(); lanes != 0; {
-		offset, zero, one := takeVectorAVX2(&lanes), simd.Constant(&zero), simd.Constant(&one)
-		switch offset {
-		case 0:
-			const offset = 0
+	{
+		disturbances, corrections, errors := b.getDisturbances(), b.getCorrections(), b.getErrors()
+		for isDue := lanes&0xff != 0; isDue; isDue = false {
+			offset, zero, one := 0, simd.Constant(&zero), simd.Constant(&one)
 			extraCalls := simd.Load(&corrections.extraCalls, offset).Div(simd.Load(&b.liveWeight, offset).Max(one))
 			callsPerRequest := simd.Load(&disturbances.CallFactor, offset).Mul(one.Add(extraCalls))
 			outgoing := loadOfferedLoadAVX2(b, disturbances, offset).Mul(one.Sub(simd.Load(&errors.LocalErrors, offset)).Max(zero)).Mul(callsPerRequest)
@@ -1225,8 +1231,9 @@ func deriveOutputsAVX2(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec
 			}
 			simd.Store(&b.CPU, offset, cpu)
 			simd.Store(&b.Metric, offset, metric.Min(simd.Constant(&maxMetric)))
-		case simd.Width:
-			const offset = simd.Width
+		}
+		for isDue := lanes&0xff00 != 0; isDue; isDue = false {
+			offset, zero, one := simd.Width, simd.Constant(&zero), simd.Constant(&one)
 			extraCalls := simd.Load(&corrections.extraCalls, offset).Div(simd.Load(&b.liveWeight, offset).Max(one))
 			callsPerRequest := simd.Load(&disturbances.CallFactor, offset).Mul(one.Add(extraCalls))
 			outgoing := loadOfferedLoadAVX2(b, disturbances, offset).Mul(one.Sub(simd.Load(&errors.LocalErrors, offset)).Max(zero)).Mul(callsPerRequest)
@@ -1259,8 +1266,6 @@ func deriveOutputsAVX2(b *Block, sample *Sample, lanes vec.LaneSet) (changed vec
 			}
 			simd.Store(&b.CPU, offset, cpu)
 			simd.Store(&b.Metric, offset, metric.Min(simd.Constant(&maxMetric)))
-		default:
-			panic("offset is neither 0 nor simd.Width")
 		}
 	}
 	simd.EndKernel()

@@ -139,25 +139,23 @@ func weighRowsAVX512(hosts *Hosts, inputs *hostInputs, sums *weightSums, correct
 	for lanes != 0 {
 		offset, zero := takeVectorAVX512(&lanes), simd.Constant(&zero)
 		meanWeight, weightLimit := simd.Load(&inputs.meanWeight, offset), loadWeightLimitAVX512(inputs, offset)
-		liveWeight, peakWeight, exceptions := zero, zero, uint32(0)
+		liveWeight, peakWeight := zero, zero
 		for index, end := 0, len(listRowsAVX512(hosts, offset)); index < end; index = hosts.skipCursor(index, end) {
 			for cursor := hosts.newRowCursor(index, end); ; cursor = cursor.getNext() {
 				weight := chooseWeightAVX512(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight)
 				liveWeight = liveWeight.Add(weight.Mul(simd.LoadShort(&cursor.row.liveCapacity, offset)))
-				peakWeight, exceptions = peakWeight.Max(weight), exceptions|cursor.row.getCostExceptions()
+				peakWeight = peakWeight.Max(weight)
 				if cursor.row == cursor.lastRow {
 					break
 				}
 			}
 		}
-		slowdown := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&hosts.settings.workerFactor, offset))
+		slowdown := simd.Load(&inputs.commonSlowdown, offset)
 		simd.Store(&sums.liveWeight, offset, liveWeight)
 		simd.Store(&sums.work, offset, liveWeight.Mul(slowdown))
 		simd.Store(&sums.peakWork, offset, peakWeight.Mul(slowdown))
 		simd.Store(&sums.peakSlowdown, offset, slowdown)
-		irregular := (vec.LaneSet(exceptions|exceptions>>vec.LaneCount) | hosts.mixedLanes) & getVectorLanesAVX512(offset)
-		if irregular|hosts.irregularLanes&getVectorLanesAVX512(offset) != 0 {
-			hosts.irregularLanes = hosts.irregularLanes&^getVectorLanesAVX512(offset) | irregular
+		if hosts.irregularLanes&getVectorLanesAVX512(offset) != 0 {
 			correctWeightsAVX512(hosts, inputs, sums, corrections, offset)
 		}
 	}
@@ -168,11 +166,14 @@ func correctWeightsAVX512(hosts *Hosts, inputs *hostInputs, sums *weightSums, co
 	zero, commonCost, commonSlowdown := simd.Constant(&zero), simd.Load(&inputs.commonCost, offset), simd.Load(&sums.peakSlowdown, offset)
 	deadWeight, extraCost, extraWork, unsampledWork, extraCalls := zero, zero, zero, zero, zero
 	peakWork, peakSlowdown := simd.Load(&sums.peakWork, offset), commonSlowdown
-	for index := range listRowsAVX512(hosts, offset) {
-		row := &hosts.Rows[index]
-		if (row.irregularLanes|row.coldLanes|hosts.mixedLanes)&getVectorLanesAVX512(offset) == 0 {
+	hosts.irregularLanes &^= getVectorLanesAVX512(offset)
+	for index, rows, mixed := 0, listRowsAVX512(hosts, offset), hosts.mixedLanes; index < len(rows); index++ {
+		row := &rows[index]
+		irregular := (row.irregularLanes | row.coldLanes | mixed) & getVectorLanesAVX512(offset)
+		if irregular == 0 {
 			continue
 		}
+		hosts.irregularLanes |= irregular
 		details, settings := &hosts.Details[index], hosts.getSettings(index)
 		weight, capacity := loadWeightAVX512(hosts, inputs, index, offset), simd.LoadShort(&row.liveCapacity, offset)
 		share, cost := weight.Mul(capacity), loadCostAVX512(details, settings, offset)
@@ -198,6 +199,7 @@ func broadcastInputsAVX512(target, source *hostInputs, lane int) {
 		simd.Store(&target.UsesRecordedShares, offset, simd.Broadcast(&source.UsesRecordedShares[lane]))
 		simd.Store(&target.scale, offset, simd.Broadcast(&source.scale[lane]))
 		simd.Store(&target.commonCost, offset, simd.Broadcast(&source.commonCost[lane]))
+		simd.Store(&target.commonSlowdown, offset, simd.Broadcast(&source.commonSlowdown[lane]))
 		simd.Store(&target.reloadFactor, offset, simd.Broadcast(&source.reloadFactor[lane]))
 		simd.Store(&target.variation, offset, simd.Broadcast(&source.variation[lane]))
 		simd.Store(&target.departureInterval, offset, simd.Broadcast(&source.departureInterval[lane]))
@@ -285,10 +287,6 @@ func replaceLanesAVX512(column *vec.Column, offset int, value simd.Vector) vec.L
 	isChanged := value.NotEqual(simd.Load(column, offset))
 	simd.Store(column, offset, value)
 	return simd.FindLanes(isChanged, offset)
-}
-
-func copyLanesAVX512(target, source *vec.Column, lanes vec.LaneSet, offset int) {
-	simd.Store(target, offset, simd.Load(source, offset).Merge(simd.Load(target, offset), simd.SelectLanes(lanes, offset)))
 }
 
 func addToColumnAVX512(column *vec.Column, offset int, value simd.Vector) {
@@ -406,7 +404,7 @@ func sumLossesAVX512(hosts *Hosts, inputs *hostInputs, lost *vec.Column, lanes v
 		offset, sum := takeVectorAVX512(&lanes), simd.Constant(&zero)
 		meanWeight, weightLimit := simd.Load(&inputs.meanWeight, offset), loadWeightLimitAVX512(inputs, offset)
 		scale := simd.Load(&inputs.scale, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
-		commonSlowdown := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&hosts.settings.workerFactor, offset))
+		commonSlowdown := simd.Load(&inputs.commonSlowdown, offset)
 		n, threshold := computeLossParametersAVX512(hosts.settings, simd.Load(&inputs.variation, offset), offset)
 		isMixed := uint32(hosts.mixedLanes)
 		for index, end := 0, len(listRowsAVX512(hosts, offset)); index < end; {
@@ -419,9 +417,11 @@ func sumLossesAVX512(hosts *Hosts, inputs *hostInputs, lost *vec.Column, lanes v
 				}
 				one, weight := simd.Constant(&one), chooseWeightAVX512(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight)
 				u := weight.Mul(slowdown).Mul(scale).Min(simd.Constant(&upperBound))
-				share := weight.Mul(simd.LoadShort(&cursor.row.liveCapacity, offset)).Masked(u.Greater(threshold))
-				loss := u.Min(one).Div(n.Mul(u.Max(one)).Mul(computeExponentialSlopeAVX512(n.Mul(computeDistanceAVX512(u)))))
-				sum = sum.Add(loss.Mul(share.Masked(loss.Greater(simd.Constant(&negligible)))))
+				if isLossy := u.Greater(threshold); simd.HoldsAnywhere(isLossy) {
+					share := weight.Mul(simd.LoadShort(&cursor.row.liveCapacity, offset)).Masked(isLossy)
+					loss := u.Min(one).Div(n.Mul(u.Max(one)).Mul(computeExponentialSlopeAVX512(n.Mul(computeDistanceAVX512(u)))))
+					sum = sum.Add(loss.Mul(share.Masked(loss.Greater(simd.Constant(&negligible)))))
+				}
 				index++
 				if cursor.row == cursor.lastRow {
 					break
@@ -436,10 +436,8 @@ func sumLossesAVX512(hosts *Hosts, inputs *hostInputs, lost *vec.Column, lanes v
 func loadRowsAVX512(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *queueSums, lanes vec.LaneSet) {
 	for remaining, partial := lanes, &workspace.queueSums; remaining != 0; {
 		offset := takeVectorAVX512(&remaining)
-		vectorLanes, end := lanes&getVectorLanesAVX512(offset), &workspace.queuedRows[0]
-		for index := range listRowsAVX512(hosts, offset) {
-			end = sumRowAVX512(end, hosts, inputs, partial, vectorLanes, index, offset)
-		}
+		vectorLanes := lanes & getVectorLanesAVX512(offset)
+		end := sumUtilizationsAVX512(&workspace.queuedRows[0], hosts, inputs, partial, vectorLanes, offset)
 		for queue := &workspace.queuedRows[0]; queue != end; queue = queue.advance(vec.AllLanes) {
 			addShortQueueAVX512(hosts.getSettings(int(queue.index)), inputs, partial, offset, queue)
 			backlogLanes := simd.FindLanes(simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one)), offset)
@@ -447,40 +445,54 @@ func loadRowsAVX512(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums
 				addBacklogAVX512(hosts, inputs, partial, offset, queue)
 			}
 		}
-		sources, targets := partial.listColumns(), sums.listColumns()
+		sources, targets, isLoaded := partial.listColumns(), sums.listColumns(), simd.SelectLanes(lanes, offset)
 		for index := range sources {
-			copyLanesAVX512(&targets[index], &sources[index], lanes, offset)
+			simd.Store(&targets[index], offset, simd.Load(&sources[index], offset).Merge(simd.Load(&targets[index], offset), isLoaded))
 			simd.Store(&sources[index], offset, simd.Constant(&zero))
 		}
 	}
 	simd.EndKernel()
 }
 
-func sumRowAVX512(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *queueSums, lanes vec.LaneSet, index, offset int) *queuedRow {
-	row, settings, reloadFactor := &hosts.Rows[index], hosts.getSettings(index), simd.Load(&inputs.reloadFactor, offset)
-	weight, capacity := loadWeightAVX512(hosts, inputs, index, offset), simd.LoadShort(&row.liveCapacity, offset)
-	cost, sampledCapacity := simd.Load(&inputs.commonCost, offset), capacity
-	if row.hasExceptions() {
-		cost, sampledCapacity = loadCostAVX512(&hosts.Details[index], settings, offset), simd.LoadShort(&hosts.Details[index].sampledCapacity, offset)
+func sumUtilizationsAVX512(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *queueSums, lanes vec.LaneSet, offset int) *queuedRow {
+	zero, meanWeight, weightLimit := simd.Constant(&zero), simd.Load(&inputs.meanWeight, offset), loadWeightLimitAVX512(inputs, offset)
+	scale := simd.Load(&inputs.scale, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+	cpu, sampledCPU, saturation := zero, zero, zero
+	for index, end := 0, len(listRowsAVX512(hosts, offset)); index < end; {
+		for cursor := hosts.newRowCursor(index, end); ; cursor = cursor.getNext() {
+			row, settings := cursor.row, hosts.getSettings(index)
+			weight, capacity := chooseWeightAVX512(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight), simd.LoadShort(&row.liveCapacity, offset)
+			cost, sampledCapacity := simd.Load(&inputs.commonCost, offset), capacity
+			if row.getCostExceptions() != 0 {
+				cost, sampledCapacity = loadCostAVX512(&hosts.Details[index], settings, offset), simd.LoadShort(&hosts.Details[index].sampledCapacity, offset)
+			}
+			slowdown, isLive := cost.Mul(simd.Load(&settings.workerFactor, offset)), capacity.Greater(zero)
+			utilization := weight.Mul(slowdown).Mul(scale).Masked(isLive)
+			slowdown = slowdown.Mul(simd.Load(&inputs.reloadFactor, offset))
+			busyShare := utilization
+			if row.backlogLanes != 0 {
+				backlog := simd.Load(&hosts.Details[index].backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
+				busyShare = busyShare.Add(backlog.Div(simd.Constant(&tickSeconds)).Masked(isLive))
+			}
+			busyShare = busyShare.Min(simd.Constant(&one))
+			cpu, sampledCPU = cpu.Add(busyShare.Mul(capacity)), sampledCPU.Add(busyShare.Mul(sampledCapacity))
+			saturation = saturation.Add(getMagnitudeAVX512(busyShare.Sub(utilization)))
+			queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
+			simd.Store(&queue.utilization, offset, utilization)
+			simd.Store(&queue.slowdown, offset, slowdown)
+			simd.Store(&queue.share, offset, weight.Mul(capacity))
+			queue.index = int64(index)
+			queue = queue.advance((queuedLanes | row.backlogLanes | row.nextBacklogLanes) & lanes)
+			index++
+			if row == cursor.lastRow {
+				break
+			}
+		}
 	}
-	slowdown, isLive := cost.Mul(simd.Load(&settings.workerFactor, offset)), capacity.Greater(simd.Constant(&zero))
-	utilization := weight.Mul(slowdown).Mul(simd.Load(&inputs.scale, offset).Mul(reloadFactor)).Masked(isLive)
-	slowdown = slowdown.Mul(reloadFactor)
-	busyShare := utilization
-	if row.backlogLanes != 0 {
-		backlog := simd.Load(&hosts.Details[index].backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
-		busyShare = busyShare.Add(backlog.Div(simd.Constant(&tickSeconds)).Masked(isLive))
-	}
-	busyShare = busyShare.Min(simd.Constant(&one))
-	addToColumnAVX512(&sums.cpu, offset, busyShare.Mul(capacity))
-	addToColumnAVX512(&sums.sampledCPU, offset, busyShare.Mul(sampledCapacity))
-	addToColumnAVX512(&sums.saturation, offset, getMagnitudeAVX512(busyShare.Sub(utilization)))
-	queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
-	simd.Store(&queue.utilization, offset, utilization)
-	simd.Store(&queue.slowdown, offset, slowdown)
-	simd.Store(&queue.share, offset, weight.Mul(capacity))
-	queue.index = int64(index)
-	return queue.advance((queuedLanes | row.backlogLanes | row.nextBacklogLanes) & lanes)
+	simd.Store(&sums.cpu, offset, cpu)
+	simd.Store(&sums.sampledCPU, offset, sampledCPU)
+	simd.Store(&sums.saturation, offset, saturation)
+	return queue
 }
 
 func computeShortLimitAVX512(settings *SettingsRow, offset int, slowdown simd.Vector) simd.Vector {

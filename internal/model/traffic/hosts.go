@@ -44,12 +44,8 @@ type rowExceptions struct {
 	backlogLanes, nextBacklogLanes vec.LaneSet
 }
 
-func (e *rowExceptions) hasExceptions() bool { return *(*uint64)(unsafe.Pointer(e)) != 0 }
-
 // getCostExceptions returns irregularLanes and coldLanes, in either order.
 func (e *rowExceptions) getCostExceptions() uint32 { return *(*uint32)(unsafe.Pointer(e)) }
-
-var _ [8]byte = [unsafe.Sizeof(rowExceptions{})]byte{}
 
 // HostDetails completes a HostRow.
 type HostDetails struct {
@@ -89,7 +85,7 @@ type queueSettings struct {
 
 // HostsState is the part of Hosts that has a fixed size.
 type HostsState struct {
-	// irregularLanes had a host that is cold, not regular or of mixedLanes when they were last weighed.
+	// irregularLanes covers the hosts that are cold, not regular or of mixedLanes. Only weighRows removes lanes.
 	irregularLanes vec.LaneSet
 	// hasBacklog is false if no row has backlogLanes or nextBacklogLanes.
 	hasBacklog bool
@@ -117,6 +113,8 @@ type Hosts struct {
 type hostInputs struct {
 	// departureInterval is the time between two responses of a saturated host, at the recorded cost.
 	callerTimeout, departureInterval vec.Column
+	// commonCost is the Host.Cost of the regular hosts.
+	commonCost vec.Column
 	// variation is the mean of the squared coefficients of variation of arrivals and of service times.
 	variation  vec.Column
 	meanWeight vec.Column
@@ -124,8 +122,8 @@ type hostInputs struct {
 	UsesRecordedShares vec.Column
 	// scale converts a host's weight to its utilization at the recorded cost.
 	scale vec.Column
-	// commonCost is the Host.Cost of the regular hosts, and reloadFactor multiplies that of every host.
-	commonCost, reloadFactor vec.Column
+	// commonSlowdown is commonCost times SettingsRow.workerFactor. reloadFactor multiplies the cost of every host.
+	commonSlowdown, reloadFactor vec.Column
 }
 
 // weightSums holds the sums over a service's live hosts that do not depend on its load. A host's slowdown is its time per
@@ -244,6 +242,7 @@ func (b *Block) AllowMixedSettings(lane int) {
 	hosts, _, _ := b.locateHost(lane, 0)
 	hosts.MixedSettings = slices.Repeat([]SettingsRow{*hosts.settings}, len(hosts.Rows))
 	hosts.mixedLanes |= b.getRowLanes(lane)
+	hosts.irregularLanes |= hosts.mixedLanes
 	b.threshold[lane], b.queueLimit[lane], b.lossSlack[lane] = 0, 0, 0 // The bounds of scaleLoad hold only for common settings.
 	b.RequireLatency(lane)
 }
@@ -304,6 +303,7 @@ func (b *Block) SetHost(lane, slot int, host Host) {
 	details.sampledCapacity[rowLane], details.probePhase[rowLane] = host.SampledCapacity, host.ProbePhase
 	details.cost[rowLane] = host.Cost
 	row.irregularLanes.Assign(1<<rowLane, !host.isRegular(b.commonCost[lane]))
+	hosts.irregularLanes |= row.irregularLanes
 	b.staleLanes |= 1 << lane
 }
 
@@ -317,7 +317,8 @@ func (b *Block) SetCommonCost(lane, slotCount int, cost vec.Float) {
 	if cost == b.commonCost[lane] {
 		return
 	}
-	b.commonCost[lane] = cost
+	first, _, firstLane := b.locateHost(lane, 0)
+	b.commonCost[lane], b.commonSlowdown[lane] = cost, cost.Mul(first.settings.workerFactor[firstLane])
 	b.staleLanes |= 1 << lane
 	for slot := range slotCount {
 		hosts, index, rowLane := b.locateHost(lane, slot)
@@ -327,6 +328,7 @@ func (b *Block) SetCommonCost(lane, slotCount int, cost vec.Float) {
 			SampledCapacity: details.sampledCapacity[rowLane], Cost: details.cost[rowLane],
 		}
 		row.irregularLanes.Assign(1<<rowLane, !host.isRegular(cost))
+		hosts.irregularLanes |= row.irregularLanes
 	}
 }
 
@@ -368,6 +370,7 @@ func (b *Block) StartWarmup(lane, slot int) {
 	// warmRows lowers it to the mean over the first tick.
 	hosts.Details[row].coldness[rowLane] = hosts.getSettings(row).warmupRate[rowLane].Mul(0.5).Add(1)
 	hosts.Rows[row].coldLanes |= 1 << rowLane
+	hosts.irregularLanes |= 1 << rowLane
 	b.WarmingLanes |= 1 << lane
 }
 

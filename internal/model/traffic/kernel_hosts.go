@@ -57,31 +57,29 @@ func loadCost(details *HostDetails, settings *SettingsRow, offset int) simd.Vect
 	return simd.Load(&details.cost, offset).Mul(simd.Constant(&one).Add(extra))
 }
 
-// weighRows sets the sums that do not depend on the load. It sets corrections only for the vectors that have or had
+// weighRows sets the sums that do not depend on the load. It sets corrections only for the vectors with
 // Hosts.irregularLanes.
 func weighRows(hosts *Hosts, inputs *hostInputs, sums *weightSums, corrections *weightCorrections, lanes vec.LaneSet) {
 	for lanes != 0 {
 		offset, zero := takeVector(&lanes), simd.Constant(&zero)
 		meanWeight, weightLimit := simd.Load(&inputs.meanWeight, offset), loadWeightLimit(inputs, offset)
-		liveWeight, peakWeight, exceptions := zero, zero, uint32(0)
+		liveWeight, peakWeight := zero, zero
 		for index, end := 0, len(listRows(hosts, offset)); index < end; index = hosts.skipCursor(index, end) {
 			for cursor := hosts.newRowCursor(index, end); ; cursor = cursor.getNext() {
 				weight := chooseWeight(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight)
 				liveWeight = liveWeight.Add(weight.Mul(simd.LoadShort(&cursor.row.liveCapacity, offset)))
-				peakWeight, exceptions = peakWeight.Max(weight), exceptions|cursor.row.getCostExceptions()
+				peakWeight = peakWeight.Max(weight)
 				if cursor.row == cursor.lastRow {
 					break
 				}
 			}
 		}
-		slowdown := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&hosts.settings.workerFactor, offset))
+		slowdown := simd.Load(&inputs.commonSlowdown, offset)
 		simd.Store(&sums.liveWeight, offset, liveWeight)
 		simd.Store(&sums.work, offset, liveWeight.Mul(slowdown))
 		simd.Store(&sums.peakWork, offset, peakWeight.Mul(slowdown))
 		simd.Store(&sums.peakSlowdown, offset, slowdown)
-		irregular := (vec.LaneSet(exceptions|exceptions>>vec.LaneCount) | hosts.mixedLanes) & getVectorLanes(offset)
-		if irregular|hosts.irregularLanes&getVectorLanes(offset) != 0 {
-			hosts.irregularLanes = hosts.irregularLanes&^getVectorLanes(offset) | irregular
+		if hosts.irregularLanes&getVectorLanes(offset) != 0 {
 			correctWeights(hosts, inputs, sums, corrections, offset)
 		}
 	}
@@ -94,11 +92,14 @@ func correctWeights(hosts *Hosts, inputs *hostInputs, sums *weightSums, correcti
 	zero, commonCost, commonSlowdown := simd.Constant(&zero), simd.Load(&inputs.commonCost, offset), simd.Load(&sums.peakSlowdown, offset)
 	deadWeight, extraCost, extraWork, unsampledWork, extraCalls := zero, zero, zero, zero, zero
 	peakWork, peakSlowdown := simd.Load(&sums.peakWork, offset), commonSlowdown
-	for index := range listRows(hosts, offset) {
-		row := &hosts.Rows[index]
-		if (row.irregularLanes|row.coldLanes|hosts.mixedLanes)&getVectorLanes(offset) == 0 {
+	hosts.irregularLanes &^= getVectorLanes(offset)
+	for index, rows, mixed := 0, listRows(hosts, offset), hosts.mixedLanes; index < len(rows); index++ {
+		row := &rows[index]
+		irregular := (row.irregularLanes | row.coldLanes | mixed) & getVectorLanes(offset)
+		if irregular == 0 {
 			continue
 		}
+		hosts.irregularLanes |= irregular
 		details, settings := &hosts.Details[index], hosts.getSettings(index)
 		weight, capacity := loadWeight(hosts, inputs, index, offset), simd.LoadShort(&row.liveCapacity, offset)
 		share, cost := weight.Mul(capacity), loadCost(details, settings, offset)
@@ -125,6 +126,7 @@ func broadcastInputs(target, source *hostInputs, lane int) {
 		simd.Store(&target.UsesRecordedShares, offset, simd.Broadcast(&source.UsesRecordedShares[lane]))
 		simd.Store(&target.scale, offset, simd.Broadcast(&source.scale[lane]))
 		simd.Store(&target.commonCost, offset, simd.Broadcast(&source.commonCost[lane]))
+		simd.Store(&target.commonSlowdown, offset, simd.Broadcast(&source.commonSlowdown[lane]))
 		simd.Store(&target.reloadFactor, offset, simd.Broadcast(&source.reloadFactor[lane]))
 		simd.Store(&target.variation, offset, simd.Broadcast(&source.variation[lane]))
 		simd.Store(&target.departureInterval, offset, simd.Broadcast(&source.departureInterval[lane]))

@@ -32,11 +32,6 @@ func replaceLanes(column *vec.Column, offset int, value simd.Vector) vec.LaneSet
 	return simd.FindLanes(isChanged, offset)
 }
 
-// copyLanes copies those of lanes that are in the vector at offset.
-func copyLanes(target, source *vec.Column, lanes vec.LaneSet, offset int) {
-	simd.Store(target, offset, simd.Load(source, offset).Merge(simd.Load(target, offset), simd.SelectLanes(lanes, offset)))
-}
-
 func addToColumn(column *vec.Column, offset int, value simd.Vector) {
 	simd.Store(column, offset, simd.Load(column, offset).Add(value))
 }

@@ -29,7 +29,7 @@ func sumLosses(hosts *Hosts, inputs *hostInputs, lost *vec.Column, lanes vec.Lan
 		offset, sum := takeVector(&lanes), simd.Constant(&zero)
 		meanWeight, weightLimit := simd.Load(&inputs.meanWeight, offset), loadWeightLimit(inputs, offset)
 		scale := simd.Load(&inputs.scale, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
-		commonSlowdown := simd.Load(&inputs.commonCost, offset).Mul(simd.Load(&hosts.settings.workerFactor, offset))
+		commonSlowdown := simd.Load(&inputs.commonSlowdown, offset)
 		n, threshold := computeLossParameters(hosts.settings, simd.Load(&inputs.variation, offset), offset)
 		isMixed := uint32(hosts.mixedLanes)
 		for index, end := 0, len(listRows(hosts, offset)); index < end; {
@@ -42,9 +42,11 @@ func sumLosses(hosts *Hosts, inputs *hostInputs, lost *vec.Column, lanes vec.Lan
 				}
 				one, weight := simd.Constant(&one), chooseWeight(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight)
 				u := weight.Mul(slowdown).Mul(scale).Min(simd.Constant(&upperBound))
-				share := weight.Mul(simd.LoadShort(&cursor.row.liveCapacity, offset)).Masked(u.Greater(threshold))
-				loss := u.Min(one).Div(n.Mul(u.Max(one)).Mul(computeExponentialSlope(n.Mul(computeDistance(u)))))
-				sum = sum.Add(loss.Mul(share.Masked(loss.Greater(simd.Constant(&negligible)))))
+				if isLossy := u.Greater(threshold); simd.HoldsAnywhere(isLossy) {
+					share := weight.Mul(simd.LoadShort(&cursor.row.liveCapacity, offset)).Masked(isLossy)
+					loss := u.Min(one).Div(n.Mul(u.Max(one)).Mul(computeExponentialSlope(n.Mul(computeDistance(u)))))
+					sum = sum.Add(loss.Mul(share.Masked(loss.Greater(simd.Constant(&negligible)))))
+				}
 				index++
 				if cursor.row == cursor.lastRow {
 					break
@@ -60,10 +62,8 @@ func sumLosses(hosts *Hosts, inputs *hostInputs, lost *vec.Column, lanes vec.Lan
 func loadRows(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *queueSums, lanes vec.LaneSet) {
 	for remaining, partial := lanes, &workspace.queueSums; remaining != 0; {
 		offset := takeVector(&remaining)
-		vectorLanes, end := lanes&getVectorLanes(offset), &workspace.queuedRows[0]
-		for index := range listRows(hosts, offset) {
-			end = sumRow(end, hosts, inputs, partial, vectorLanes, index, offset)
-		}
+		vectorLanes := lanes & getVectorLanes(offset)
+		end := sumUtilizations(&workspace.queuedRows[0], hosts, inputs, partial, vectorLanes, offset)
 		for queue := &workspace.queuedRows[0]; queue != end; queue = queue.advance(vec.AllLanes) {
 			addShortQueue(hosts.getSettings(int(queue.index)), inputs, partial, offset, queue)
 			backlogLanes := simd.FindLanes(simd.Load(&queue.utilization, offset).Greater(simd.Constant(&one)), offset)
@@ -71,41 +71,55 @@ func loadRows(workspace *Workspace, hosts *Hosts, inputs *hostInputs, sums *queu
 				addBacklog(hosts, inputs, partial, offset, queue)
 			}
 		}
-		sources, targets := partial.listColumns(), sums.listColumns()
+		sources, targets, isLoaded := partial.listColumns(), sums.listColumns(), simd.SelectLanes(lanes, offset)
 		for index := range sources {
-			copyLanes(&targets[index], &sources[index], lanes, offset)
+			simd.Store(&targets[index], offset, simd.Load(&sources[index], offset).Merge(simd.Load(&targets[index], offset), isLoaded))
 			simd.Store(&sources[index], offset, simd.Constant(&zero))
 		}
 	}
 	simd.EndKernel()
 }
 
-// sumRow adds one row to the sums of CPU. If one of lanes has a queue in it, it stores the row in queue and returns the next element.
-func sumRow(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *queueSums, lanes vec.LaneSet, index, offset int) *queuedRow {
-	row, settings, reloadFactor := &hosts.Rows[index], hosts.getSettings(index), simd.Load(&inputs.reloadFactor, offset)
-	weight, capacity := loadWeight(hosts, inputs, index, offset), simd.LoadShort(&row.liveCapacity, offset)
-	cost, sampledCapacity := simd.Load(&inputs.commonCost, offset), capacity
-	if row.hasExceptions() {
-		cost, sampledCapacity = loadCost(&hosts.Details[index], settings, offset), simd.LoadShort(&hosts.Details[index].sampledCapacity, offset)
+// sumUtilizations sets the sums of CPU. It stores the rows in which one of lanes has a queue from queue on, and returns their end.
+func sumUtilizations(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sums *queueSums, lanes vec.LaneSet, offset int) *queuedRow {
+	zero, meanWeight, weightLimit := simd.Constant(&zero), simd.Load(&inputs.meanWeight, offset), loadWeightLimit(inputs, offset)
+	scale := simd.Load(&inputs.scale, offset).Mul(simd.Load(&inputs.reloadFactor, offset))
+	cpu, sampledCPU, saturation := zero, zero, zero
+	for index, end := 0, len(listRows(hosts, offset)); index < end; {
+		for cursor := hosts.newRowCursor(index, end); ; cursor = cursor.getNext() {
+			row, settings := cursor.row, hosts.getSettings(index)
+			weight, capacity := chooseWeight(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight), simd.LoadShort(&row.liveCapacity, offset)
+			cost, sampledCapacity := simd.Load(&inputs.commonCost, offset), capacity
+			if row.getCostExceptions() != 0 {
+				cost, sampledCapacity = loadCost(&hosts.Details[index], settings, offset), simd.LoadShort(&hosts.Details[index].sampledCapacity, offset)
+			}
+			slowdown, isLive := cost.Mul(simd.Load(&settings.workerFactor, offset)), capacity.Greater(zero)
+			utilization := weight.Mul(slowdown).Mul(scale).Masked(isLive)
+			slowdown = slowdown.Mul(simd.Load(&inputs.reloadFactor, offset))
+			busyShare := utilization
+			if row.backlogLanes != 0 {
+				backlog := simd.Load(&hosts.Details[index].backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
+				busyShare = busyShare.Add(backlog.Div(simd.Constant(&tickSeconds)).Masked(isLive))
+			}
+			busyShare = busyShare.Min(simd.Constant(&one))
+			cpu, sampledCPU = cpu.Add(busyShare.Mul(capacity)), sampledCPU.Add(busyShare.Mul(sampledCapacity))
+			saturation = saturation.Add(getMagnitude(busyShare.Sub(utilization)))
+			queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
+			simd.Store(&queue.utilization, offset, utilization)
+			simd.Store(&queue.slowdown, offset, slowdown)
+			simd.Store(&queue.share, offset, weight.Mul(capacity))
+			queue.index = int64(index)
+			queue = queue.advance((queuedLanes | row.backlogLanes | row.nextBacklogLanes) & lanes)
+			index++
+			if row == cursor.lastRow {
+				break
+			}
+		}
 	}
-	slowdown, isLive := cost.Mul(simd.Load(&settings.workerFactor, offset)), capacity.Greater(simd.Constant(&zero))
-	utilization := weight.Mul(slowdown).Mul(simd.Load(&inputs.scale, offset).Mul(reloadFactor)).Masked(isLive)
-	slowdown = slowdown.Mul(reloadFactor)
-	busyShare := utilization
-	if row.backlogLanes != 0 {
-		backlog := simd.Load(&hosts.Details[index].backlog, offset).Mul(slowdown.Max(simd.Constant(&negligible)))
-		busyShare = busyShare.Add(backlog.Div(simd.Constant(&tickSeconds)).Masked(isLive))
-	}
-	busyShare = busyShare.Min(simd.Constant(&one))
-	addToColumn(&sums.cpu, offset, busyShare.Mul(capacity))
-	addToColumn(&sums.sampledCPU, offset, busyShare.Mul(sampledCapacity))
-	addToColumn(&sums.saturation, offset, getMagnitude(busyShare.Sub(utilization)))
-	queuedLanes := simd.FindLanes(utilization.Greater(simd.Load(&settings.threshold, offset)), offset)
-	simd.Store(&queue.utilization, offset, utilization)
-	simd.Store(&queue.slowdown, offset, slowdown)
-	simd.Store(&queue.share, offset, weight.Mul(capacity))
-	queue.index = int64(index)
-	return queue.advance((queuedLanes | row.backlogLanes | row.nextBacklogLanes) & lanes)
+	simd.Store(&sums.cpu, offset, cpu)
+	simd.Store(&sums.sampledCPU, offset, sampledCPU)
+	simd.Store(&sums.saturation, offset, saturation)
+	return queue
 }
 
 // computeShortLimit returns the capacity of the short queue. It follows the square root of a tick's request count.

@@ -23,33 +23,31 @@ func (b *Block) PrefetchServe(sample *Sample, isNewSample bool, loadLanes, healt
 	if sample == nil || settings == nil {
 		return // This replaces the compiler's nil checks, which would wait for the memory.
 	}
-	hasQueue := b.lossyLanes != 0 && (isNewSample || (loadLanes|b.staleLanes|b.queueLanes|b.WarmingLanes)&b.lossyLanes != 0)
+	hasLoss := b.lossyLanes != 0 && (isNewSample || (loadLanes|b.staleLanes|b.queueLanes|b.WarmingLanes)&b.lossyLanes != 0)
 	prefetchValue(sample)
-	if isNewSample || hasQueue || b.staleLanes|b.WarmingLanes != 0 {
+	if isNewSample || hasLoss || b.staleLanes|b.WarmingLanes != 0 {
 		hosts.prefetchRows()
-		prefetchValue(&settings.workerFactor)
 	}
-	state := unsafe.Slice((*byte)(unsafe.Pointer(&b.State)), unsafe.Sizeof(b.State))
+	state := unsafe.Slice((*byte)(unsafe.Pointer(&b.State)), unsafe.Offsetof(b.accumulatedTicks))
 	if b.lossyLanes|b.failingLanes == 0 {
 		state = state[unsafe.Offsetof(b.State.hostInputs)+unsafe.Offsetof(b.hostInputs.meanWeight):]
 	}
 	vec.Prefetch(state)
-	if hasQueue {
+	if hasLoss {
 		prefetchValue(&settings.queueSettings)
+	}
+	if hosts.irregularLanes != 0 {
+		prefetchValue(&b.corrections)
 	}
 	if healthLanes|b.unhealthyLanes|b.deviatingLanes != 0 || b.isDisturbed {
 		vec.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(b.RareState)), unsafe.Offsetof(RareState{}.queueSums)))
+		for lane := range ((loadLanes | healthLanes | b.queueLanes) & b.unhealthyLanes).All() {
+			prefetchValue(&b.calls[lane])
+		}
 	}
 }
 
-// PrefetchRetries starts to load what a change of the load or the health of lanes needs for their callers' retries.
-func (b *Block) PrefetchRetries(lanes vec.LaneSet) {
-	for lane := range ((lanes | b.queueLanes) & b.unhealthyLanes).All() {
-		prefetchValue(&b.calls[lane])
-	}
-}
-
-// prefetchCalls continues PrefetchRetries, for the lanes whose published health is likely to change.
+// prefetchCalls continues PrefetchServe, for the lanes whose published health is likely to change.
 func (b *Block) prefetchCalls() {
 	for lane := range ((b.changedLanes | b.queueLanes) & b.unhealthyLanes).All() {
 		table := &b.calls[lane]

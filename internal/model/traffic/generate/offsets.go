@@ -6,6 +6,7 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"regexp"
 )
 
 // maxInlinedStatements is the length up to which a function is left for the compiler to inline.
@@ -22,6 +23,19 @@ default:
 panic("offset is neither 0 nor simd.Width")
 }`
 
+// vectorLoopFormat takes the lanes, their mask and a loop's body. It is a loop so that the body can contain continue.
+const vectorLoopFormat = "\nfor isDue := %s&%#x != 0; isDue; isDue = false %s"
+
+var takeVectorCall = regexp.MustCompile(`takeVector\w*\(&(\w+)\)`)
+
+// unrollVectorLoop returns a loop over takeVector as one statement for each half of a column.
+func unrollVectorLoop(initialization, body []byte) []byte {
+	unrolled, lanes := append([]byte("{\n"), initialization...), takeVectorCall.FindSubmatch(body)[1]
+	unrolled = fmt.Appendf(unrolled, vectorLoopFormat, lanes, 0x00ff, takeVectorCall.ReplaceAll(body, []byte("0")))
+	unrolled = fmt.Appendf(unrolled, vectorLoopFormat, lanes, 0xff00, takeVectorCall.ReplaceAll(body, []byte("simd.Width")))
+	return append(unrolled, "\n}"...)
+}
+
 // specializeOffsets repeats the statements that work on one vector, with a constant offset for each half of a column.
 // With a variable one, the compiler needs three further instructions for each load and store.
 func specializeOffsets(source []byte) (specialized []byte, _ error) {
@@ -34,25 +48,26 @@ func specializeOffsets(source []byte) (specialized []byte, _ error) {
 		return bytes.Contains(getText(node.Pos(), node.End()), []byte(text))
 	}
 	copiedEnd := file.FileStart
+	replace := func(start, end token.Pos, text []byte) {
+		specialized, copiedEnd = append(append(specialized, getText(copiedEnd, start)...), text...), end
+	}
 	ast.Inspect(file, func(node ast.Node) bool {
-		var statements []ast.Stmt
 		switch node := node.(type) {
 		case *ast.FuncDecl:
-			if contains(node.Type.Params, "offset int") && len(node.Body.List) > maxInlinedStatements {
-				statements = node.Body.List
+			if statements := node.Body.List; contains(node.Type.Params, "offset int") && len(statements) > maxInlinedStatements {
+				start, end := statements[0].Pos(), statements[len(statements)-1].End()
+				replace(start, end, fmt.Appendf(nil, offsetSwitchFormat, getText(start, end)))
 			}
 		case *ast.ForStmt:
 			if first, isAssignment := node.Body.List[0].(*ast.AssignStmt); isAssignment && contains(first, "takeVector") {
-				statements = node.Body.List[1:]
+				var initialization []byte
+				if node.Init != nil {
+					initialization = getText(node.Init.Pos(), node.Init.End())
+				}
+				replace(node.Pos(), node.End(), unrollVectorLoop(initialization, getText(node.Body.Pos(), node.Body.End())))
 			}
 		}
-		if len(statements) == 0 {
-			return true
-		}
-		start, end := statements[0].Pos(), statements[len(statements)-1].End()
-		specialized = fmt.Appendf(append(specialized, getText(copiedEnd, start)...), offsetSwitchFormat, getText(start, end))
-		copiedEnd = end
-		return false
+		return node != nil && copiedEnd <= node.Pos()
 	})
 	return append(specialized, getText(copiedEnd, file.FileEnd)...), nil
 }
