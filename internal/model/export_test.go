@@ -12,10 +12,10 @@ func InvalidateLanes(target sim.Shard) (blocks []*traffic.Block) {
 	for _, b := range target.(*shard).blocks {
 		b.calleeLanes, b.totalsLanes, b.probeLanes, b.touchedLanes = b.ownedLanes, b.ownedLanes, b.ownedLanes, b.ownedLanes
 		b.loadLanes, b.earliestTimer = b.ownedLanes, 0
-		clear(b.nextTimers[:])
 		b.MarkHostsChanged(b.ownedLanes)
 		b.MarkAttemptsChanged(b.ownedLanes)
 		for lane := range b.ownedLanes.All() {
+			b.nextTimers[lane] = 0
 			if len(b.Hosts[lane%len(b.Hosts)].MixedSettings) == 0 {
 				b.AllowMixedSettings(lane) // No row is then regular.
 			}
