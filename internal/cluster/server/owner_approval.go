@@ -77,16 +77,18 @@ func findPendingApproval(view *ledger.View, record *rehearsalRecord, policy *dec
 		return nil, nil
 	}
 	proposal, rules := newProposal(record), access.Rules{Access: policy.Access}
-	var encodedVerdicts [][]byte
-	for _, saved := range record.readVerdicts(view) {
-		encodedVerdicts = append(encodedVerdicts, saved.Canonical)
-	}
-	assessment, err := record.assessVerdicts(encodedVerdicts)
-	if err != nil {
-		return nil, err
-	}
-	if change, err := record.decodeChange(); err == nil {
-		proposal.RiskedServices = access.ListRiskedServices(change, assessment.Unverified)
+	if record.summary.NeedsApproval {
+		var encodedVerdicts [][]byte
+		for _, saved := range record.readVerdicts(view) {
+			encodedVerdicts = append(encodedVerdicts, saved.Canonical)
+		}
+		assessment, err := record.assessVerdicts(encodedVerdicts)
+		if err != nil {
+			return nil, err
+		}
+		if change, err := record.decodeChange(); err == nil {
+			proposal.RiskedServices = access.ListRiskedServices(change, assessment.Unverified)
+		}
 	}
 	teams := rules.ListOwners(rules.ListAwaitedServices(proposal, proposal.Submitter))
 	if len(teams) == 0 {

@@ -26,7 +26,7 @@ func TestFixesAndSuggestionsPassWhenRehearsedFromTheirPages(t *testing.T) {
 	c.waitForCount("[aria-label^='1. '] .node", len(finding.Chain))
 	c.checkAppearance("scan")
 	c.clickText("Rehearse this change")
-	c.waitForText(".page-header .badge.success", "pass")
+	c.waitForText(".page-header", "50 of 50 scenarios passed")
 
 	failed := clustertest.RunJSON[api.Rehearsal](t, c.cluster, 1, "rehearse", filepath.Join(fleetDirectory, "change.yaml"))
 	c.loadURL(c.cluster.WebURL + "/#/rehearsals/" + failed.ID)
@@ -34,7 +34,7 @@ func TestFixesAndSuggestionsPassWhenRehearsedFromTheirPages(t *testing.T) {
 	c.waitForText("[aria-label='What to do']", "these pass every scenario")
 	c.checkAppearance("suggestions")
 	c.clickText("Rehearse this change")
-	c.waitForText(".page-header .badge.success", "pass")
+	c.waitForText(".page-header", "50 of 50 scenarios passed")
 }
 
 func TestNumbersInAChangeKeepTheirDigits(t *testing.T) {

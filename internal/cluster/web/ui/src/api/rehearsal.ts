@@ -15,6 +15,7 @@ export interface RehearsalSummary {
   scenario_count: number;
   partial?: boolean;
   failed_elsewhere?: boolean;
+  needs_approval?: boolean;
   pending_count?: number;
   elapsed_seconds: number;
   cpu_seconds: number;
@@ -67,6 +68,8 @@ export interface Rehearsal extends RehearsalSummary {
   evidence?: "modelled" | "bounded" | "unverified";
   other_failures?: unknown[];
   verdicts: Verdict[];
+  /** The failed scenarios that a narrower envelope or smaller stages may still pass. */
+  provisional_failures?: string[];
   pending?: PendingScenario[];
 }
 
@@ -168,9 +171,10 @@ export interface Ablation {
 }
 
 /** A pass without all required scenarios allows no rollout, so it must not look like one that does. */
-export function getDisplayStatus({ status, partial, failed_elsewhere: hasFailedElsewhere }: RehearsalSummary): string {
-  if (hasFailedElsewhere) return "failed elsewhere";
-  return status === "pass" && partial ? "partial pass" : status;
+export function getDisplayStatus(rehearsal: RehearsalSummary): string {
+  if (rehearsal.failed_elsewhere) return "failed elsewhere";
+  if (rehearsal.status === "pass" && rehearsal.partial) return "partial pass";
+  return rehearsal.needs_approval ? "needs approval" : rehearsal.status;
 }
 
 export function hasEnded(rehearsal: RehearsalSummary): boolean {

@@ -1,5 +1,5 @@
 // The fields that the console reads of scans and suggestions.
-import type { Change, Scenario } from "./rehearsal";
+import type { Change, Scenario, Violation } from "./rehearsal";
 
 export interface SearchState {
   status: "running" | "complete" | "incomplete";
@@ -41,5 +41,11 @@ export interface Finding {
 
 export interface Suggestions extends SearchState {
   rehearsed_count: number;
-  suggestions: { description: string; change: Change; evidence?: string }[];
+  suggestions: { description: string; change: Change; evidence?: string; omitted?: OmittedService[] }[];
+}
+
+export interface OmittedService {
+  service: string;
+  scenario: string;
+  violation: Violation;
 }

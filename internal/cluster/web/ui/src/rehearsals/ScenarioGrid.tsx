@@ -7,6 +7,9 @@ import type { RehearsalDocuments } from "./useRehearsal";
 function describeScenario(rehearsal: Rehearsal, scenario: Scenario) {
   const verdict = rehearsal.verdicts.find((entry) => entry.scenario === scenario.name);
   const pending = rehearsal.pending?.find((entry) => entry.scenario === scenario.name);
+  if (rehearsal.provisional_failures?.includes(scenario.name)) {
+    return { status: "fitting", detail: "twin tries a narrower envelope or smaller stages." };
+  }
   if (verdict?.violations[0]) {
     const loopSuffix = verdict.interactions.some((interaction) => interaction.cyclic) ? ", controller loop" : "";
     return {

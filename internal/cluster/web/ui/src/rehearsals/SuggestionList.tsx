@@ -4,8 +4,9 @@ import { useResource } from "../api/resource";
 import type { Suggestions } from "../api/search";
 import { ActionButton } from "../components/ActionButton";
 import { Loaded } from "../components/feedback";
+import { Lines } from "../components/layout";
 import { ProposedChange } from "../components/ProposedChange";
-import { formatCount } from "../format";
+import { formatCount, formatViolation } from "../format";
 
 /** Part of the description of an alternative from which the server has removed secret keys. */
 const SECRET_KEYS_NOTICE = "add the secret keys again";
@@ -51,10 +52,16 @@ export function SuggestionList({ rehearsalId }: { rehearsalId: string }) {
       {(search) => (
         <>
           <p role="status">{describeSearch(search)}</p>
-          {search.suggestions.map(({ description, change, evidence }, index) => (
+          {search.suggestions.map(({ description, change, evidence, omitted }, index) => (
             <div class="stack suggestion" key={description}>
               <h3>{description}</h3>
               {evidence === "unverified" && <p class="secondary">It is unverified, so it needs an approval.</p>}
+              {omitted && (
+                <details>
+                  <summary>Why it omits {formatCount(omitted.length, "service")}</summary>
+                  <Lines lines={omitted.map((row) => `${row.service}, in ${row.scenario}: ${formatViolation(row.violation)}`)} />
+                </details>
+              )}
               <ProposedChange change={renameAlternative(change, index)} lacksSecrets={description.includes(SECRET_KEYS_NOTICE)} />
             </div>
           ))}
