@@ -748,7 +748,7 @@ func sumUtilizationsAVX2(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sum
 				row, settings := cursor.row, hosts.getSettings(index)
 				weight, capacity := chooseWeightAVX2(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight), simd.LoadShort(&row.liveCapacity, offset)
 				cost, sampledCapacity := simd.Load(&inputs.commonCost, offset), capacity
-				if row.getCostExceptions() != 0 {
+				if row.getCostExceptions()|uint32(row.backlogLanes) != 0 { // A host that is not live can have a backlog, and any cost.
 					cost, sampledCapacity = loadCostAVX2(&hosts.Details[index], settings, offset), simd.LoadShort(&hosts.Details[index].sampledCapacity, offset)
 				}
 				slowdown, isLive := cost.Mul(simd.Load(&settings.workerFactor, offset)), capacity.Greater(zero)
@@ -788,7 +788,7 @@ func sumUtilizationsAVX2(queue *queuedRow, hosts *Hosts, inputs *hostInputs, sum
 				row, settings := cursor.row, hosts.getSettings(index)
 				weight, capacity := chooseWeightAVX2(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight), simd.LoadShort(&row.liveCapacity, offset)
 				cost, sampledCapacity := simd.Load(&inputs.commonCost, offset), capacity
-				if row.getCostExceptions() != 0 {
+				if row.getCostExceptions()|uint32(row.backlogLanes) != 0 { // A host that is not live can have a backlog, and any cost.
 					cost, sampledCapacity = loadCostAVX2(&hosts.Details[index], settings, offset), simd.LoadShort(&hosts.Details[index].sampledCapacity, offset)
 				}
 				slowdown, isLive := cost.Mul(simd.Load(&settings.workerFactor, offset)), capacity.Greater(zero)

@@ -463,7 +463,7 @@ func sumUtilizationsAVX512(queue *queuedRow, hosts *Hosts, inputs *hostInputs, s
 			row, settings := cursor.row, hosts.getSettings(index)
 			weight, capacity := chooseWeightAVX512(simd.LoadShort(cursor.weights, offset), weightLimit, meanWeight), simd.LoadShort(&row.liveCapacity, offset)
 			cost, sampledCapacity := simd.Load(&inputs.commonCost, offset), capacity
-			if row.getCostExceptions() != 0 {
+			if row.getCostExceptions()|uint32(row.backlogLanes) != 0 { // A host that is not live can have a backlog, and any cost.
 				cost, sampledCapacity = loadCostAVX512(&hosts.Details[index], settings, offset), simd.LoadShort(&hosts.Details[index].sampledCapacity, offset)
 			}
 			slowdown, isLive := cost.Mul(simd.Load(&settings.workerFactor, offset)), capacity.Greater(zero)
