@@ -7,3 +7,5 @@
 - Attempt: I looked for a benefit that could make this a side effect. The change is no fix by the rule, because it alters nothing without a fault. Nor does its service fail fewer requests
   in this scenario: `failed_requests` is 0.7 margins worse. Wider margins during an outage would pass it, but outage-widens-margin-of-modelled-change shows the harm that they passed.
 - Expected failure: TestTheBackoffOfGoogleCloud2025PassesOnAnotherRecording.
+- Attempt at the example: I tried other values on the same 100 recordings. A `repair.max_backoff` of 30s, 1m or 2m fails on all of them. A `repair.backoff` of 4s fails on 2, and needs an approval on 1, against 5 and 18 at 8s.
+  No value passed on all.

@@ -6,3 +6,5 @@
   Stages of one host pass that scenario.
 - So the verdict is right about the model. To pass the fix, an inert push would have to excuse a collapse that lasts, as that of the incident itself does.
 - Expected failure: TestBuiltInScenariosCatchPlantedChanges.
+- Attempt with fitting: Without its `rollout`, the fix gets stages of 5% and passes, but needs an approval for 2.7 margins in that scenario. On the example's own fleet, stages of one host still collapse in 5 of 32 pairs.
+  So no stages remove the harm, and the example keeps its fix.
