@@ -5,8 +5,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/model/controllers"
 	"github.com/kobaltline/twin/internal/sim/sequential"
 )
 
@@ -49,7 +51,13 @@ func TestAScopeOfAllServicesReadsNothingOfItsBoundary(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 3))
 		fleet := newTestFleet(t, drawFleet(random, 24, pickOne(random, 2, 8, 20)))
 		boundary, runSpec := fleet.recordRun(drawRunSpec(t, random, fleet), model.Options{}, nil), drawRunSpec(t, random, fleet)
-		log := fleet.executeScoped(runSpec, boundary, model.MergeServices(random.Perm(len(fleet.Snapshot.Services))))
+		var options model.DifferentialOptions
+		if seed%2 == 0 {
+			options.Controllers = controllers.NewSet(controller.RoleRepair, controller.RolePusher, controller.RoleAutoscaler)
+			options.Caller = callerFunc(callStockController)
+		}
+		log, _, err := model.ExecuteScoped(fleet.Prepared, runSpec, boundary, model.MergeServices(random.Perm(len(fleet.Snapshot.Services))), options)
+		checkError(t, err)
 		expectEqualRuns(t, fleet.executeSimulation(fleet.newSimulation(runSpec, model.Options{})), testRun{testFleet: fleet, Result: log.GetResult(), eventCount: log.CountEvents()})
 	})
 }

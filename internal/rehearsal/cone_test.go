@@ -110,8 +110,16 @@ func TestConesGiveTheResultOfExactPairsOnAnyExecutor(t *testing.T) {
 		surge      = "faults: [{kind: traffic_surge, services: [web], factor: 1.7, at: 1h, duration: 1h}]"
 	)
 	recorded := newConeFleet(t, "defaults: {autoscaler.enabled: false}")
-	earlierStep := snapshot.Push{Service: "db", Edit: spec.Edit{Set: spec.Settings{"cpu_cost": "1.3"}}}
-	pushed := testsupport.RequireValue(recorded.Derive(testsupport.RequireValue(recorded.Snapshot.DeriveMix(snapshot.Mix{Pushes: []snapshot.Push{earlierStep}}))))
+	deriveFleet := func(mix snapshot.Mix) *Fleet {
+		return testsupport.RequireValue(recorded.Derive(testsupport.RequireValue(recorded.Snapshot.DeriveMix(mix))))
+	}
+	newPushes := func(cost spec.Value, zones ...string) []snapshot.Push {
+		return []snapshot.Push{{Service: "db", Zones: zones, Edit: spec.Edit{Set: spec.Settings{"cpu_cost": cost}}}}
+	}
+	pushed := deriveFleet(snapshot.Mix{Pushes: newPushes("1.3")})
+	deriveStage := func(cost spec.Value) *Fleet {
+		return deriveFleet(snapshot.Mix{Stage: newPushes(cost, recorded.Snapshot.Zones[0].Name), LacksApproval: true})
+	}
 	for _, test := range []struct {
 		name, change, scenario string
 		fleet                  *Fleet
@@ -124,6 +132,8 @@ func TestConesGiveTheResultOfExactPairsOnAnyExecutor(t *testing.T) {
 		{"harm in a fault", "services: [db], multiply: {cpu_cost: 1.4}", surge, recorded, verdict.Fail, true},
 		{"an opaque key", "services: [db], set: {image: v2}, envelope: {cpu_cost: 1.4}", surge, recorded, verdict.Fail, true},
 		{"a step after another", "services: [db], multiply: {cpu_cost: 1.01}", surge, pushed, verdict.Fail, true},
+		{"a harmless stage", "services: [db], set: {cpu_cost: 1.02}", surge, deriveStage("1.02"), verdict.Pass, true},
+		{"a harmful stage", "services: [db], set: {cpu_cost: 1.7}", surge, deriveStage("1.7"), verdict.Fail, true},
 		{"a wide change", "services: all, multiply: {cpu_cost: 1.17}", surge, recorded, verdict.Fail, true},
 		{"a harmless wide change", "services: all, multiply: {cpu_cost: 1.01}", dbHostLoss, recorded, verdict.Pass, true},
 		{"an outage without faults", "services: [db], set: {crash: always}", "", recorded, verdict.Fail, true},
