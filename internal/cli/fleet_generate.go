@@ -80,6 +80,7 @@ func newFleetGenerateCommand() *cobra.Command {
 	flags.IntVar(&options.HostCount, "hosts", 400, "hosts of services; spares are added")
 	flags.IntVar(&options.ServiceCount, "services", 0, "services (default: 3 for every 40 hosts)")
 	flags.IntVar(&options.CallCount, "calls", 0, "call edges (default: up to 20 for each service)")
+	flags.IntVar(&options.PlatformHostCount, "platform-hosts", 0, "fleet size to which the platform's rates grow above 40,000 hosts (default: --hosts)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "random seed")
 	recording.register(command, "csv")
 	command.RunE = func(command *cobra.Command, _ []string) error {

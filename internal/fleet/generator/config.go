@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -23,6 +24,9 @@ const (
 	// slowStartTarget lets the slow-start loop settle after a harmless push.
 	slowStartTarget = 0.6
 )
+
+// referenceHostCount is the largest fleet size for which the default rates of the platform are sufficient.
+const referenceHostCount = 40_000
 
 // maxRestartCalleeCount limits reload: restart to services that receive few membership pushes.
 const maxRestartCalleeCount = 3
@@ -62,7 +66,7 @@ func isAutoscaled(service *serviceTraits) bool { return service.isAutoscaled }
 
 // formatConfig states every key, so that no verdict on a generated fleet rests on a default. Only the host
 // limits are left to be inferred, which gives their true values, so that a change may move one past the other.
-func formatConfig(random *rand.Rand, services []*serviceTraits) string {
+func formatConfig(random *rand.Rand, services []*serviceTraits, options Options) string {
 	var lines []string
 	for _, service := range services {
 		settings := cmp.Or(featuredSettings[service.role], drawSettings(random, service))
@@ -70,12 +74,20 @@ func formatConfig(random *rand.Rand, services []*serviceTraits) string {
 	}
 	slices.Sort(lines)
 	var defaults strings.Builder
+	values := scalePlatformRates(options.PlatformHostCount)
 	for _, key := range spec.ListKeys() {
 		if key.Default != "" {
-			fmt.Fprintf(&defaults, ",\n  %s: %s", key.Name, key.Default)
+			fmt.Fprintf(&defaults, ",\n  %s: %s", key.Name, cmp.Or(values[key.Name], key.Default))
 		}
 	}
 	return fmt.Sprintf(configPreamble, defaults.String()) + strings.Join(lines, "")
+}
+
+// scalePlatformRates returns the default rates, multiplied by hostCount / referenceHostCount if that exceeds 1.
+func scalePlatformRates(hostCount int) map[string]string {
+	defaults := spec.NewDefaultConfig(spec.Inferred{}).Platform
+	scaleRate := func(rate int) string { return strconv.Itoa(max(rate, rate*hostCount/referenceHostCount)) }
+	return map[string]string{"platform.provision_rate": scaleRate(defaults.ProvisionRate), "platform.push_rate": scaleRate(defaults.PushRate)}
 }
 
 func formatSize(service *serviceTraits) string {

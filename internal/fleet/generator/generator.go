@@ -32,6 +32,8 @@ type Options struct {
 	Seed         uint64
 	Interval     time.Duration // default: 30 s, or 10 s for ProfileIncident
 	End          time.Time     // the last sample is at or just before it; default: now
+	// PlatformHostCount is the fleet size for which the platform's rates are sufficient; default: HostCount.
+	PlatformHostCount int
 }
 
 // Fleet is a generated fleet with the YAML files of its fleet directory.
@@ -45,6 +47,7 @@ type Fleet struct {
 func Generate(ctx context.Context, options Options) (*Fleet, error) {
 	options.Profile = cmp.Or(options.Profile, ProfileCalm)
 	options.Interval = cmp.Or(options.Interval, options.Profile.getDefaultInterval())
+	options.PlatformHostCount = cmp.Or(options.PlatformHostCount, options.HostCount)
 	if options.End.IsZero() {
 		options.End = time.Now()
 	}
@@ -71,7 +74,7 @@ func Generate(ctx context.Context, options Options) (*Fleet, error) {
 		drawBusyDemand(random, services, options.Profile)
 	}
 	fleet.Files = formatSampleChanges(services)
-	fleet.Files[snapshot.ConfigFileName] = formatConfig(random, services)
+	fleet.Files[snapshot.ConfigFileName] = formatConfig(random, services, options)
 	fleet.Config, err = spec.ParseFleetConfig(snapshot.ConfigFileName, []byte(fleet.Files[snapshot.ConfigFileName]))
 	if err != nil {
 		return nil, fmt.Errorf("parse generated config: %w", err)
@@ -113,6 +116,7 @@ func (o *Options) validate() error {
 		{"hosts", o.HostCount, 1, maxHostCount},
 		{"services", o.ServiceCount, 1, min(o.HostCount, snapshot.MaxServiceCount)},
 		{"calls", o.CallCount, 0, min(o.ServiceCount*o.ServiceCount, snapshot.MaxCallCount)},
+		{"platform hosts", o.PlatformHostCount, 1, maxHostCount},
 	}
 	for _, limit := range limits {
 		if limit.value < limit.minimum || limit.value > limit.maximum {
