@@ -23,3 +23,23 @@ func TestFittedStagesDoNotHideTheHarmOfAValue(t *testing.T) {
 		testsupport.AssertEqual(t, "result with {"+fields+"}", outcomes[0].Verdict.Result, expected)
 	}
 }
+
+// Four hosts consume a queue for 30 minutes in every two hours, and none runs in between.
+func TestAServiceThatScalesToZeroCanGetANewVersion(t *testing.T) {
+	const batchSize, periodSampleCount, activeSampleCount = 4, 240, 60
+	worker := snapshottest.Service{Name: "worker", HostCount: 3 * batchSize, CPU: 0.3, GetMembership: func(slot int) (firstSample, lastSample int) {
+		firstSample = slot/batchSize*periodSampleCount + activeSampleCount
+		return firstSample, firstSample + activeSampleCount - 1
+	}}
+	fleet := testsupport.RequireValue(NewFleet(snapshottest.New(t, snapshottest.Fleet{
+		Services: []snapshottest.Service{worker}, SparesPerZone: 10,
+		ConfigYAML: "defaults: {autoscaler.enabled: true, autoscaler.min_hosts: 1, autoscaler.max_hosts: 10, platform.provision_time: 5s}",
+	})))
+	scenarios := []spec.Scenario{{Name: "no-fault", Mode: spec.ModeStaged}, {Name: "steady-state"}}
+	for fields, expected := range map[string]verdict.Result{"": verdict.Pass, "envelope: {cpu_cost: 1.2}": verdict.Fail} {
+		change := testsupport.RequireValue(spec.ParseChange("change", []byte("{services: [worker], set: {image: v2}, "+fields+"}")))
+		_, outcomes, err := Executor{}.FitAndRehearse(t.Context(), fleet, fleet.Snapshot.Config.StartFit(&change, spec.NewDefaultPolicy().Envelope), scenarios, nil)
+		testsupport.RequireNoError(t, err)
+		testsupport.AssertEqual(t, "results with {"+fields+"}", [2]verdict.Result{outcomes[0].Verdict.Result, outcomes[1].Verdict.Result}, [2]verdict.Result{expected, expected})
+	}
+}
