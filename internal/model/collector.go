@@ -25,12 +25,14 @@ type recordCollector struct {
 	offsets, starts []int
 	// services has the order of the encoded spans.
 	services []int32
-	// spans holds, for each span, the encoded ones of the services that have not been collected.
-	spans [][]byte
+	spans    []encodedSpans
 
 	// These are reusable buffers.
 	encoded, ticks []byte
 }
+
+// encodedSpans locates in the output one span of the services that have not been collected.
+type encodedSpans struct{ start, end int }
 
 func (c *recordCollector) collectShard(output []byte) error {
 	c.output, c.starts = output, make([]int, c.serviceCount+2)
@@ -52,7 +54,7 @@ func (c *recordCollector) collectShard(output []byte) error {
 // prefetchSpans starts to load the spans of the next services, which are too many streams for the processor to follow.
 func (c *recordCollector) prefetchSpans() {
 	for _, spans := range c.spans {
-		vec.Prefetch(spans[:min(len(spans), 4*vec.CacheLineSize)])
+		vec.Prefetch(c.output[spans.start:min(spans.end, spans.start+4*vec.CacheLineSize)])
 	}
 }
 
@@ -67,7 +69,7 @@ func (c *recordCollector) indexOutput() (isValid bool) {
 			failure := &sim.Failure{Entity: int(record.service), Time: record.at.toTime(), Message: string(rest[:record.value])}
 			c.failure = chooseEarlierFailure(c.failure, failure)
 		case record.kind == recordSpan:
-			c.spans = append(c.spans, rest[:record.value])
+			c.spans = append(c.spans, encodedSpans{offset + recordSize, offset + recordSize + int(record.value)})
 		case record.service == NoService:
 			c.rolloutRecords = appendRecord(c.rolloutRecords, &record)
 		default:
@@ -111,21 +113,8 @@ func chooseEarlierFailure(a, b *sim.Failure) *sim.Failure {
 }
 
 func (c *recordCollector) collectService(service int32) (isValid bool) {
-	const usualLength = 24 // A copy of a constant length needs no call.
-	encoded, ticks := c.encoded[:0], c.ticks[:0]
-	for index, spans := range c.spans {
-		length := measureEncodedSpan(spans)
-		switch {
-		case length > len(spans):
-			return false
-		case length <= usualLength && len(spans) >= usualLength && cap(encoded)-len(encoded) >= usualLength:
-			*(*[usualLength]byte)(encoded[len(encoded):cap(encoded)]) = [usualLength]byte(spans)
-			encoded = encoded[:len(encoded)+length]
-		default:
-			encoded = append(encoded, spans[:length]...)
-		}
-		c.spans[index] = spans[length:]
-	}
+	encoded, isValid := c.gatherSpans(c.encoded[:0])
+	ticks := c.ticks[:0]
 	for _, offset := range c.offsets[c.starts[service]:c.starts[service+1]] {
 		if record := readRecord[valueRecord](c.output[offset:]); record.kind == recordTick {
 			ticks = appendRecord(ticks, &record)
@@ -135,5 +124,26 @@ func (c *recordCollector) collectService(service int32) (isValid bool) {
 	}
 	c.encoded, c.ticks = encoded, ticks
 	c.onService(service, slices.Concat(encoded, ticks), sha256.Sum256(encoded))
-	return true
+	return isValid
+}
+
+// gatherSpans overwrites buffer with the spans of the next service. It copies a constant length, which needs no call, and
+// which the checksum record after the last span keeps within the output.
+func (c *recordCollector) gatherSpans(buffer []byte) (_ []byte, isValid bool) {
+	buffer = slices.Grow(buffer, len(c.spans)*maxSpanBytes)[:len(c.spans)*maxSpanBytes]
+	output, end := c.output, 0
+	for index := range c.spans {
+		spans := &c.spans[index]
+		if spans.start+maxSpanBytes > len(output) {
+			return nil, false
+		}
+		source := (*[maxSpanBytes]byte)(output[spans.start:])
+		length := measureEncodedSpan(source[:])
+		if length > min(spans.end-spans.start, maxSpanBytes) {
+			return nil, false
+		}
+		*(*[maxSpanBytes]byte)(buffer[end:]) = *source
+		spans.start, end = spans.start+length, end+length
+	}
+	return buffer[:end], true
 }

@@ -82,6 +82,12 @@ func (s *service) prefetchReactions() {
 	}
 }
 
+// prefetchSums starts to load what recordSpans reads of the block.
+func (b *block) prefetchSums() {
+	vec.Prefetch(unsafe.Slice(&b.Metrics, 1))
+	vec.Prefetch(viewBytes(unsafe.Slice(&b.blockState, 1))[unsafe.Offsetof(blockState{}.machineCounts):])
+}
+
 // prefetchHeader starts to load what prefetchTraffic reads.
 func (b *block) prefetchHeader() {
 	memory := viewBytes(unsafe.Slice(b, 1))

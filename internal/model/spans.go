@@ -2,7 +2,7 @@ package model
 
 import (
 	"encoding/binary"
-	"math/bits"
+	"slices"
 
 	"github.com/kobaltline/twin/internal/model/traffic"
 	"github.com/kobaltline/twin/internal/model/vec"
@@ -25,37 +25,40 @@ const (
 	spanFlagCount        = iota
 )
 
-func appendFloat(buffer []byte, value vec.Float) []byte {
-	return binary.LittleEndian.AppendUint32(buffer, uint32(encodeFloat(value)))
-}
-
 func cutFloat(data []byte) (value vec.Float, rest []byte) {
 	return decodeFloat(int32(binary.LittleEndian.Uint32(data))), data[4:]
 }
 
-// appendEncoded appends all but at.
-func (r *spanRecord) appendEncoded(buffer []byte) []byte {
-	flags := encodeBool(r.failedDemand != 0)*spanHasFailedDemand | encodeBool(r.offeredDemand != r.demand)*spanHasOfferedDemand
-	flags |= (encodeBool(flags != 0) | encodeBool(r.demand < 1)) * spanHasDemand
-	buffer = appendFloat(binary.AppendUvarint(buffer, uint64(r.hostTicks)<<spanFlagCount|uint64(flags)), r.cpu)
-	if flags == 0 {
-		return buffer
+// maxSpanBytes is the largest length of an encoded span.
+const maxSpanBytes = binary.MaxVarintLen64 + 4*4
+
+// encodeSpan writes a lane's span to buffer, and returns its length. It writes each sum and then keeps it or not, because
+// the flags are too hard to predict for branches.
+func encodeSpan(buffer *[maxSpanBytes]byte, hostTicks int32, sums *traffic.Sums, lane int) int {
+	demand, failed, offered := sums.Demand[lane], sums.FailedDemand[lane], sums.OfferedDemand[lane]
+	hasFailed, hasOffered := int(encodeBool(encodeFloat(failed) != 0)), int(encodeBool(encodeFloat(offered) != encodeFloat(demand)))
+	hasDemand := hasFailed | hasOffered | int(encodeBool(demand < 1))
+	flags := hasDemand*spanHasDemand | hasFailed*spanHasFailedDemand | hasOffered*spanHasOfferedDemand
+	length := binary.PutUvarint(buffer[:], uint64(hostTicks)<<spanFlagCount|uint64(flags))
+	values := (*[4 * 4]byte)(buffer[length:])
+	putFloat := func(index int, value vec.Float) {
+		binary.LittleEndian.PutUint32(values[index%4*4:], uint32(encodeFloat(value)))
 	}
-	buffer = appendFloat(buffer, r.demand)
-	if flags&spanHasFailedDemand != 0 {
-		buffer = appendFloat(buffer, r.failedDemand)
-	}
-	if flags&spanHasOfferedDemand != 0 {
-		buffer = appendFloat(buffer, r.offeredDemand)
-	}
-	return buffer
+	putFloat(0, sums.CPU[lane])
+	putFloat(1, demand)
+	putFloat(2, failed)
+	putFloat(2+hasFailed, offered)
+	return length + 4*(1+hasDemand+hasFailed+hasOffered)
 }
+
+// spanSumCounts holds the count of the sums that each value of the flags names.
+var spanSumCounts = [1 << spanFlagCount]uint8{0, 1, 1, 2, 1, 2, 2, 3}
 
 // measureEncodedSpan returns the length of the span at the start of data, which exceeds that of data if it is incomplete.
 func measureEncodedSpan(data []byte) int {
 	for index, value := range data {
 		if value < 0x80 { // the last byte of a varint
-			return index + 1 + 4 + 4*bits.OnesCount8(data[0]%(1<<spanFlagCount))
+			return index + 1 + 4 + 4*int(spanSumCounts[data[0]%(1<<spanFlagCount)])
 		}
 	}
 	return len(data) + 1
@@ -64,7 +67,7 @@ func measureEncodedSpan(data []byte) int {
 // cutEncoded overwrites all but at with the span at the start of data. It reports false if that is incomplete.
 func (r *spanRecord) cutEncoded(data []byte) (rest []byte, isValid bool) {
 	flags, length := binary.Uvarint(data)
-	if length <= 0 || len(data) < length+4+4*bits.OnesCount64(flags%(1<<spanFlagCount)) {
+	if length <= 0 || len(data) < length+4+4*int(spanSumCounts[flags%(1<<spanFlagCount)]) {
 		return nil, false
 	}
 	r.hostTicks, r.demand, r.failedDemand = int64(flags>>spanFlagCount), 1, 0
@@ -100,14 +103,15 @@ func (s *shard) recordSpans() {
 	var sums traffic.Sums
 	writeRecord(s, &valueRecord{}) // is overwritten once the length is known
 	records, start, nextTickCount := s.output.Records, len(s.output.Records), s.countSpanTicks(s.now+1)
-	for _, b := range s.blocks {
+	for index, b := range s.blocks {
+		if index+2 < len(s.blocks) {
+			s.blocks[index+2].prefetchSums()
+		}
 		b.TakeSums(int(s.now+1), &sums)
-		for lane := range b.ownedLanes.All() {
-			span := spanRecord{
-				hostTicks: int64(b.hostTicks[lane]), cpu: sums.CPU[lane],
-				demand: sums.Demand[lane], failedDemand: sums.FailedDemand[lane], offeredDemand: sums.OfferedDemand[lane],
-			}
-			records = span.appendEncoded(records)
+		records = slices.Grow(records, vec.LaneCount*maxSpanBytes)
+		for lanes := b.ownedLanes; lanes != 0; lanes &= lanes - 1 {
+			lane, end := lanes.First(), len(records)
+			records = records[:end+encodeSpan((*[maxSpanBytes]byte)(records[end:cap(records)]), b.hostTicks[lane], &sums, lane)]
 			b.hostTicks[lane] = b.machineCounts[lane] * nextTickCount
 		}
 	}
