@@ -9,10 +9,10 @@ import (
 const (
 	// maxSkippedTasks bounds how far one phase looks past the tasks of a flow that find no worker.
 	maxSkippedTasks = 256
-	// Each of a flow's oldest earlyJobCount jobs may start earlyRunCount full runs before the rest of the older ones.
-	// Those are all that most narrow changes need.
-	earlyJobCount = 8
-	earlyRunCount = 12
+	// Each of a flow's oldest earlyJobCount jobs may start earlyRunCount full runs before the rest of the older ones,
+	// or earlyNarrowRunCount for a narrow change. Those are all that most need, even before the controls are stored.
+	earlyJobCount                      = 8
+	earlyRunCount, earlyNarrowRunCount = 12, 100
 	// A rehearsal with a failing verdict goes last in its flow for maxBlockedDelay, so that overload cannot starve it.
 	maxBlockedDelay = 30 * time.Second
 )
@@ -77,7 +77,7 @@ func (c *cursor) selectRange(j *job) (first, end int) {
 	earlyCount := 0
 	switch {
 	case c.phase == blockedPhase || c.queueIndex != neededQueue || c.jobIndex >= earlyJobCount:
-	case j.fullRunCount < earlyRunCount:
+	case j.fullRunCount < earlyRunCount || j.fullRunCount < earlyNarrowRunCount && !queue[0].input.IsWide:
 		earlyCount = len(queue)
 	default:
 		earlyCount = sort.Search(len(queue), func(index int) bool { return !queue[index].scenario.IsFaultFree })
