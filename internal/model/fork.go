@@ -10,8 +10,9 @@ import (
 // Until its first fault, a run equals the run without faults. So runs that differ only in their faults share a prefix: one
 // saves checkpoints in it, and another forks from the last one before its own first fault.
 
-// Checkpoints are checkpointTicks apart, which puts one shortly before the usual times of faults, in every replicate.
-const checkpointTicks, maxCheckpointCount = 150, 7
+// Checkpoints are checkpointTicks apart, which puts one before the usual times of faults in most replicates. Each
+// costs about as much as 50 ticks without a fault.
+const checkpointTicks, maxCheckpointCount = 300, 3
 
 // Checkpoint is the state of a run on one shard before a tick. It is immutable.
 type Checkpoint struct {

@@ -20,7 +20,7 @@ func TestForksHaveTheResultsAndLogsOfWholeRuns(t *testing.T) {
 			for range random.IntN(3) {
 				fault := drawFault(t, random, len(fleet.Snapshot.Services))
 				// Some faults start in the tick of a checkpoint.
-				fault.At = pickOne(random, fault.At+25*minute, 25*minute, 50*minute)
+				fault.At = pickOne(random, fault.At+50*minute, fault.At+25*minute, 50*minute, 50*minute)
 				run.Faults = append(run.Faults, fault)
 			}
 			if min(len(prefix), fleet.CountSharedCheckpoints(run)) > 0 {

@@ -18,9 +18,11 @@ import (
 
 const (
 	// maxFetchedCount bounds the stored results of other workers, which are cheap to fetch again.
-	maxFetchedCount    = 4
-	prefixShareDivisor = 6
-	pairShareDivisor   = 3
+	maxFetchedCount = 4
+	// Each of these limits one kind of entry to a part of the cache.
+	transientShareDivisor = 3
+	prefixShareDivisor    = 6
+	pairShareDivisor      = 3
 	// otherRecordingRetention is how long an unused control stays once controls of another recording are stored. It
 	// exceeds the warming of that recording.
 	otherRecordingRetention = 90 * time.Second
@@ -62,6 +64,8 @@ type controlKey struct {
 	hasLog                  bool
 	// isFetched marks a result from another worker, for which no local execution waits.
 	isFetched bool
+	// isTransient marks a run that few other changes need: a candidate, or the control of a later replicate.
+	isTransient bool
 }
 
 // ControlCache stores control runs and pairs of any number of snapshots within a memory limit, and evicts
@@ -69,7 +73,9 @@ type controlKey struct {
 type ControlCache struct {
 	mutex               sync.Mutex
 	maxBytes, sizeBytes int64
-	controls            *simplelru.LRU[controlKey, *storedControl]
+	// transientBytes is the part of sizeBytes whose keys have isTransient.
+	transientBytes int64
+	controls       *simplelru.LRU[controlKey, *storedControl]
 	// latestLogs holds, for each run, the control with a log that was stored last.
 	latestLogs map[RunID]*storedControl
 	running    map[controlKey]*sharedRun
@@ -104,7 +110,7 @@ func NewControlCache(maxBytes int64) *ControlCache {
 	cache.pairs, cache.prefixes = newPairStore(maxBytes/pairShareDivisor), engine.NewPrefixStore(maxBytes/prefixShareDivisor)
 	// NewLRU fails only for a size below 1.
 	cache.controls, _ = simplelru.NewLRU(math.MaxInt, func(key controlKey, evicted *storedControl) {
-		cache.sizeBytes -= evicted.sizeBytes
+		cache.addSize(key, -evicted.sizeBytes)
 		if cache.latestLogs[key.run] == evicted {
 			delete(cache.latestLogs, key.run)
 			if base := evicted.base; base != nil && base.key.run == key.run && cache.controls.Contains(base.key) {
@@ -213,7 +219,7 @@ func (c *ControlCache) finishRun(key controlKey, control *storedControl) {
 		c.latestLogs[key.run] = control
 	}
 	control.key, control.sizeBytes, control.storedAt, control.lastUse = key, control.measureSize(), time.Now(), time.Now()
-	c.sizeBytes += control.sizeBytes
+	c.addSize(key, control.sizeBytes)
 	c.evictSuperseded(key)
 	c.evictExcess()
 }
@@ -262,7 +268,22 @@ func (c *ControlCache) touchBase(control *storedControl) bool {
 	return true
 }
 
+func (c *ControlCache) addSize(key controlKey, sizeBytes int64) {
+	c.sizeBytes += sizeBytes
+	if key.isTransient {
+		c.transientBytes += sizeBytes
+	}
+}
+
+// evictExcess keeps the many runs of a wide change from replacing the controls that every change needs.
 func (c *ControlCache) evictExcess() {
+	if limit := max(c.maxBytes, 0) / transientShareDivisor; c.transientBytes > limit {
+		for _, key := range c.controls.Keys() {
+			if key.isTransient && c.transientBytes > limit {
+				c.controls.Remove(key)
+			}
+		}
+	}
 	for limit := c.maxBytes - c.pairs.getSizeBytes() - c.prefixes.SizeBytes(); c.sizeBytes > max(limit, 0); {
 		c.controls.RemoveOldest()
 	}

@@ -3,6 +3,7 @@ package rehearsal
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -152,4 +153,17 @@ func TestWaitingCallerGetsAControlWithItsKey(t *testing.T) {
 			synctest.Wait()
 		}
 	})
+}
+
+func TestRunsOfOneChangeEvictNoSharedControl(t *testing.T) {
+	sample, _ := newTestRun(t.Context(), testTicket)
+	cache := NewControlCache(6 * sample.measureSize())
+	for index := range byte(20) {
+		key := controlKey{run: RunID{index}, isTransient: index >= 4}
+		testsupport.RequireValue(cache.getOrRun(t.Context(), testTicket, key, newTestRun))
+	}
+	expected := []controlKey{newTestKey(0), newTestKey(1), newTestKey(2), newTestKey(3), {run: RunID{18}, isTransient: true}, {run: RunID{19}, isTransient: true}}
+	if actual := cache.controls.Keys(); !slices.Equal(actual, expected) {
+		t.Errorf("cache holds %v; expected %v", actual, expected)
+	}
 }

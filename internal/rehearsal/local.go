@@ -12,13 +12,13 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 )
 
-// localCacheBytes limits the control runs that the scenarios of one local rehearsal share.
-const localCacheBytes = 512 << 20
+// localCacheBytesPerCore limits the runs that the scenarios of one local rehearsal share. Each core has one scenario in progress.
+const localCacheBytesPerCore = 256 << 20
 
 // addResources returns an executor that has an engine and a cache.
 func (e Executor) addResources() (_ Executor, closeResources func()) {
 	if e.Cache == nil {
-		e.Cache = NewControlCache(localCacheBytes)
+		e.Cache = NewControlCache(localCacheBytesPerCore * int64(runtime.GOMAXPROCS(0)))
 	}
 	if e.Engine != nil {
 		return e, func() {}

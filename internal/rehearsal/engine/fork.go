@@ -10,10 +10,13 @@ import (
 	"github.com/kobaltline/twin/internal/model"
 )
 
+// CommonReplicateCount replicates are needed by every passing verdict.
+const CommonReplicateCount = 4
+
 // A store must hold minPrefixCount prefixes, of about prefixBytesPerHost each. With fewer, it would evict each before its use.
 const (
 	minPrefixCount     = 4
-	prefixBytesPerHost = 1500
+	prefixBytesPerHost = 600
 )
 
 type prefixKey struct {
@@ -92,9 +95,9 @@ func (s *PrefixStore) addPrefix(key prefixKey, prefix model.Prefix) {
 // that has succeeded may call it, because that has verified its controllers' decisions.
 func (r *run) findPrefix() (store func()) {
 	prefixes, faultFree := r.options.Prefixes, r.spec
-	// Few scenarios share the time of a staged push.
-	isStaged := r.spec.Change != nil && r.spec.Mode != spec.ModeDeployed
-	if prefixes == nil || r.options.NoReuse || !r.options.AllowsLogs() || isStaged || r.fleet.IsDivided() || r.fleet.CountSharedCheckpoints(r.spec) == 0 {
+	// Few scenarios share the time of a staged push, or need a later replicate.
+	isRare := r.spec.Change != nil && r.spec.Mode != spec.ModeDeployed || r.spec.Replicate >= CommonReplicateCount
+	if prefixes == nil || r.options.NoReuse || !r.options.AllowsLogs() || isRare || r.fleet.IsDivided() || r.fleet.CountSharedCheckpoints(r.spec) == 0 {
 		return func() {}
 	}
 	faultFree.Faults = nil
