@@ -32,12 +32,15 @@ func ListHostSpecificPaths(paths revision.Paths, votes []revision.Vote, captured
 
 // listImageValues returns Host.Own for a disk that the ledger does not know: what its image has in the host-specific paths.
 // It omits the values that a rollout has delivered, because an image can be the copy of a host.
-func (service *serviceState) listImageValues(report *Report, observed revision.Values) (own []revision.Leaf) {
+func (service *serviceState) listImageValues(report *Report, observed revision.Values, hasMoved bool) (own []revision.Leaf) {
 	for _, path := range service.HostSpecific {
 		values := observed
 		for written := path; written != ""; written = written.GetParent() {
 			if text, isWritten := report.Replaced[written]; isWritten {
 				values, _ = revision.ParseValues(written, text) // Invalid text counts as no value.
+				if hasMoved { // What the agent has replaced can be a pushed value of the previous service.
+					values = nil
+				}
 			}
 		}
 		own = append(own, slices.DeleteFunc(slices.Clone(values.SelectPaths(revision.Paths{path})), service.wasPushed)...)

@@ -17,6 +17,8 @@ type Host struct {
 	file, firstFile Document
 	// isNew is true while the host may take the committed config outside a stage.
 	isNew bool
+	// hasLostData is true once the agent may have forgotten a write.
+	hasLostData bool
 	// written holds what twin has written and is still there, and overwritten the host's own values that twin has replaced.
 	written, overwritten Document
 	hasHeld, wasWritten  map[pathValue]bool
@@ -46,7 +48,9 @@ func (c *Checker) RecordImage(host *Host, file Document) {
 }
 
 // RecordNewIdentity follows a new data directory or a move, after which the ledger may take the host's edits for its image.
-func (c *Checker) RecordNewIdentity(host *Host) { host.editTimes = map[string]int{} }
+func (c *Checker) RecordNewIdentity(host *Host) {
+	host.editTimes, host.hasLostData = map[string]int{}, len(host.written) > 0
+}
 
 // MoveHost gives a host another service, or the empty one if it leaves the fleet.
 func (c *Checker) MoveHost(host *Host, service string) {
@@ -117,6 +121,17 @@ func (c *Checker) CheckFinalFile(host *Host, drifted []string) {
 			c.Failf("final: twin names its own write of %s on %s as drift", leaf, host.Name)
 		}
 	}
+}
+
+// wasPushedTo reports whether a change of service has given leaf that value, and no host has had it by itself.
+func (c *Checker) wasPushedTo(service, leaf, value string) bool {
+	isEdit := func(edit Edit) bool { return edit.Path == leaf && edit.Value == value }
+	for _, change := range c.changes {
+		if slices.Contains(change.Services, service) && slices.ContainsFunc(change.Edits, isEdit) {
+			return !c.isOwnValue[pathValue{service, leaf, value}]
+		}
+	}
+	return false
 }
 
 // isPushedOnly reports whether only a change can have given a leaf of a service's hosts that value.

@@ -46,7 +46,7 @@ func (c *Checker) CheckWrite(w Write) {
 		c.checkBudgets(&record, changed)
 	}
 	for _, leaf := range changed {
-		if host.written[leaf] == "" && (host.file[leaf] == "" || c.isOwnValue[pathValue{host.Service, leaf, host.file[leaf]}] || slices.Contains(host.foreignLeaves, leaf)) {
+		if host.written[leaf] == "" && (!c.wasPushedTo(host.Service, leaf, host.file[leaf]) || host.file[leaf] == "" || slices.Contains(host.foreignLeaves, leaf)) {
 			host.overwritten[leaf+"="+host.file[leaf]] = leaf
 		}
 		host.written[leaf], host.hasHeld[pathValue{leaf: leaf, value: w.File[leaf]}] = w.File[leaf], true
@@ -85,9 +85,10 @@ func (c *Checker) checkRehearsed(host *Host, changed []string, file Document, st
 			if !isCovered(leaf, config.Paths) {
 				return isPushed && host.written[leaf] == file[leaf] || isPushed && slices.Contains(changed, leaf)
 			}
-			// An image can have the value of another service's change, which this service takes for the host's own.
-			if change := c.changes[file[leaf]]; change != nil && !slices.Contains(change.Services, host.Service) && config.Document[leaf] == "" {
-				isPushed = false
+			// A disk can have the value of another service's change, which this service takes for the host's own if it has none.
+			isKept := !slices.Contains(changed, leaf) && (host.written[leaf] == "" || host.hasLostData) || host.overwritten[leaf+"="+file[leaf]] != ""
+			if isKept && config.Document[leaf] == "" && !c.wasPushedTo(host.Service, leaf, file[leaf]) {
+				return false
 			}
 			isOwn := !isPushed && (!slices.Contains(changed, leaf) && host.written[leaf] == "" || host.overwritten[leaf+"="+file[leaf]] != "")
 			return !isOwn || c.isPushedOnly(host.Service, leaf, config.Document[leaf])
