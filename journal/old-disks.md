@@ -36,3 +36,5 @@ in the history if its epoch is known and reaches its index. The test advances th
 ## Limit
 
 A loss that no running agent or worker has seen is not detected: at most 0.3 s of commands while a worker is connected, or 1.3 s if it crashes too.
+
+The file of positions first had no checksum. In the fault harness, a worker whose disk was corrupted then reported a position that no ledger had, which raised the alarm and halted the fleet. A corrupt file is now discarded.

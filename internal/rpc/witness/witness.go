@@ -5,7 +5,9 @@ package witness
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -40,7 +42,7 @@ func Load(dataDirectory string, logger *slog.Logger) *Positions {
 	var stored twinv1.LedgerPositions
 	encoded, err := os.ReadFile(filepath.Join(dataDirectory, fileName))
 	if err == nil {
-		err = proto.Unmarshal(encoded, &stored)
+		err = decodePositions(encoded, &stored)
 	}
 	if err == nil {
 		return &Positions{positions: stored.GetPositions()}
@@ -49,6 +51,19 @@ func Load(dataDirectory string, logger *slog.Logger) *Positions {
 		logger.Warn("cannot read the ledger positions", "directory", dataDirectory, "error", err)
 	}
 	return &Positions{}
+}
+
+// appendChecksum returns the content of the file. A corrupt position would halt the fleet, because no ledger has it.
+func appendChecksum(encoded []byte) []byte {
+	return binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
+}
+
+func decodePositions(content []byte, positions *twinv1.LedgerPositions) error {
+	encoded := slices.Clip(content[:max(0, len(content)-crc32.Size)])
+	if !bytes.Equal(content, appendChecksum(encoded)) {
+		return errors.New("the checksum does not match")
+	}
+	return proto.Unmarshal(encoded, positions)
 }
 
 // List returns the positions for a server to compare. Callers must not modify the slice.
@@ -101,5 +116,5 @@ func (p *Positions) saveChanges(path string) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(path, encoded, 0o600)
+	return durable.WriteFile(path, appendChecksum(encoded), 0o600)
 }
