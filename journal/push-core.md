@@ -195,9 +195,13 @@ People's rehearsals omit the overrides of single hosts. Steps of opaque keys alo
 | A new region renamed the zones, and so removed their values. | `FollowZones` | `gate/new-region-removes-zone-values` |
 | An unverified host got a captured mapping with a secret member. | It gets nothing. | `test/gate` |
 | A host that missed a commit got the majority's members of a mapping from its revert. | `Host.Own` covers pushed paths, and `CapturedMembers` bounds it. | Stopped random histories |
-| A reimaged host lost a key that differs on every host. | It keeps its image's value (`Service.HostSpecific`), unless twin knows that value as a pushed one. | `history/audit` |
+| A reimaged host lost a key that differs on every host. | It keeps its image's value (`Service.HostSpecific`), unless a rollout has had that value (`PushedDigests`). | `history/audit` |
 | A revert omitted the values that an aborted revert had left before it. | It restores them. | `history/audit` |
 | A superseding start kept its old values after the superseded rollout had completed. | It is rehearsed again. | `history/audit` |
+| A rollout's catch-ups and rollbacks overlapped within its budget. | One at a time, except for hosts that are down | `history/audit` |
+| A host counted in the stages of several rollouts' documents. | A shared stage counts under its first rollout, and a preempted one is released. | `history/audit` |
+| A host that was applying a value at its abort lost it in a catch-up. | It keeps what it ends up with (`Host.Kept`). | `history/audit` |
+| An aborted repetition of a change took over the first rollout's hosts. | They stay the first one's. | `history/audit` |
 | After a restore, the adoption of one canary's lost value made it the default. | Hosts that have not reported it count against a majority. | The property test of `test/gate` |
 
 | Test | Change |
@@ -209,9 +213,9 @@ People's rehearsals omit the overrides of single hosts. Steps of opaque keys alo
 | `TestStageIsRehearsedAgainAfterACatchUpHasRevertedDrift`, `TestRecheckOfAnInvalidChangeHalts` | Deleted: no catch-up overwrites drift, and there are no rechecks |
 | `TestStageIsAlsoRehearsedWithoutKeysThatTheLiveControllerHasNotGotYet` | Lost its control without a controller, which rule 6 now blocks too |
 | `unrehearsed_config_test.go` | An image with a secret, a join under a halt and a host's own value expect the accepted losses. |
+| The checker of `test/pushsim` | A host may keep a value that no change of its service has had, where the config has none. |
 | The property test of `test/gate` | Its keys are modelled, and its services call each other. |
 | `TestRevertAfterAnUpgradeRestoresAdoptedHostValues`, `…RestoresNeitherARevertedValueNorDrift` | One test, which expects a refusal |
-| The checker of `history/audit` | Counts a host once. Allows overlapping catch-ups and rollbacks within the budget, a rollback's withdrawal of other rollouts, the partial revert of an aborted one, and the gate's canceled rehearsals. |
 
 ### C. Commands and documents
 

@@ -1,6 +1,8 @@
 package gate
 
 import (
+	"bytes"
+	"os/exec"
 	"slices"
 	"testing"
 
@@ -22,6 +24,9 @@ func (u *rollingUpgrade) readDrainTimes() (values [3]spec.Value) {
 }
 
 func TestReferenceConfigsOutlastARollingUpgrade(t *testing.T) {
+	if version, _ := exec.Command(*releasedExecutable, "version").Output(); !bytes.Contains(version, []byte("model version 6")) {
+		t.Skip("needs -released with a binary of 5bbaea3b; scripts/check-upgrade passes it")
+	}
 	u := startVersion2Cluster(t)
 	u.completeOnWeb("set: {drain_time: 4m}, accept: [{service: web, check: cost, up_to: 100}]", true)
 	u.completeOnWeb("set: {drain_time: 5m}", true)

@@ -38,7 +38,7 @@ func (service *serviceState) listImageValues(report *Report, observed revision.V
 		for written := path; written != ""; written = written.GetParent() {
 			if text, isWritten := report.Replaced[written]; isWritten {
 				values, _ = revision.ParseValues(written, text) // Invalid text counts as no value.
-				if hasMoved { // What the agent has replaced can be a pushed value of the previous service.
+				if hasMoved {                                   // What the agent has replaced can be a pushed value of the previous service.
 					values = nil
 				}
 			}
