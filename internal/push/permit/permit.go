@@ -132,7 +132,8 @@ func newPermit(state *plan.State, view *ledger.View, answer *plan.Answer, halts 
 	for _, source := range answer.Write.Sources {
 		rollout, _ := state.GetRollout(source.Rollout)
 		index, isNumbered := listed.Indexes[source.Rollout]
-		if !isNumbered && source.Rollout != "" && answer.Stage != "" {
+		// Rollout.StageCount omits the catch-ups that have preceded a revert.
+		if (!isNumbered || source.IsReverse) && source.Rollout != "" && answer.Stage != "" {
 			index = records.FindStageIndex(view, source.Rollout, answer.Stage)
 		}
 		// A value without a rollout is an earlier one of the hosts, so the agent restores its spelling.

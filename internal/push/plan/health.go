@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -176,7 +177,7 @@ func (d *Decision) JudgeStage(stage *Stage) bool {
 	case stage.IsReleased || health.Judgement == JudgementPending && overtime < releaseDelay:
 		return false
 	default:
-		next.IsReleased = true
+		next.IsReleased, next.YieldedAt = true, cmp.Or(stage.YieldedAt, d.WallTime)
 		d.Stages = append(d.Stages, &next)
 		return true
 	}

@@ -19,8 +19,8 @@ func ListHostSpecificPaths(paths revision.Paths, votes []revision.Vote, captured
 		balance := 0
 		for _, vote := range votes {
 			switch {
-			case !vote.IsCounted || vote.Abstentions.Has(path) && !vote.Pending.Has(path):
-			case vote.Values.GetValue(path) == "":
+			case !vote.IsCounted:
+			case vote.Pending.Has(path) || !vote.Abstentions.Has(path) && vote.Values.GetValue(path) == "":
 				balance++
 			default:
 				balance--
