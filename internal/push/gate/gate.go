@@ -78,12 +78,12 @@ const (
 // Gate plans the decisions of one leader. It is not safe for concurrent use.
 type Gate struct {
 	config Config
-	// state is that of the current Step.
+	// state is that of the current Step. No other exported method may read it, because its owner modifies it between steps.
 	state  *plan.State
 	output Output
 
 	// isLeader is true once the ledger has named this gate. clock is then the local time plus clockOffset.
-	isLeader                      bool
+	isLeader, isDeposed           bool
 	clock, clockOffset, electedAt time.Duration
 	// invitedAt is the time of the last invitations, and invitedNumber the plan.Progress.Number that they followed.
 	invitedAt     time.Duration
@@ -109,8 +109,8 @@ type Gate struct {
 // New returns a gate that has yet to claim the leadership.
 func New(config Config) *Gate { return &Gate{config: config, hasOvertaken: map[string]bool{}} }
 
-// IsDeposed reports whether a later leader has taken over. The gate then plans nothing.
-func (g *Gate) IsDeposed() bool { return g.isLeader && g.state.GetProgress().Leader != g.config.ID }
+// IsDeposed reports whether a later leader had taken over at the last Step. The gate then plans nothing.
+func (g *Gate) IsDeposed() bool { return g.isDeposed }
 
 // Step plans from state, at a reading of a monotonic clock that is taken after state was read. Call it after every input, and a few times a second.
 func (g *Gate) Step(state *plan.State, now time.Duration, wallTime time.Time) Output {
@@ -118,7 +118,8 @@ func (g *Gate) Step(state *plan.State, now time.Duration, wallTime time.Time) Ou
 	if progress := state.GetProgress(); !g.isLeader && progress.Leader == g.config.ID {
 		g.isLeader, g.clockOffset, g.electedAt = true, progress.Clock-now, progress.Clock
 	}
-	if g.clock = now + g.clockOffset; g.IsDeposed() {
+	g.clock, g.isDeposed = now+g.clockOffset, g.isLeader && state.GetProgress().Leader != g.config.ID
+	if g.isDeposed {
 		return g.output
 	}
 	if g.isLeader {
