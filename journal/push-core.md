@@ -227,7 +227,7 @@ The old apply code is frozen in `store/ledger/legacy`. Old rollouts are read fro
 |---|---|---|
 | A command retried its compare-and-swap until a timeout. | A server's decisions take a lock in order, and a follower forwards after three conflicts. | The abort of a fleet-wide rollout took 1.5 s of its 3 s. |
 | After a restore, a lost rollout's value of an unmanaged key was the host's own. | It is drift (`Host.Unexplained`), and refuses the revert of an ended rollout until it is adopted. | The restore cases of `operations` |
-| The revert of an aborted rollout needed all of its paths unchanged. | It covers those that no later rollout has replaced, and later reverts do not bring its values back. | `test/gate` |
+| The revert of an aborted rollout needed all of its paths unchanged. | It restores those that no later rollout has replaced, but locks all, and later reverts do not bring its values back. | `test/gate` |
 | A revert's document named the hosts that had reported its values. | Also disconnected ones with an unconfirmed permit | A flaky test in `test/gate` |
 
 With 20,000 hosts, three servers, and 3 fleet-wide and 12 narrow rollouts on a saturated machine, the median seconds of a command were: 0.39 for a narrow start, 0.03 for a list, a status
@@ -242,8 +242,3 @@ or a narrow abort or revert, 0.1 to show a fleet-wide rollout, 0.27 to revert it
 | `TestRevertAfterARestoreReachesAHostThatReturnsAfterItsEnd` | `TestHostThatMissesARevertAfterARestoreShowsDrift`, an accepted loss |
 | Three other tests of a revert after a restore | A lost rollout's dependency also refuses after its adoption. Later stages of a known rollout, and its restored value, are no drift. |
 | Tests of controllers and restores with a canary that baked for an hour | A halted canary instead, because a host is in one stage at a time |
-
-### D. The upgrade
-
-Once every server has this release, refuse the old push commands, wait 4 s for permits, and commit `migration.Convert`. Halts must work throughout. It converts no baselines, no details of rollouts and no closed stages.
-Split that decision if it exceeds 16 MiB; its size at scale is unmeasured. Test it on the stopped histories of the ledger's random push model, and by a rolling upgrade under load.
