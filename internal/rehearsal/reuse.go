@@ -18,7 +18,8 @@ func (full FullRuns) SelectSharedControl(run model.RunSpec) model.RunSpec {
 		return verdict.ControlOf(run.GetBoundary())
 	}
 	control := verdict.ControlOf(run)
-	if full.Control || !hasOnlyNarrowFaults(control) {
+	// Changes to all services share even the controls whose faults depend on the change.
+	if full.Control || !hasOnlyNarrowFaults(control) || run.Change != nil && run.Change.Services.IsAll() {
 		return control
 	}
 	return removeFaults(control)
