@@ -12,7 +12,11 @@ import (
 
 // resolvedChange holds the parameters that a change gives each service without faults, or nil until a run needs them.
 // Resolving a fleet-wide change would otherwise take a tenth of each of its runs.
-type resolvedChange struct{ services []atomic.Pointer[parameters] }
+type resolvedChange struct {
+	services []atomic.Pointer[parameters]
+	// wirings maps a shardID to its *wiring, if the change alters retry policies.
+	wirings sync.Map
+}
 
 // changeCache shares a resolvedChange between the runs of a change. It keeps none in memory that no run uses.
 type changeCache struct {
@@ -40,7 +44,7 @@ func (c *changeCache) getOrAdd(change *spec.Change, isStaged bool, serviceCount 
 	resolved := c.changes[key].Value()
 	if resolved == nil {
 		maps.DeleteFunc(c.changes, func(_ changeKey, other weak.Pointer[resolvedChange]) bool { return other.Value() == nil })
-		resolved = &resolvedChange{make([]atomic.Pointer[parameters], serviceCount)}
+		resolved = &resolvedChange{services: make([]atomic.Pointer[parameters], serviceCount)}
 		c.changes[key] = weak.Make(resolved)
 	}
 	return resolved, nil

@@ -164,7 +164,7 @@ func (r *reference) setRecordedHosts(block *traffic.Block, lane, sample int) {
 		return
 	}
 	for index, slot := range r.slots {
-		host := traffic.Host{BackendCapacity: slot.capacity, LiveCapacity: slot.capacity, Cost: 1}
+		host := traffic.Host{BackendCapacity: slot.capacity, LiveCapacity: slot.capacity, SampledCapacity: slot.capacity, Cost: 1}
 		if period >= 0 {
 			host.Cost = vec.Divide(r.costPeriods[period].costs[index], r.recorded.CPUCost)
 		}

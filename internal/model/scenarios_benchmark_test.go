@@ -9,10 +9,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobaltline/twin/internal/base/cpumeter"
+	"github.com/kobaltline/twin/internal/base/hugepages"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
 // planBenchmarkRuns returns the controls of the built-in scenarios that do not depend on a change, and their names.
@@ -58,21 +61,30 @@ func buildWirings(b *testing.B, prepared *model.Prepared, shardCount int) {
 	}
 }
 
-// BenchmarkScenarios measures the mean cost of a full run while each of GOMAXPROCS cores executes one.
+// BenchmarkScenarios measures the mean cost of a full run while each of GOMAXPROCS cores executes one, as in a worker.
+// An iteration is one replicate of every built-in scenario: a control with its log, and a fleet-wide candidate. No run forks.
 func BenchmarkScenarios(b *testing.B) {
-	fleet, runs, _ := planBenchmarkRuns(b)
+	hugepages.AdviseHeap(int64(runtime.GOMAXPROCS(0)) << 30)
+	fleet, _, _ := planBenchmarkRuns(b)
+	change, err := spec.ParseChange("change", []byte("{services: all, multiply: {cpu_cost: 1.01}}"))
+	checkError(b, err)
 	b.Run(*fleetProfile, func(b *testing.B) {
 		var group errgroup.Group
 		group.SetLimit(runtime.GOMAXPROCS(0))
-		startTime := cpumeter.ReadProcessTime()
-		for index := range b.N * len(runs) {
-			run := scenario.DeriveReplicate(runs[index%len(runs)], 1+index/len(runs), false, fleet.Snapshot.Duration())
-			group.Go(func() error {
-				_, err := new(engine.Engine).Execute(b.Context(), fleet.Prepared, run, engine.Options{})
-				return err
-			})
+		scenarios, startTime := scenario.ListBuiltIn(), cpumeter.ReadProcessTime()
+		for index := range b.N * len(scenarios) {
+			source := &scenarios[index%len(scenarios)]
+			request, err := fleet.PlanCandidate(&change, source)
+			checkError(b, err)
+			candidate := scenario.DeriveReplicate(request.RunSpec, index/len(scenarios), source.Vary, fleet.Snapshot.Duration())
+			for _, run := range []model.RunSpec{verdict.ControlOf(candidate), candidate} {
+				group.Go(func() error {
+					_, err := new(engine.Engine).Execute(b.Context(), fleet.Prepared, run, engine.Options{KeepLog: run.Change == nil})
+					return err
+				})
+			}
 		}
 		checkError(b, group.Wait())
-		b.ReportMetric(1000*(cpumeter.ReadProcessTime()-startTime).Seconds()/float64(b.N*len(runs)), "core-ms/run")
+		b.ReportMetric(1000*(cpumeter.ReadProcessTime()-startTime).Seconds()/float64(2*b.N*len(scenarios)), "core-ms/run")
 	})
 }

@@ -100,17 +100,26 @@ func (w *wiring) ownsService(service int32) bool {
 	return uint(w.peerIndexes[service]) < uint(len(w.positions))
 }
 
-// getWiring returns the wiring of one shard. All runs that keep the retry policies share it.
+// getWiring returns the wiring of one shard. All runs that keep the retry policies share it, and so do the runs of one
+// change whose faults push no values.
 func (p *plan) getWiring(id shardID) *wiring {
-	isShared := p.hasBasePolicies()
-	if cached, isCached := p.wirings.Get(id); isCached && isShared {
+	build := func() *wiring { return p.buildWiring(p.blocks, p.assignOwners(id.count), uint16(id.index)) }
+	if p.hasBasePolicies() {
+		cached, isCached := p.wirings.Get(id)
+		if !isCached {
+			cached = build()
+			p.wirings.Add(id, cached)
+		}
 		return cached
 	}
-	built := p.buildWiring(p.blocks, p.assignOwners(id.count), uint16(id.index))
-	if isShared {
-		p.wirings.Add(id, built)
+	if slices.ContainsFunc(p.runSpec.Faults, func(fault Fault) bool { return faultKinds[fault.Kind].hasLayer }) {
+		return build()
 	}
-	return built
+	cached, isCached := p.change.wirings.Load(id)
+	if !isCached {
+		cached, _ = p.change.wirings.LoadOrStore(id, build())
+	}
+	return cached.(*wiring)
 }
 
 // assignOwners returns each service's shard. Each block, largest first, goes to the shard with the least work. The
