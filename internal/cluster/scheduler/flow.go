@@ -18,6 +18,9 @@ const (
 	// room however many jobs the others submit.
 	reserveDivisor       = 8
 	maxRetryAfterSeconds = 60
+	// A flow with more than earlyJobCount jobs gets 1/backlogWeight of another's cores. With equal shares, a flood would
+	// more than double another submitter's wait, because that also waits for the flood's running tasks to end.
+	backlogWeight = 3
 )
 
 // A priority is an index into priorityNames.
@@ -66,7 +69,15 @@ type flow struct {
 
 // compareFlows orders flows of one priority by their claim to the next free core.
 func compareFlows(a, b *flow) int {
-	return cmp.Or(cmp.Compare(a.runningCount, b.runningCount), a.lastStart.Compare(b.lastStart))
+	return cmp.Or(cmp.Compare(a.computeUsage(), b.computeUsage()), a.lastStart.Compare(b.lastStart))
+}
+
+// computeUsage weights the running tasks. A flow without any goes first whatever its backlog, so none starves.
+func (f *flow) computeUsage() int {
+	if len(f.jobs) > earlyJobCount {
+		return f.runningCount * backlogWeight
+	}
+	return f.runningCount
 }
 
 func (f *flow) countAdmitted() int { return len(f.jobs) + f.reservationCount }

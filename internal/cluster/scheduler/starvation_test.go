@@ -237,3 +237,13 @@ func failPairBesideTwoVerdicts(w *simulatedWorker, identity *twinv1.TaskIdentity
 	}
 	return &twinv1.TaskFailure{Kind: twinv1.FailureKind_FAILURE_KIND_RETRYABLE, ErrorCode: string(api.CodeTooLarge)}
 }
+
+func TestFloodAtMostDoublesAnotherSubmittersWait(t *testing.T) {
+	s := newSimulation(t, 2, 4)
+	s.setPlan(taskPlan{candidate: 1})
+	s.submitBacklog("flood", 100, 48, makeWide)
+	s.advance(2100 * time.Millisecond)
+	s.mustSubmit("other", "other", 48, makeWide) // Alone, it takes 6 s on the 8 cores.
+	s.drainQueue()
+	s.requireWaitBelow("other", 12*time.Second)
+}
