@@ -140,7 +140,9 @@ func TestAChangeNeedsEachTeamThatItConcerns(t *testing.T) {
 	bob.assertWaiting()
 	ann.expectExit(4, "rollout", "revert", rollout)
 	c.revertRollout(rollout)
+	bob.assertWaiting()
 	ann.expectExit(4, "rollout", "start", shared)
+	bob.assertWaiting(ann.rehearseFile("services: [api, web], set: {mode: fast}, " + fastPlan))
 
 	const harm = "services: [api], set: {threads: 8}, accept: [{service: web, check: failed_requests, up_to: 0.01}, {service: api, check: churn, up_to: 5}], "
 	harmful := ann.rehearseFile(harm + fastPlan)
@@ -165,6 +167,7 @@ func TestNobodyApprovesTheirOwnChange(t *testing.T) {
 	const change = "services: [api], set: {mode: fast}, accept: [{service: api, check: churn, up_to: 5}], " + fastPlan
 	own := olga.rehearseFile(change)
 	olga.expectExit(4, "approve", own, "--reason", "mine")
+	ann.expectExit(4, "approve", pipeline.rehearseFile("author: Ann, "+change), "--reason", "mine")
 	authored := pipeline.rehearseFile("author: ann, pull_request: 'https://git.example/7', " + change)
 	ann.expectExit(4, "approve", authored, "--reason", "mine")
 	assertContains(t, olga.expectExit(0, "approval", "list"), "by ann", "https://git.example/7")

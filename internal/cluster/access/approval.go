@@ -2,6 +2,7 @@ package access
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -41,8 +42,9 @@ func ListRiskedServices(change *spec.Change, unverified []verdict.UnverifiedKey)
 	return services
 }
 
+// isOwnChange ignores letter case, in which the address of a commit's author often differs from the provider's.
 func (p *Proposal) isOwnChange(caller Caller) bool {
-	return caller.Name == p.Submitter.Name || caller.Name == p.Author
+	return strings.EqualFold(caller.Name, p.Submitter.Name) || strings.EqualFold(caller.Name, strings.TrimSpace(p.Author))
 }
 
 // listValidApprovers omits the change's author, who may have approved another rehearsal of it.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"regexp"
@@ -154,6 +155,22 @@ func TestEveryRouteEnforcesItsRoleAndItsTeam(t *testing.T) {
 		}
 		c.applyPolicyFields("")
 	}
+}
+
+func TestTokensOfATeamShareTheLimitOfSearches(t *testing.T) {
+	c := startRehearsalCluster(t, 1, Config{}) // Without a worker, no scan ends.
+	c.applyPolicyFields(testTeams)
+	startScan := func(index int, team string) int {
+		// Each policy makes the scan differ from the earlier ones.
+		c.applyPolicyFields(testTeams + fmt.Sprintf("max_stage_hosts: %d\n", 100+index))
+		token := c.createToken(api.TokenRequest{Name: fmt.Sprint("bot-", index), Role: api.RoleProposer, Teams: []string{team}})
+		return c.sendRequest(rawRequest{method: http.MethodPost, path: "/v1/scans", token: token, body: "{}"}).statusCode
+	}
+	for index := range maxSearchesPerCaller {
+		testsupport.AssertEqual(t, "status within the limit", startScan(index, "shop"), http.StatusOK)
+	}
+	testsupport.AssertEqual(t, "status beyond the limit", startScan(maxSearchesPerCaller, "shop"), http.StatusTooManyRequests)
+	testsupport.AssertEqual(t, "status of another team", startScan(maxSearchesPerCaller+1, "data"), http.StatusOK)
 }
 
 func TestOnlyAnOperatorReadsTheCredentialsOfSignals(t *testing.T) {

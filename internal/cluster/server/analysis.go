@@ -60,7 +60,7 @@ func (l *leaderState) getAblation(r *http.Request) (json.RawMessage, error) {
 // analyzeVerdict applies request to the verdict that r names, and returns its result from the cache or from a
 // worker. Servers execute no simulation.
 func (l *leaderState) analyzeVerdict(r *http.Request, request *twinv1.Analysis) (json.RawMessage, error) {
-	analysis := scheduler.Analysis{ID: fmt.Sprint("analysis-", l.lastAnalysisID.Add(1)), Caller: getCaller(r).Name, Request: request}
+	analysis := scheduler.Analysis{ID: fmt.Sprint("analysis-", l.lastAnalysisID.Add(1)), Caller: convertCaller(getCaller(r)).GetShare(), Request: request}
 	var saved ledger.Verdict
 	err := l.readLedger(r.Context(), func(view *ledger.View) error {
 		record, err := readRehearsal(view, r.PathValue("id"))

@@ -97,7 +97,10 @@ func (s *Server) answerEnrollment(conn *link.Conn) {
 // enrollAgent renews the certificate of a host's key, or reserves the host's name for that key under a token.
 func (s *Server) enrollAgent(ctx context.Context, request trustlink.EnrollmentRequest) ([]byte, error) {
 	signing, err := pki.ParseSigningRequest(request.SigningRequest)
-	if err = cmp.Or(err, rollout.ValidateMember(rollout.Member{Name: signing.Host, Service: request.Service})); err != nil || signing.Host == pki.AllHosts {
+	if err == nil && signing.Host == pki.AllHosts {
+		err = errors.New("an enrolled certificate is for one host")
+	}
+	if err = cmp.Or(err, rollout.ValidateMember(rollout.Member{Name: signing.Host, Service: request.Service})); err != nil {
 		return nil, api.Errorf(api.CodeInvalidInput, "the request for host %.200q is invalid: %v", signing.Host, err)
 	}
 	var previous ledger.Enrollment

@@ -97,19 +97,36 @@ func findPendingApproval(view *ledger.View, record *rehearsalRecord, policy *dec
 	return &api.PendingApproval{Rehearsal: record.buildSummary(view, scheduler.Progress{}, policy.required), AwaitedTeams: teams}, nil
 }
 
-// listApprovalCandidates returns the newest passed rehearsal of each recent change that has needed an approval.
+// mapLatestStarts returns the time of the latest start of each change, within pendingApprovalAge.
+func mapLatestStarts(view *ledger.View) map[string]time.Time {
+	startTimes := map[string]time.Time{}
+	for event := range view.ScanHistory("") {
+		if time.Since(event.Time) > pendingApprovalAge {
+			break
+		}
+		if event.Kind != ledger.EventStarted {
+			continue
+		}
+		if started, _ := view.GetRehearsal(event.Rehearsal); startTimes[started.Change].IsZero() {
+			startTimes[started.Change] = event.Time
+		}
+	}
+	return startTimes
+}
+
+// listApprovalCandidates returns the newest passed rehearsal of each recent change that has needed an approval, and has not started since.
 func (l *leaderState) listApprovalCandidates(ctx context.Context) (candidates []api.PendingApproval, err error) {
 	err = l.readLedger(ctx, func(view *ledger.View) error {
 		policy, err := l.readPolicy(view)
 		if err != nil {
 			return err
 		}
-		isDecided := map[string]bool{}
+		isDecided, startTimes := map[string]bool{}, mapLatestStarts(view)
 		for stored := range view.ScanRehearsals(math.MaxInt) {
 			if time.Since(stored.AcceptedAt) > pendingApprovalAge {
 				break
 			}
-			if stored.Status != ledger.StatusPass || isDecided[stored.Change] {
+			if stored.Status != ledger.StatusPass || isDecided[stored.Change] || stored.AcceptedAt.Before(startTimes[stored.Change]) {
 				continue
 			}
 			record, err := decodeRehearsal(stored)

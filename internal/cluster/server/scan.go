@@ -34,7 +34,7 @@ func (l *leaderState) startScan(r *http.Request) (any, error) {
 		return nil, err
 	}
 	record := ledger.Search{
-		Kind: scanKind, ID: getRequestID(r)[:rehearsalIDLength], Caller: getCaller(r).Name, Subject: request.Service,
+		Kind: scanKind, ID: getRequestID(r)[:rehearsalIDLength], Caller: convertCaller(getCaller(r)).GetShare(), Subject: request.Service,
 		InputKey: formatScanInputKey(pinned.ID, policy), TimeLimitSeconds: request.TimeLimitSeconds,
 	}
 	initial := api.Scan{ID: record.ID, Service: request.Service, SearchState: search.NewState(pinned.ID), Findings: []api.Finding{}}

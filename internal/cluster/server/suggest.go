@@ -39,7 +39,7 @@ func (l *leaderState) startSuggestions(r *http.Request) (any, error) {
 		return nil, err
 	}
 	record := ledger.Search{
-		Kind: suggestionsKind, ID: getRequestID(r), Caller: getCaller(r).Name, Subject: failed.ID, InputKey: inputKey, TimeLimitSeconds: request.TimeLimitSeconds,
+		Kind: suggestionsKind, ID: getRequestID(r), Caller: convertCaller(getCaller(r)).GetShare(), Subject: failed.ID, InputKey: inputKey, TimeLimitSeconds: request.TimeLimitSeconds,
 	}
 	document, err := l.startSearch(r.Context(), record, search.NewSuggestions(failed))
 	if err != nil {

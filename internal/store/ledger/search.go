@@ -18,8 +18,9 @@ const retainedSearchCount = 64
 
 // Search is a scan, or a search for suggestions. The leader executes those that are running.
 type Search struct {
-	Kind   string `json:"kind"`
-	ID     string `json:"id"`
+	Kind string `json:"kind"`
+	ID   string `json:"id"`
+	// Caller is the team or the submitter whose share of the workers the search uses.
 	Caller string `json:"caller"`
 	// Subject is the scanned service, or the rehearsal for which alternatives are searched.
 	Subject string `json:"subject,omitempty"`
