@@ -17,8 +17,9 @@ type block struct {
 	traffic.Block
 	*blockEvents
 	*blockLaneData
-	shard     *shard
-	telemetry sampleSource
+	shard         *shard
+	telemetry     sampleSource
+	telemetryCopy telemetryCopy
 	// sample is the result of telemetry for sampleIndex.
 	sampleIndex   int32
 	sample        *traffic.Sample
@@ -90,16 +91,21 @@ type blockState struct {
 	machineCounts, hostTicks [vec.LaneCount]int32
 }
 
+// activeBlock repeats the block's pointer to its events, which can then be read without a cache miss.
+type activeBlock struct {
+	*block
+	events *blockEvents
+}
+
 // executeBlocks executes this tick for the blocks that have work.
 func (s *shard) executeBlocks() {
-	active := s.activeBlocks[:0]
+	active, now := s.activeBlocks[:0], s.now
 	if s.clock.BeginsSample() {
-		active = append(active, s.blocks...)
-	} else {
-		for index, all, now := 0, s.events, s.now; index < len(all); index++ {
-			if events := &all[index]; events.earliestTimer <= now || events.hasPendingWork() {
-				active = append(active, s.blocks[index])
-			}
+		now = neverTick // Every block is then due.
+	}
+	for index, all := 0, s.events; index < len(all); index++ {
+		if events := &all[index]; events.earliestTimer <= now || events.hasPendingWork() {
+			active = append(active, activeBlock{s.blocks[index], events})
 		}
 	}
 	s.activeBlocks = active
@@ -113,9 +119,9 @@ func (s *shard) executeBlocks() {
 }
 
 // advanceHosts executes what precedes a tick's traffic.
-func (s *shard) advanceHosts(blocks []*block) {
+func (s *shard) advanceHosts(blocks []activeBlock) {
 	for _, b := range blocks {
-		if b.earliestTimer <= s.now || b.totalsLanes != 0 {
+		if b.events.earliestTimer <= s.now || b.events.totalsLanes != 0 {
 			lanes := b.findDueTimers() | b.totalsLanes
 			b.queueServices(lanes, lanes)
 		}
@@ -149,7 +155,7 @@ func (s *service) advanceTimers() {
 }
 
 // serveTraffic computes the tick's requests, and lets the services react to them.
-func (s *shard) serveTraffic(blocks []*block) {
+func (s *shard) serveTraffic(blocks []activeBlock) {
 	blocks[0].selectSample()
 	blocks[0].prefetchTraffic()
 	for index, b := range blocks {

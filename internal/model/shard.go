@@ -37,7 +37,7 @@ type shard struct {
 	now            tick
 	clock          traffic.Clock
 	output         *sim.Output
-	activeBlocks   []*block
+	activeBlocks   []activeBlock
 	activeServices []activeService
 	workspace      *traffic.Workspace
 	decider        decider
@@ -70,7 +70,7 @@ func newShard(compiled *plan, connections *wiring, isReporting bool, options Opt
 	for blockIndex, owned := range connections.blocks {
 		layout := connections.layouts[owned.block]
 		b := &blocks[blockIndex].block
-		b.shard, b.telemetry, b.firstPosition, b.ownedLanes = s, layout.getSampleSource(), blockIndex*vec.LaneCount, owned.lanes
+		b.shard, b.telemetry, b.firstPosition, b.ownedLanes = s, layout.getSampleSource(&b.telemetryCopy), blockIndex*vec.LaneCount, owned.lanes
 		b.blockEvents, b.blockLaneData = &s.events[blockIndex], &lanes[blockIndex]
 		b.sampleIndex = -1
 		for lane := range (^owned.lanes).All() {

@@ -34,14 +34,22 @@ type sampleSource interface {
 	selectSample(index int, block *traffic.Block) *traffic.Sample
 }
 
-func (l *blockLayout) getSampleSource() sampleSource {
+// telemetryCopy is memory within a block for its blockTelemetry. It saves two dependent cache misses in each sample.
+type telemetryCopy struct {
+	blockTelemetry
+	narrowRowStarts [2]int
+}
+
+func (l *blockLayout) getSampleSource(memory *telemetryCopy) sampleSource {
 	if l.gathered != nil {
 		return l.gathered
 	}
 	if l.isStreamed {
 		return l.getStored().newStream()
 	}
-	return l.getTelemetry()
+	memory.blockTelemetry = *l.getTelemetry()
+	memory.rowStarts = append(memory.narrowRowStarts[:0], memory.rowStarts...)
+	return &memory.blockTelemetry
 }
 
 // blockTelemetry holds a block's recording in columns.

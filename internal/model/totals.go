@@ -92,15 +92,16 @@ func (s *service) resizeSlots(count int) {
 	}
 	added := max(count-len(s.hosts), 0)
 	s.hosts, s.summaries = slices.Grow(s.hosts, added), slices.Grow(s.summaries, added)
+	s.block.ResizeSlots(int(s.lane), count)
 	for slot := len(s.hosts); slot < count; slot++ {
 		s.hosts = append(s.hosts, host{})
 		s.summaries = append(s.summaries, hostSummary{
 			nextTimer: neverTick, capacity: s.slots[slot%len(s.slots)].capacity,
 			probePhase: uint16(s.random.drawFraction(slot, purposeProbePhase, 0)),
 		})
+		s.block.SetProbePhase(int(s.lane), slot, s.summaries[slot].probePhase)
 	}
 	s.hosts, s.summaries = s.hosts[:count], s.summaries[:count]
-	s.block.ResizeSlots(int(s.lane), count)
 }
 
 // listSlots returns the slots of a class in ascending order. The result is valid until the next call.
@@ -189,7 +190,6 @@ func (s *service) updateColumns(slot int, summary *hostSummary, config *hostConf
 		BackendCapacity: summary.capacity * uint16(classes.count(classBackend)),
 		LiveCapacity:    liveCapacity,
 		SampledCapacity: liveCapacity * uint16(classes.count(classSampled)),
-		ProbePhase:      summary.probePhase,
 		Cost:            cost,
 	})
 	if s.block.mixedLanes&s.bit != 0 {

@@ -12,8 +12,6 @@ type Host struct {
 	// Each capacity is 0 unless the host receives requests, also has a running process, or is also measured by the
 	// autoscaler, respectively.
 	BackendCapacity, LiveCapacity, SampledCapacity uint16
-	// ProbePhase is the time of the host's probe within a tick, in units of 1/65536.
-	ProbePhase uint16
 	// Cost is the CPU per request, relative to the recording.
 	Cost vec.Float
 }
@@ -300,11 +298,16 @@ func (b *Block) SetHost(lane, slot int, host Host) {
 	hosts, index, rowLane := b.locateHost(lane, slot)
 	row, details := &hosts.Rows[index], &hosts.Details[index]
 	details.backendCapacity[rowLane], row.liveCapacity[rowLane] = host.BackendCapacity, host.LiveCapacity
-	details.sampledCapacity[rowLane], details.probePhase[rowLane] = host.SampledCapacity, host.ProbePhase
-	details.cost[rowLane] = host.Cost
+	details.sampledCapacity[rowLane], details.cost[rowLane] = host.SampledCapacity, host.Cost
 	row.irregularLanes.Assign(1<<rowLane, !host.isRegular(b.commonCost[lane]))
 	hosts.irregularLanes |= row.irregularLanes
 	b.staleLanes |= 1 << lane
+}
+
+// SetProbePhase sets the time of a slot's probes within a tick, in units of 1/65536.
+func (b *Block) SetProbePhase(lane, slot int, phase uint16) {
+	hosts, index, rowLane := b.locateHost(lane, slot)
+	hosts.Details[index].probePhase[rowLane] = phase
 }
 
 func (h Host) isRegular(commonCost vec.Float) bool {
