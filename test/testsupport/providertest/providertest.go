@@ -20,6 +20,7 @@ type Provider struct{ *mockoidc.MockOIDC }
 // Start returns a provider that stops with the test.
 func Start(t testing.TB) Provider {
 	provider := Provider{testsupport.RequireValue(mockoidc.Run())}
+	testsupport.RequireValue(provider.Keypair.KeyID()) // It is computed at its first use, without a lock.
 	t.Cleanup(func() { _ = provider.Server.Close() })
 	return provider
 }
