@@ -20,6 +20,9 @@ type ObjectAdmissionRequest struct {
 	ConfigMaps []string `json:"config_maps,omitempty"`
 	// Readers holds the workloads that read an edited ConfigMap, each as GROUP/KIND/NAME.
 	Readers []string `json:"readers,omitempty"`
+	// User is the Kubernetes user, for the history. With DryRun, an admission is not recorded.
+	User   string `json:"user,omitempty"`
+	DryRun bool   `json:"dry_run,omitempty"`
 }
 
 // StepRequest asks whether a progressive-delivery controller may raise the share of a workload's new version.

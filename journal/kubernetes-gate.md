@@ -83,3 +83,17 @@ At 15 s the cause was [a fault of the model](bugs/start-within-kubelet-deadline-
 
 The controller has no state, and gets every decision from the server. To become the pods' agent it needs a watch of pods beside `workloadIndex`, and the admission must start
 the rollout instead of its dry run. `Binding.Service` and `Binding.IsApplied` already connect a workload's template to a rehearsal, and the controller's own account is exempt, for reversals.
+
+## Admitted edits that no recording has yet
+
+A tester found a wrong answer. An admission starts no rollout, so the committed config lacked it. A service of 12 pods at 20% CPU went to 9 pods, and then from 1,000 to 230 millicores
+in five reviews. Each passed on the same recording and was admitted. As one review, the five failed 13 scenarios.
+
+| Option | Result |
+|---|---|
+| Refuse a second modelled edit of a service until the next recording | A rollback would wait for up to 15 minutes. |
+| Put admissions into the committed config | A review's second object would then find its own old values changed, and a write that fails after its admission would stay in the config. |
+| Rehearse on top of all admissions | Any edit of capacity would give every other team's apply a new snapshot with cold controls, and kubectl repeats a request for only 20 s. |
+| Rehearse on top of the admissions of the review's own services (chosen) | The change must pass with and without them, so an admission whose write failed opens nothing. Two services' edits within one import interval are not rehearsed together. |
+
+The history is the only record: the leader reads it back to the end of the recording. The first three options were not built.

@@ -76,7 +76,10 @@ func reportDecision(decision api.ObjectDecision) *admissionv1.AdmissionResponse 
 
 // judgeRequest asks twin only about an edit that a review would compare, so that bookkeeping continues without it.
 func (c *controller) judgeRequest(ctx context.Context, request *admissionv1.AdmissionRequest) (decision api.ObjectDecision, err error) {
-	question := api.ObjectAdmissionRequest{OldObject: string(request.OldObject.Raw), NewObject: string(request.Object.Raw)}
+	question := api.ObjectAdmissionRequest{
+		OldObject: string(request.OldObject.Raw), NewObject: string(request.Object.Raw),
+		User: request.UserInfo.Username, DryRun: request.DryRun != nil && *request.DryRun,
+	}
 	switch {
 	case request.SubResource == "scale":
 		var oldErr error

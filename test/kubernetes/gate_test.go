@@ -98,6 +98,7 @@ func checkOnlyReviewedEditsAreAdmitted(_ *testing.T, i *installation) {
 	i.Expect(1, inShop+"scale deployment api --replicas 9", unreviewed)
 	i.Run("kubectl replace --dry-run=server --filename deploy; " + apply + " --server-side --force-conflicts --dry-run=server; " + apply)
 	i.Expect(1, inShop+"rollout undo deployment api", unreviewed)
+	i.Expect(0, "twin history | grep 'admitted.*Deployment api.*by admin' | wc -l | grep -x 1") // The dry runs are not listed.
 
 	i.Replace("deploy/cart.yaml", "replicas: 8", "replicas: 10")
 	i.reviewEdit(0)

@@ -59,7 +59,8 @@ func (r Rules) OwnsService(caller Caller, service string) bool {
 	})
 }
 
-func (r Rules) ownsAnyService(caller Caller, services []string) bool {
+// OwnsAnyService reports whether caller may decide for one of services.
+func (r Rules) OwnsAnyService(caller Caller, services []string) bool {
 	return slices.ContainsFunc(services, func(service string) bool { return r.OwnsService(caller, service) })
 }
 

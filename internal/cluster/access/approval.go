@@ -61,7 +61,7 @@ func (r Rules) ListUnapprovedRisks(p *Proposal) []string {
 // Someone who owns none of the changed services never can, and waits for none of those.
 func (r Rules) ListAwaitedServices(p *Proposal, starter Caller) []string {
 	awaited := r.ListUnapprovedRisks(p)
-	if r.ownsAnyService(starter, p.ChangedServices) {
+	if r.OwnsAnyService(starter, p.ChangedServices) {
 		awaited = append(awaited, r.listForeignServices(p.ChangedServices, append(p.listValidApprovers(), starter)...)...)
 	}
 	slices.Sort(awaited)
@@ -70,7 +70,7 @@ func (r Rules) ListAwaitedServices(p *Proposal, starter Caller) []string {
 
 // CheckStart refuses unless caller owns a changed service, and all other owners have approved.
 func (r Rules) CheckStart(p *Proposal, caller Caller) error {
-	if !r.ownsAnyService(caller, p.ChangedServices) {
+	if !r.OwnsAnyService(caller, p.ChangedServices) {
 		return r.newRefusal(caller, "start this change", p.ChangedServices)
 	}
 	if foreign := r.listForeignServices(p.ChangedServices, append(p.listValidApprovers(), caller)...); len(foreign) > 0 {
@@ -91,7 +91,7 @@ func (r Rules) CheckApproval(p *Proposal, caller Caller) error {
 	if len(decided) == 0 || r.hasSeveralOwners(p.ChangedServices) {
 		decided = slices.Concat(decided, p.ChangedServices)
 	}
-	if !r.ownsAnyService(caller, decided) {
+	if !r.OwnsAnyService(caller, decided) {
 		return r.newRefusal(caller, "approve this change", decided)
 	}
 	return nil
@@ -99,7 +99,7 @@ func (r Rules) CheckApproval(p *Proposal, caller Caller) error {
 
 // IsAwaited reports whether the submitter's start waits for an approval that caller can give.
 func (r Rules) IsAwaited(p *Proposal, caller Caller) bool {
-	return (!r.HasTeams() || !p.isOwnChange(caller)) && r.ownsAnyService(caller, r.ListAwaitedServices(p, p.Submitter))
+	return (!r.HasTeams() || !p.isOwnChange(caller)) && r.OwnsAnyService(caller, r.ListAwaitedServices(p, p.Submitter))
 }
 
 func (r Rules) hasSeveralOwners(services []string) bool {

@@ -40,6 +40,9 @@ func (l *leaderState) admitObject(r *http.Request) (api.ObjectDecision, error) {
 	var refusal api.ObjectDecision
 	for _, candidate := range candidates {
 		decision, err := l.judgeReview(r, candidate, candidate.findBinding(edit.Object.GetKey(), coversEdit), request.Readers)
+		if decision.Allowed {
+			err = l.saveAdmission(r, request, &edit, candidate)
+		}
 		if err != nil || decision.Allowed || decision.RetryAfterSeconds > 0 {
 			return decision, err
 		}
@@ -67,15 +70,23 @@ func parseObjectEdit(request api.ObjectAdmissionRequest) (edit manifest.ObjectEd
 	return manifest.CompareObjects(before, after), configMaps, nil
 }
 
-// listReviews returns the newest passed rehearsals of different changes that have a matching binding. If none has passed, it returns the newest other.
-// It needs no linearizable read, because the request's authentication has made one.
+// listReviews returns the newest passed rehearsals that have a matching binding, one for each change and submitter, and those of
+// owners first. If none has passed, it returns the newest other. It needs no linearizable read, because the request's authentication has made one.
 func (l *leaderState) listReviews(key string, matches func(*manifest.Binding) bool) (reviews []*boundRehearsal, err error) {
+	rules, err := l.readRules()
+	if err != nil {
+		return nil, err
+	}
 	err = l.ledger.ReadLocal(func(view *ledger.View) error {
 		found, err := l.bindings.listRehearsals(view, key, matches)
-		var changes []string
-		for _, candidate := range found {
-			if stored, _ := view.GetRehearsal(candidate.id); stored.Status == ledger.StatusPass && !slices.Contains(changes, stored.Change) {
-				changes, reviews = append(changes, stored.Change), append(reviews, candidate)
+		isForeign := func(review *boundRehearsal) bool {
+			return rules.HasTeams() && !rules.OwnsAnyService(review.submitter, review.change.Services.Names)
+		}
+		isListed := map[[2]string]bool{}
+		for _, candidate := range append(slices.DeleteFunc(slices.Clone(found), isForeign), found...) {
+			stored, _ := view.GetRehearsal(candidate.id)
+			if identity := [2]string{stored.Change, stored.Submitter}; stored.Status == ledger.StatusPass && !isListed[identity] {
+				isListed[identity], reviews = true, append(reviews, candidate)
 			}
 			if len(reviews) == maxCandidateCount {
 				break
@@ -101,17 +112,24 @@ func (l *leaderState) judgeReview(r *http.Request, review *boundRehearsal, bindi
 	if err == nil {
 		err = l.checkStartWithoutWaiting(r.Context(), review.id, getCaller(r).Name)
 	}
+	if err == nil {
+		err = l.checkWithAdmittedEdits(r.Context(), review, getCaller(r).Name)
+	}
 	switch {
 	case err == nil:
 		decision.Allowed = true
 	case errors.Is(err, errRehearsing):
 		decision.Reason, decision.RetryAfterSeconds = fmt.Sprintf("the change of rehearsal %s %v; apply it again in a few seconds", review.id, err), pendingRetrySeconds
-	case api.HasCode(err, api.CodeGateRefused) || api.HasCode(err, api.CodeForbidden) || errors.Is(err, ledger.ErrGateRefused):
+	case isRefusedReview(err):
 		decision.Reason = fmt.Sprintf("the gate would not start rehearsal %s: %v", review.id, err)
 	default:
 		return decision, err
 	}
 	return decision, nil
+}
+
+func isRefusedReview(err error) bool {
+	return api.HasCode(err, api.CodeGateRefused) || api.HasCode(err, api.CodeForbidden) || errors.Is(err, ledger.ErrGateRefused)
 }
 
 // checkOwners refuses unless the policy's teams would let the submitter of a review start it.
@@ -128,6 +146,17 @@ func (l *leaderState) checkOwners(ctx context.Context, review *boundRehearsal) e
 
 var errRehearsing = errors.New("is being rehearsed on the current config and the newest recording")
 
+// submitWithoutWaiting returns errRehearsing if needed lacks a verdict.
+func (l *leaderState) submitWithoutWaiting(ctx context.Context, needed gateRehearsal, submitter string) ([]string, error) {
+	// The requests of one minute share a rehearsal. A later one replaces it if it has ended without verdicts.
+	needed.submitter, needed.attempt = submitter, time.Now().UTC().Truncate(time.Minute).String()
+	ids, err := l.submitGateRehearsal(ctx, needed)
+	if err == nil && len(ids) > 0 {
+		err = errRehearsing
+	}
+	return ids, err
+}
+
 // checkStartWithoutWaiting is the dry run of a start. If that needs further verdicts, it submits their rehearsal and returns errRehearsing.
 func (l *leaderState) checkStartWithoutWaiting(ctx context.Context, rehearsalID, submitter string) error {
 	a, err := l.newStartAttempt(ctx, api.RolloutRequest{Rehearsal: rehearsalID, DryRun: true})
@@ -135,13 +164,7 @@ func (l *leaderState) checkStartWithoutWaiting(ctx context.Context, rehearsalID,
 		return err
 	}
 	a.rehearse = func(ctx context.Context, needed gateRehearsal) ([]string, error) {
-		// The requests of one minute share a rehearsal. A later one replaces it if it has ended without verdicts.
-		needed.submitter, needed.attempt = submitter, time.Now().UTC().Truncate(time.Minute).String()
-		ids, err := l.submitGateRehearsal(ctx, needed)
-		if err == nil && len(ids) > 0 {
-			err = errRehearsing
-		}
-		return ids, err
+		return l.submitWithoutWaiting(ctx, needed, submitter)
 	}
 	if err = a.passGate(ctx); errors.Is(err, ledger.ErrConflict) { // The recording or the config has just changed.
 		return errRehearsing

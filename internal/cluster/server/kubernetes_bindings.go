@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/fleet/manifest"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -20,6 +22,7 @@ type boundRehearsal struct {
 	id         string
 	acceptedAt time.Time
 	submitter  access.Caller
+	change     *spec.Change
 	bindings   []manifest.Binding
 }
 
@@ -30,6 +33,7 @@ type bindingIndex struct {
 	lastSequence uint64
 	// byKey holds the rehearsals by manifest.Binding.Key, oldest first.
 	byKey       map[string][]*boundRehearsal
+	byID        map[string]*boundRehearsal
 	lastPruning time.Time
 }
 
@@ -47,6 +51,18 @@ func (x *bindingIndex) listRehearsals(view *ledger.View, key string, matches fun
 		}
 	}
 	return found, nil
+}
+
+// findRehearsals returns those of ids that the index has, in order.
+func (x *bindingIndex) findRehearsals(ids []string) (found []*boundRehearsal) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, id := range ids {
+		if rehearsal := x.byID[id]; rehearsal != nil {
+			found = append(found, rehearsal)
+		}
+	}
+	return found
 }
 
 func (r *boundRehearsal) findBinding(key string, matches func(*manifest.Binding) bool) *manifest.Binding {
@@ -75,12 +91,17 @@ func (x *bindingIndex) addRehearsals(view *ledger.View, expiry time.Time) error 
 		}
 		submitter := record.getSubmitter()
 		submitter.Role = record.request.Role
-		added = append(added, &boundRehearsal{stored.ID, stored.AcceptedAt, submitter, record.request.Bindings})
+		change, err := record.decodeChange()
+		if err != nil {
+			return err
+		}
+		added = append(added, &boundRehearsal{stored.ID, stored.AcceptedAt, submitter, change, record.request.Bindings})
 	}
 	if x.lastSequence = newestSequence; x.byKey == nil {
-		x.byKey = map[string][]*boundRehearsal{}
+		x.byKey, x.byID = map[string][]*boundRehearsal{}, map[string]*boundRehearsal{}
 	}
 	for _, rehearsal := range slices.Backward(added) {
+		x.byID[rehearsal.id] = rehearsal
 		for _, binding := range rehearsal.bindings {
 			if known := x.byKey[binding.Key]; len(known) == 0 || known[len(known)-1] != rehearsal {
 				x.byKey[binding.Key] = append(known, rehearsal)
@@ -89,6 +110,7 @@ func (x *bindingIndex) addRehearsals(view *ledger.View, expiry time.Time) error 
 	}
 	if time.Since(x.lastPruning) > time.Hour {
 		x.lastPruning = time.Now()
+		maps.DeleteFunc(x.byID, func(_ string, r *boundRehearsal) bool { return r.acceptedAt.Before(expiry) })
 		for key, known := range x.byKey {
 			if x.byKey[key] = slices.DeleteFunc(known, func(r *boundRehearsal) bool { return r.acceptedAt.Before(expiry) }); len(x.byKey[key]) == 0 {
 				delete(x.byKey, key)

@@ -28,7 +28,7 @@ webhooks:
 {{- range $mode := list "enforce" "audit" }}
   - name: {{ $mode }}.gate.twin.internal
     admissionReviewVersions: [v1]
-    sideEffects: None
+    sideEffects: NoneOnDryRun
     timeoutSeconds: 10
     failurePolicy: {{ eq $mode "enforce" | ternary "Fail" "Ignore" }}
     clientConfig:

@@ -1,0 +1,104 @@
+package review
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
+	"github.com/kobaltline/twin/test/testsupport/reviewtest"
+)
+
+// version is a version of the Deployment web.
+type version struct{ image, cpuMillicores int }
+
+func (v version) formatJSON() string {
+	return fmt.Sprintf(`{"apiVersion": "apps/v1", "kind": "Deployment", "metadata": {"name": "web", "namespace": "shop"}, "spec": {"replicas": 8,
+		"template": {"spec": {"containers": [{"name": "web", "image": "web:%d", "resources": {"limits": {"cpu": "%dm"}}}]}}}}`, v.image, v.cpuMillicores)
+}
+
+// webhookCluster asks a cluster as the admission webhook does.
+type webhookCluster struct {
+	*reviewtest.Repository
+	t    *testing.T
+	gate *client.Client
+}
+
+func startWebhookCluster(t *testing.T) webhookCluster {
+	r, cluster := reviewtest.NewRepository(t), clustertest.Start(t, localcluster.Options{ServerCount: 1, WorkerCount: 2})
+	r.Environment = append(r.Environment, "TWIN_CONFIG="+cluster.ClientConfigPath)
+	fleet := reviewtest.WriteFleet(t, time.Now().Add(-time.Minute), "api", "web")
+	testsupport.RequireNoError(t, os.WriteFile(filepath.Join(fleet, "fleet.yaml"), []byte("defaults: {load_shedding: true}"), 0o600))
+	r.Run("twin snapshot create " + fleet)
+	gate := testsupport.RequireValue(client.New(testsupport.RequireValue(client.LoadConfig(cluster.ClientConfigPath))))
+	t.Cleanup(gate.Close)
+	return webhookCluster{r, t, gate}
+}
+
+// reviewVersions requires the exit code of a review, and returns the ID of its rehearsal.
+func (c webhookCluster) reviewVersions(exitCode int, before, after version) string {
+	c.t.Helper()
+	for _, committed := range []version{before, after} {
+		c.Write("web.json", committed.formatJSON())
+		c.Commit()
+	}
+	var review api.Review
+	testsupport.RequireNoError(c.t, json.Unmarshal([]byte(c.Expect(exitCode, "twin review HEAD^ HEAD --json")), &review))
+	return review.Rehearsal.ID
+}
+
+func (c webhookCluster) requestAdmission(before, after version, isDryRun bool) (decision api.ObjectDecision) {
+	request := api.ObjectAdmissionRequest{OldObject: before.formatJSON(), NewObject: after.formatJSON(), User: "deployer", DryRun: isDryRun}
+	testsupport.WaitUntil(c.t, "the gate has rehearsed", func() bool {
+		decision = testsupport.RequireValue(c.gate.AdmitObject(c.t.Context(), request))
+		return decision.RetryAfterSeconds == 0
+	})
+	return decision
+}
+
+func (c webhookCluster) requireAdmission(before, after version, isDryRun bool) {
+	c.t.Helper()
+	if decision := c.requestAdmission(before, after, isDryRun); !decision.Allowed {
+		c.t.Fatalf("the edit from %v to %v is refused: %s", before, after, decision.Reason)
+	}
+}
+
+func TestAdmittedEditsCountUntilARecordingHasThem(t *testing.T) {
+	c := startWebhookCluster(t)
+	first, second, third := version{1, 1000}, version{1, 800}, version{1, 640}
+	c.reviewVersions(1, first, third)
+	c.reviewVersions(0, first, second)
+	c.reviewVersions(0, second, third)
+	c.requireAdmission(first, second, true)
+	c.requireAdmission(second, third, true)
+	testsupport.AssertEqual(t, "the history has a dry run", strings.Contains(c.Run("twin history"), "admitted"), false)
+
+	c.requireAdmission(first, second, false)
+	c.requireAdmission(first, second, false) // A retry is not rehearsed on top of itself.
+	c.Expect(0, "twin history", "admitted", "Deployment web", "in namespace shop, by deployer")
+	if decision := c.requestAdmission(second, third, false); decision.Allowed || !strings.Contains(decision.Reason, "together with the edits of web") {
+		t.Fatalf("the second of two edits that fail together gets %+v", decision)
+	}
+	c.reviewVersions(0, second, first)
+	c.requireAdmission(second, first, false)
+	c.requireAdmission(first, second, false)
+}
+
+func TestAnotherTeamsReviewDoesNotHideTheOwners(t *testing.T) {
+	c := startWebhookCluster(t)
+	c.Run("twin policy apply <(echo 'teams: {shop: {services: [web]}, data: {services: [api]}}')")
+	before, after := version{1, 1000}, version{2, 1000}
+	c.reviewVersions(0, before, after)
+	for index := range 4 {
+		c.Expect(1, fmt.Sprintf("TWIN_TOKEN=$(twin token create --name bot-%d --team data) twin review HEAD^ HEAD", index), "## REFUSED")
+	}
+	c.requireAdmission(before, after, true)
+}
