@@ -18,6 +18,7 @@ func TestRevertAfterARestoreReachesTheHostsOfLaterStages(t *testing.T) {
 		c.startAgent(host, "api")
 	}
 	c.waitForStatus(id, api.RolloutComplete)
+	c.waitForValue("mode", `"fast"`, hosts...) // An agent that connects after the completion catches up.
 	c.restoreBackup(backup)
 	c.waitUntil("the agents report the later values", func() bool { return c.getRollout(id).UpdatedHostCount == len(hosts) })
 	c.runCommand("rollout", "revert", id)
