@@ -49,6 +49,8 @@ type agent struct {
 	writeError             error
 	// beforeApply, unless it is nil, runs between a permit's arrival and its write.
 	beforeApply func()
+	// lastPermit is the latest one that has arrived.
+	lastPermit *twinv1.Permit
 }
 
 func (w *world) findAgent(name string) *agent {
@@ -241,7 +243,7 @@ func (a *agent) receiveReply(request *twinv1.PermitRequest, reply *twinv1.Permit
 
 func (a *agent) applyPermit(permit *twinv1.Permit) {
 	w, keys := a.world, slices.Sorted(maps.Keys(permit.GetValues()))
-	if a.beforeApply != nil {
+	if a.lastPermit = permit; a.beforeApply != nil {
 		a.beforeApply()
 	}
 	if a.needsRead = true; a.machine.DropOutdatedPermit(a.readValues(keys)) {
