@@ -34,6 +34,15 @@ The changes are those of `scripts/bench-burst` with seed 31.
 
 A wrong guess: hub cones first grew to 700 services, and I blamed the margins. The cause was an unsigned subtraction of ticks, which made every difference look like one at the end of the run.
 
+## Accuracy
+
+docs/accuracy.md compares 1,008 changes with exact pairs. A run of the earlier rule with exact pairs, on 32 fleets from seed 520000, passed 0 of 367 harmful changes plainly and 3 with an approval,
+failed 0 of 1,077 harmless ones and 18 of 960 common-sense ones, and required an approval of 78 of the latter.
+
+I gave 188 narrow changes from seed 720000 at least 32 pairs in every scenario with a fault. Of 6,543 verdicts one changed, from a pass to an approval with a mean of 1.06, and no change's result did.
+I did not run twelve pairs, which are a part of those. A cone of one service takes about 5 ms at the reference size, so I estimate that 12 pairs would double the cost of such a change. The rule keeps four.
+The sample is too small to exclude one severe miss in a hundred harmful changes.
+
 ## Replaced tests
 
 | Test | Now |

@@ -37,3 +37,4 @@
   Four pairs now clear a subject with three standard errors, not two (TestSevereHarmWithLowScoresInFourPairsIsBlocked). Sixteen common-sense changes of that fleet then took 328 pairs, not 322.5.
 - Two screening pairs lost an outage in every third or fourth replicate that begins after them, which the four of model version 6 found. No scenario now passes before four pairs
   (TestSequentialTestDecidesRepeatingScores). Version 6 took them only under stress; one count for all scenarios is one rule fewer.
+- Attempt with [cone pairs](../cone-pairs.md): 32 pairs in every scenario with a fault changed the result of none of 188 narrow changes.
