@@ -67,7 +67,9 @@ func checkGuide(t *testing.T, i *installation) {
 func checkUnreviewedEditsAreRefused(_ *testing.T, i *installation) {
 	for _, command := range []string{
 		"set image deployment/api api=api:2", "scale deployment api --replicas 0", "delete deployment api", "delete deployment --all", "rollout restart deployment api",
-		"autoscale deployment api --max 2", `patch configmap api-settings --patch '{"data": {"LOG_LEVEL": "debug"}}'`, "delete configmap api-settings",
+		// With autoscale itself, kubectl 1.34 prints its own error in place of the refusal.
+		"create --filename <(" + inShop + "autoscale deployment api --max 2 --dry-run=client --output json)",
+		`patch configmap api-settings --patch '{"data": {"LOG_LEVEL": "debug"}}'`, "delete configmap api-settings",
 		"create deployment other --image other", `patch deployment api --patch '{"spec": {"paused": true}}'`,
 		`patch deployment api --patch '{"metadata": {"ownerReferences": [{"apiVersion": "v1", "kind": "ConfigMap", "name": "gone", "uid": "1"}]}}'`,
 	} {
