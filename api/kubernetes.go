@@ -54,6 +54,8 @@ type Review struct {
 	// Changed lists the objects and files that differ. NotReviewed lists the changed documents that nothing renders, and the sources that were skipped.
 	Changed     []string `json:"changed"`
 	NotReviewed []string `json:"not_reviewed"`
+	// HasManifests is true if a Kubernetes object differs.
+	HasManifests bool `json:"has_manifests"`
 	// Rehearsal is absent if nothing differs, and Suggestions unless it failed.
 	Rehearsal   *Rehearsal   `json:"rehearsal,omitempty"`
 	Suggestions *Suggestions `json:"suggestions,omitempty"`

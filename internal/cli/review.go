@@ -99,7 +99,7 @@ func reviewRevisions(command *cobra.Command, judge reviewer, base, head string, 
 	if err == nil {
 		request.Change, err = manifest.MergeChanges(comparison.ChangeFields, fileChanges...)
 	}
-	if len(selection.ChangedObjects) > 0 {
+	if review.HasManifests = len(selection.ChangedObjects) > 0; review.HasManifests {
 		request.Manifests = &api.Manifests{Base: selection.Base, Head: selection.Head, ChangeFields: comparison.ChangeFields}
 	}
 	if err != nil || request.Change == nil && request.Manifests == nil {

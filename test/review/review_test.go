@@ -132,7 +132,7 @@ func TestClusterReviewHasTheGatesAnswer(t *testing.T) {
 
 	r.Replace("deploy/web.yaml", "web:1", "web:2")
 	r.Commit()
-	r.Expect(0, "twin review HEAD^ HEAD", "## PASS")
+	r.Expect(0, "twin review HEAD^ HEAD", "## PASS", "does not measure or reverse the pods")
 	r.Run("twin halt --all")
 	r.Expect(1, "twin review HEAD^ HEAD", "## REFUSED", "fleet-wide halt")
 }

@@ -36,6 +36,8 @@ func formatEnvelope(envelope *spec.Envelope) string {
 	return fmt.Sprintf("{cpu_cost: %s, startup_time: %s}", envelope.CPUCost, envelope.StartupTime)
 }
 
+const stagesNotice = "The live stages reverse the rollout if they measure more, or if hosts fail. They cannot see wrong output."
+
 // DescribeEvidence says what a pass assumes.
 func DescribeEvidence(assessment verdict.Assessment) (lines []string) {
 	if assessment.Evidence == verdict.EvidenceModelled {
@@ -46,8 +48,7 @@ func DescribeEvidence(assessment verdict.Assessment) (lines []string) {
 			fmt.Sprintf("The effect of some keys is unknown. A pass assumes at most %s times the CPU per request and %s times the startup time.",
 				envelope.CPUCost, envelope.StartupTime),
 		)
-		lines = append(append(lines, listServiceEnvelopes(assessment.ServiceEnvelopes)...),
-			"The live stages reverse the rollout if they measure more, or if hosts fail. They cannot see wrong output.")
+		lines = append(append(lines, listServiceEnvelopes(assessment.ServiceEnvelopes)...), stagesNotice)
 	}
 	if unverified := ListUnverified(assessment.Unverified); len(unverified) > 0 {
 		lines = append(append(lines, unverified...), approvalNotice)
