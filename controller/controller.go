@@ -1,6 +1,6 @@
-// Package controller is the contract between twin and the three controllers
-// that it rehearses: the autoscaler, repair and the pusher. Package sdk runs a
-// controller as a child process, and package wire defines the messages.
+// Package controller is the contract between twin and the controllers that it
+// rehearses: the autoscaler, repair, the pusher and the node autoscaler. Package sdk
+// runs a controller as a child process, and package wire defines the messages.
 //
 // A controller is a pure function from an Input to a Decision. The runtime
 // stores its state, rolls that state back, and may repeat or reorder calls. A
@@ -23,7 +23,7 @@ type Millionths = int64
 // One is the ratio 1.0.
 const One Millionths = 1_000_000
 
-// Role identifies one of the three controllers.
+// Role identifies one of the controllers.
 type Role uint8
 
 // The controller roles.
@@ -31,10 +31,11 @@ const (
 	RoleAutoscaler Role = iota
 	RoleRepair
 	RolePusher
+	RoleNodeAutoscaler
 )
 
 // RoleCount is the number of roles.
-const RoleCount = 3
+const RoleCount = 4
 
 // Controller makes the decisions of one role, with settings S and observation O.
 type Controller[S, O any] interface {
@@ -110,9 +111,10 @@ type ActionKind uint8
 
 // The action kinds, grouped by role. The values are part of the wire format.
 const (
-	// ScaleUp (autoscaler) requests Count more hosts.
+	// ScaleUp (autoscaler) requests Count more hosts. A node autoscaler launches Count machines.
 	ScaleUp ActionKind = iota + 1
-	// ScaleDown (autoscaler) removes Count hosts, pending ones first.
+	// ScaleDown (autoscaler) removes Count hosts, pending ones first. A node
+	// autoscaler drains and removes up to Count ready machines.
 	ScaleDown
 	// Restart (repair) restarts the process on host Target. The process stays
 	// down for Count milliseconds before it starts, as in the kubelet's backoff.

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-var roleNames = [RoleCount]string{"autoscaler", "repair", "pusher"}
+var roleNames = [RoleCount]string{"autoscaler", "repair", "pusher", "node_autoscaler"}
 
 var actionKindNames = [...]string{
 	ScaleUp: "scale_up", ScaleDown: "scale_down",
@@ -18,7 +18,7 @@ var actionKindNames = [...]string{
 func ParseRole(name string) (Role, error) {
 	index := slices.Index(roleNames[:], name)
 	if index < 0 {
-		return 0, fmt.Errorf("unknown controller %q: expected autoscaler, repair or pusher", name)
+		return 0, fmt.Errorf("unknown controller %q: expected autoscaler, repair, pusher or node_autoscaler", name)
 	}
 	return Role(index), nil
 }

@@ -27,6 +27,8 @@ type Controllers struct {
 	Autoscaler controller.Autoscaler
 	Repair     controller.Repair
 	Pusher     controller.Pusher
+	// NodeAutoscaler is called only in a fleet with shared machines.
+	NodeAutoscaler controller.NodeAutoscaler
 }
 
 // Serve answers request batches from input on output until input ends. It
@@ -39,9 +41,10 @@ func Serve(input io.Reader, output io.Writer, controllers Controllers) error {
 	reader := bufio.NewReaderSize(input, readBufferBytes)
 	codec := detectCodec(reader)
 	handlers := [controller.RoleCount]handler{
-		controller.RoleAutoscaler: newHandler(wire.Autoscaler, controllers.Autoscaler),
-		controller.RoleRepair:     newHandler(wire.Repair, controllers.Repair),
-		controller.RolePusher:     newHandler(wire.Pusher, controllers.Pusher),
+		controller.RoleAutoscaler:     newHandler(wire.Autoscaler, controllers.Autoscaler),
+		controller.RoleRepair:         newHandler(wire.Repair, controllers.Repair),
+		controller.RolePusher:         newHandler(wire.Pusher, controllers.Pusher),
+		controller.RoleNodeAutoscaler: newHandler(wire.NodeAutoscaler, controllers.NodeAutoscaler),
 	}
 	var replies, response []byte
 	for {

@@ -34,7 +34,7 @@ type Schema[S, O any] struct {
 	parseObservation func(data []byte, observation *O) error
 }
 
-// The schemas of the three roles.
+// The schemas of the roles.
 var (
 	Autoscaler = Schema[controller.AutoscalerSettings, controller.AutoscalerObservation]{
 		controller.RoleAutoscaler, appendAutoscalerBody, parseAutoscalerSettings, parseAutoscalerObservation,
@@ -44,6 +44,9 @@ var (
 	}
 	Pusher = Schema[controller.PusherSettings, controller.PusherObservation]{
 		controller.RolePusher, appendPusherBody, parsePusherSettings, parsePusherObservation,
+	}
+	NodeAutoscaler = Schema[controller.NodeAutoscalerSettings, controller.NodeAutoscalerObservation]{
+		controller.RoleNodeAutoscaler, appendNodeAutoscalerBody, parseNodeAutoscalerSettings, parseNodeAutoscalerObservation,
 	}
 )
 

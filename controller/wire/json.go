@@ -15,11 +15,12 @@ import (
 type JSON struct{}
 
 type jsonRequests struct {
-	Version    int64                        `json:"version"`
-	ID         int64                        `json:"id"`
-	Autoscaler []controller.AutoscalerInput `json:"autoscaler,omitempty"`
-	Repair     []controller.RepairInput     `json:"repair,omitempty"`
-	Pusher     []controller.PusherInput     `json:"pusher,omitempty"`
+	Version        int64                            `json:"version"`
+	ID             int64                            `json:"id"`
+	Autoscaler     []controller.AutoscalerInput     `json:"autoscaler,omitempty"`
+	Repair         []controller.RepairInput         `json:"repair,omitempty"`
+	Pusher         []controller.PusherInput         `json:"pusher,omitempty"`
+	NodeAutoscaler []controller.NodeAutoscalerInput `json:"node_autoscaler,omitempty"`
 }
 
 type jsonResponses struct {
@@ -64,6 +65,8 @@ func (JSON) AppendRequests(buffer []byte, batch Batch) ([]byte, error) {
 		document.Repair, err = Repair.parseInputs(batch.Messages)
 	case controller.RolePusher:
 		document.Pusher, err = Pusher.parseInputs(batch.Messages)
+	case controller.RoleNodeAutoscaler:
+		document.NodeAutoscaler, err = NodeAutoscaler.parseInputs(batch.Messages)
 	}
 	if err != nil {
 		return nil, err
@@ -84,6 +87,7 @@ func (JSON) ParseRequests(frame []byte) (Batch, error) {
 		Autoscaler.addInputs(&batch, document.Autoscaler),
 		Repair.addInputs(&batch, document.Repair),
 		Pusher.addInputs(&batch, document.Pusher),
+		NodeAutoscaler.addInputs(&batch, document.NodeAutoscaler),
 	)
 	return batch, err
 }

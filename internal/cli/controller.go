@@ -16,6 +16,7 @@ import (
 	"github.com/kobaltline/twin/controller/wire"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/controllers/autoscaler"
+	"github.com/kobaltline/twin/internal/model/controllers/nodeautoscaler"
 	"github.com/kobaltline/twin/internal/model/controllers/process"
 	"github.com/kobaltline/twin/internal/model/controllers/pusher"
 	"github.com/kobaltline/twin/internal/model/controllers/repair"
@@ -34,19 +35,20 @@ func newControllerCommand() *cobra.Command {
 
 func newControllerServeCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:       "serve autoscaler|repair|pusher",
+		Use:       "serve autoscaler|repair|pusher|node_autoscaler",
 		Short:     "Run a stock controller as a process on stdin and stdout, with either codec",
 		Args:      cobra.ExactArgs(1),
-		ValidArgs: []string{"autoscaler", "repair", "pusher"},
+		ValidArgs: []string{"autoscaler", "repair", "pusher", "node_autoscaler"},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			role, err := controller.ParseRole(arguments[0])
 			if err != nil {
 				return spec.Errorf("", 0, "%v", err)
 			}
 			stock := [controller.RoleCount]sdk.Controllers{
-				controller.RoleAutoscaler: {Autoscaler: autoscaler.Controller{}},
-				controller.RoleRepair:     {Repair: repair.Controller{}},
-				controller.RolePusher:     {Pusher: pusher.Controller{}},
+				controller.RoleAutoscaler:     {Autoscaler: autoscaler.Controller{}},
+				controller.RoleRepair:         {Repair: repair.Controller{}},
+				controller.RolePusher:         {Pusher: pusher.Controller{}},
+				controller.RoleNodeAutoscaler: {NodeAutoscaler: nodeautoscaler.Controller{}},
 			}
 			return sdk.Serve(command.InOrStdin(), command.OutOrStdout(), stock[role])
 		},
@@ -60,7 +62,7 @@ func newControllerCheckCommand() *cobra.Command {
 		Long:  controllerCheckHelp,
 		Args:  cobra.MinimumNArgs(1),
 	}
-	roleNames := command.Flags().StringSlice("role", []string{"autoscaler", "repair", "pusher"}, "roles to try")
+	roleNames := command.Flags().StringSlice("role", []string{"autoscaler", "repair", "pusher", "node_autoscaler"}, "roles to try")
 	codecNames := command.Flags().StringSlice("codec", []string{"json", "protobuf"}, "codecs to try")
 	timeout := command.Flags().Duration("timeout", process.DefaultTimeout, "time limit for one batch")
 	configPath := command.Flags().String("config", "", "fleet.yaml that declares the controller's polling, inputs, resolution and settings")

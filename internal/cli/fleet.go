@@ -27,8 +27,12 @@ func newFleetValidateCommand() *cobra.Command {
 			}
 			document := newFleetReport(arguments[0], built, coverage)
 			return printResult(command, document, func(output io.Writer) {
-				fmt.Fprintf(output, "Valid: %d services, %d calls, %d spares\n%v\nsnapshot ID %s\n",
-					document.ServiceCount, document.CallCount, document.SpareCount, coverage, built.ID)
+				capacity := fmt.Sprintf("%d spares", document.SpareCount)
+				if built.HasMachines() {
+					capacity = fmt.Sprintf("%d machines", len(built.Machines))
+				}
+				fmt.Fprintf(output, "Valid: %d services, %d calls, %s\n%v\nsnapshot ID %s\n",
+					document.ServiceCount, document.CallCount, capacity, coverage, built.ID)
 			})
 		},
 	}

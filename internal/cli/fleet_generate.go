@@ -47,6 +47,7 @@ type fleetSummary struct {
 	Directory    string    `json:"directory"`
 	HostCount    int       `json:"hosts"`
 	SpareCount   int       `json:"spares"`
+	MachineCount int       `json:"machines,omitempty"`
 	ServiceCount int       `json:"services"`
 	CallCount    int       `json:"calls"`
 	Start        time.Time `json:"start"`
@@ -55,14 +56,18 @@ type fleetSummary struct {
 
 func summarizeFleet(directory string, fleet *snapshot.Fleet) fleetSummary {
 	return fleetSummary{
-		Directory: directory, HostCount: fleet.HostCount() - len(fleet.Spares), SpareCount: len(fleet.Spares),
+		Directory: directory, HostCount: fleet.HostCount() - len(fleet.Spares), SpareCount: len(fleet.Spares), MachineCount: len(fleet.Machines),
 		ServiceCount: len(fleet.Services), CallCount: len(fleet.Calls), Start: fleet.SampleTime(0), End: fleet.EndTime(),
 	}
 }
 
 func (s fleetSummary) writeText(output io.Writer) {
-	fmt.Fprintf(output, "Wrote %s: %d hosts and %d spares, %d services, %d calls, from %s to %s\n", s.Directory,
-		s.HostCount, s.SpareCount, s.ServiceCount, s.CallCount, s.Start.Format(time.RFC3339), s.End.Format(time.RFC3339))
+	capacity := fmt.Sprintf("and %d spares", s.SpareCount)
+	if s.MachineCount > 0 {
+		capacity = fmt.Sprintf("on %d machines", s.MachineCount)
+	}
+	fmt.Fprintf(output, "Wrote %s: %d hosts %s, %d services, %d calls, from %s to %s\n", s.Directory,
+		s.HostCount, capacity, s.ServiceCount, s.CallCount, s.Start.Format(time.RFC3339), s.End.Format(time.RFC3339))
 }
 
 func newFleetGenerateCommand() *cobra.Command {
@@ -80,6 +85,7 @@ func newFleetGenerateCommand() *cobra.Command {
 	flags.IntVar(&options.HostCount, "hosts", 400, "hosts of services; spares are added")
 	flags.IntVar(&options.ServiceCount, "services", 0, "services (default: 3 for every 40 hosts)")
 	flags.IntVar(&options.CallCount, "calls", 0, "call edges (default: up to 20 for each service)")
+	flags.IntVar(&options.MachineCount, "machines", 0, "shared machines on which the hosts are instances, instead of spares")
 	flags.IntVar(&options.PlatformHostCount, "platform-hosts", 0, "fleet size to which the platform's rates grow above 40,000 hosts (default: --hosts)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "random seed")
 	recording.register(command, "csv")

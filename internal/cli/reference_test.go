@@ -44,7 +44,7 @@ func TestGeneratedPagesAreCurrent(t *testing.T) {
 		"../../docs/cli.md": "# CLI reference\n\nEvery command takes `--json`. [Pipelines](pipelines.md) lists the exit codes and environment variables.\n" +
 			renderCommand(newRootCommand()),
 		"../../docs/config-keys.md": "# Config keys\n\n[Changes and fleet.yaml](changes.md) set these keys, and [the model](model.md) gives their formulas. " +
-			"`platform.*` keys are fleet-wide.\n\n| Key | Type | Default | Meaning |\n|---|---|---|---|\n" + renderKeys(),
+			"`platform.*` and `node_autoscaler.*` keys are fleet-wide.\n\n| Key | Type | Default | Meaning |\n|---|---|---|---|\n" + renderKeys(),
 	} {
 		if *update {
 			if err := os.WriteFile(path, []byte(generatedNotice+page), 0o644); err != nil {

@@ -28,6 +28,11 @@ const (
 	RecordRequestFailed // control-plane requests timed out or found no spare
 	RecordOverload      // the service began to lack capacity for Reason, or no longer does with ReasonNone
 	RecordFault         // an injected fault began to affect the service
+
+	RecordConsolidation // the node autoscaler evicted instances to remove their machines, and others were requested
+	RecordEviction      // a drain for repair or maintenance did so
+	RecordDrainBlocked  // the disruption budget has delayed the drains of instances for a further ten minutes
+	RecordHostsPending  // requested instances found no capacity, and wait for machines
 )
 
 var recordKindNames = [...]string{
@@ -36,7 +41,8 @@ var recordKindNames = [...]string{
 	RecordMembershipPush: "pusher.push", RecordConfigPush: "pusher.stage", RecordConfigRevert: "pusher.rollback",
 	RecordReload: "host.reload", RecordHostsStarted: "host.started", RecordHostsReady: "host.ready",
 	RecordHostsFailed: "host.failed", RecordRequestFailed: "platform.request_failed", RecordFault: "fault.injected",
-	RecordOverload: "traffic.overload",
+	RecordOverload: "traffic.overload", RecordConsolidation: "node_autoscaler.evict", RecordEviction: "platform.evict",
+	RecordDrainBlocked: "platform.drain_blocked", RecordHostsPending: "platform.pending",
 }
 
 // String returns the kind's name, such as "repair.restart".
@@ -47,13 +53,15 @@ func (k RecordKind) String() string {
 	return recordKindNames[k]
 }
 
-// IsControllerAction reports whether the kind is an action of the autoscaler, repair or the pusher.
-func (k RecordKind) IsControllerAction() bool { return k >= RecordRestart && k <= RecordConfigRevert }
+// IsControllerAction reports whether the kind is an action of a controller, or of a pool of shared machines.
+func (k RecordKind) IsControllerAction() bool {
+	return k >= RecordRestart && k <= RecordConfigRevert || k >= RecordConsolidation
+}
 
 // Reason is the local condition that led to an Activity.
 type Reason uint8
 
-// Reasons up to ReasonLost say why a probe failed, and the others why the autoscaler acted.
+// Reasons up to ReasonLost say why a probe failed, those up to ReasonMissingMetrics why the autoscaler acted, and the others why an instance was evicted.
 const (
 	ReasonNone           Reason = iota
 	ReasonStarting              // the process had not finished starting
@@ -73,11 +81,16 @@ const (
 	ReasonWaiting        // waiting for slow callees lowered utilization
 	ReasonRetries        // callers retried failed calls
 	ReasonMissingMetrics // the autoscaler had no metrics
+
+	ReasonConsolidation  // the node autoscaler removes the machine
+	ReasonMachineReimage // repair or maintenance reimages the machine
+	ReasonDrainTimeout   // that drain has reached platform.drain_timeout
 )
 
 var reasonNames = [...]string{
 	"", "starting", "overloaded", "crashed", "dependency", "boot_dependency", "hung", "out_of_memory", "false_health", "lost",
 	"demand", "unready_hosts", "warmup", "caller_load", "waiting", "retries", "missing_metrics",
+	"consolidation", "machine_reimage", "drain_timeout",
 }
 
 // String returns the reason's name, which is empty for ReasonNone.

@@ -188,6 +188,27 @@ func (d *decider) callBatch(calls []sim.Call) error {
 	return d.caller.CallBatch(calls)
 }
 
+// invokePlatformController returns a decision at once. After an error of the controller, that is empty, and the run has a failure.
+func invokePlatformController[S, O any](
+	p *platform, invoker *controllers.Invoker[S, O], role controller.Role, input *controller.Input[S, O],
+) (decision controller.Decision, _ error) {
+	request, decisionErr := invoker.Invoke(input, &decision)
+	if request != nil {
+		calls := []sim.Call{{Endpoint: sim.Endpoint(role), Request: request}}
+		if err := p.shard.decider.callBatch(calls); err != nil {
+			return decision, err
+		}
+		decisionErr = invoker.Finish(calls[0].Reply, &decision)
+	}
+	if decisionErr != nil {
+		decision = controller.Decision{}
+		if p.isReporting {
+			p.shard.recordFailure(NoService, decisionErr)
+		}
+	}
+	return decision, nil
+}
+
 // applyDecisions commits this tick's decisions of the service, and finishes its tick.
 func (s *service) applyDecisions(decisions []pendingDecision) {
 	if len(decisions) > 0 {

@@ -77,7 +77,7 @@ func drawSimilarRun(t *testing.T, random *rand.Rand, original, fleet testFleet, 
 func TestDifferentialRunsEqualFullRuns(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 1))
-		original := newTestFleet(t, drawFleet(random, 24, pickOne(random, 2, 8, 20)))
+		original := newRandomFleet(t, seed, drawFleet(random, 24, pickOne(random, 2, 8, 20)))
 		fleet, runSpec := original, drawRunSpec(t, random, original)
 		runSpec.Change = pickOne(random, nil, nil, runSpec.Change)
 		options := model.Options{ShardCount: pickOne(random, 1, 3)}

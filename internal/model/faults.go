@@ -57,6 +57,7 @@ var faultKinds = map[spec.FaultKind]*faultKind{
 	spec.FaultControllerStall: {onEpoch: func(c *conditions, fault *serviceFault) {
 		c.isStalled[fault.stalledRole] = c.isStalled[fault.stalledRole] || fault.share > 0
 	}},
+	spec.FaultMaintenance:          {}, // It is among poolParameters.machineFaults.
 	spec.FaultProvisioningSlowdown: {onPlatform: (*plan).addProvisioningSlowdown},
 }
 

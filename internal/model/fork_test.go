@@ -11,9 +11,9 @@ import (
 
 func TestForksHaveTheResultsAndLogsOfWholeRuns(t *testing.T) {
 	forkCount := 0
-	for seed := range uint64(120) {
+	for _, seed := range listSeeds(120) {
 		random := rand.New(rand.NewPCG(seed, 2))
-		fleet := newTestFleet(t, drawFleet(random, 5, 1))
+		fleet := newRandomFleet(t, seed, drawFleet(random, 5, 1))
 		run, prefix := drawRunSpec(t, random, fleet), model.Prefix{}
 		for range 4 {
 			run.Faults = nil

@@ -25,7 +25,11 @@ var updateGolden = flag.Bool("update", false, "rewrite "+goldenPath+" after rais
 // listTraceDigests covers the model and the stock controllers: traces and metric records.
 func listTraceDigests(t *testing.T) (lines []string) {
 	const runCount, runsPerLine = 200, 20
+	var firstSeeds []uint64
 	for first := uint64(0); first < runCount; first += runsPerLine {
+		firstSeeds = append(firstSeeds, first)
+	}
+	for _, first := range append(firstSeeds, firstMachineSeed, firstMachineSeed+runsPerLine) {
 		hasher := sha256.New()
 		for seed := first; seed < first+runsPerLine; seed++ {
 			fleet, runSpec := drawRun(t, seed)

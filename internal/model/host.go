@@ -21,15 +21,17 @@ const (
 type hostFlags uint16
 
 const (
-	flagAdmitted    hostFlags = 1 << iota // the load balancer considers the host healthy
-	flagUnlisted                          // callers have not yet received a host list that includes it
-	flagExcluded                          // max_backends leaves it out of that list
-	flagUnproven                          // the process has passed no probe since startedAt
-	flagProbeFailed                       // a probe has observed the current failure
-	flagBootCalling                       // the starting process awaits its boot callees
-	flagRestartDue                        // the process awaits its turn in a rolling restart
-	flagRolling                           // a rolling restart took the host, and it is not ready yet
-	flagRequestDue                        // the request is to be sent at the end of this tick
+	flagAdmitted        hostFlags = 1 << iota // the load balancer considers the host healthy
+	flagUnlisted                              // callers have not yet received a host list that includes it
+	flagExcluded                              // max_backends leaves it out of that list
+	flagUnproven                              // the process has passed no probe since startedAt
+	flagProbeFailed                           // a probe has observed the current failure
+	flagBootCalling                           // the starting process awaits its boot callees
+	flagRestartDue                            // the process awaits its turn in a rolling restart
+	flagRolling                               // a rolling restart took the host, and it is not ready yet
+	flagRequestDue                            // the request is to be sent at the end of this tick
+	flagMachineRemoving                       // the instance awaits its eviction, because the node autoscaler removes its machine
+	flagMachineDraining                       // the same, because of repair or maintenance
 )
 
 const (

@@ -27,7 +27,7 @@ func forEachSeed(t *testing.T, check func(t *testing.T, seed uint64)) {
 	if testing.Short() {
 		runCount /= 4
 	}
-	for seed := range runCount {
+	for _, seed := range listSeeds(runCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			check(t, seed)

@@ -26,6 +26,7 @@ const (
 var messageTopics = [len(messageKindNames)]topic{
 	messageLoad: topicLoad, messageHealth: topicHealth, messageBoots: topicBoots, messageBackendReset: topicBackendReset,
 	messageRequest: topicRequests, messageRelease: topicRequests, messagePushRequest: topicRequests, messageStageHealth: topicRequests,
+	messageInstanceRelease: topicRequests, messageProtection: topicRequests, messagePending: topicReplies, messageNotice: topicReplies,
 	messageGrant: topicReplies, messageDenial: topicReplies, messageMembership: topicReplies, messagePushTimeout: topicReplies,
 	messageStageStart: topicReplies, messageStage: topicReplies, messageRolloutEnd: topicReplies,
 }

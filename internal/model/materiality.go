@@ -194,7 +194,7 @@ func (c *LogComparison) AffectsPlatform(services []int) bool {
 	}
 	candidateGrants, candidatePushes := sumUse(c.candidate)
 	controlGrants, controlPushes := sumUse(c.control)
-	return isMaterial(candidateGrants, controlGrants, spec.One, spareMargin*spec.Ratio(len(c.prepared.Snapshot.Spares)), relativeMargin) ||
+	return isMaterial(candidateGrants, controlGrants, spec.One, spareMargin*spec.Ratio(c.prepared.CountSpares()), relativeMargin) ||
 		isMaterial(candidatePushes, controlPushes, spec.One, pushMargin, relativeMargin)
 }
 

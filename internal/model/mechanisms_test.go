@@ -333,7 +333,7 @@ func TestEveryConfigKeyAffectsTheTrace(t *testing.T) {
 		"probes_before_restart": "startup_time: 15s, repair.startup_grace: 0s, repair.max_unhealthy: 1",
 	}
 	const inertChange = "services: all\nset: {cpu_cost: 1}"
-	for _, key := range spec.ListKeys() {
+	for _, key := range spec.ListEffectiveKeys(false) {
 		// These act through autoscaler.target_cpu; see TestEditedRequestCountsInjectedContainers and TestPushedTargetFollowsTheAssumedCapacityOfLaterImports.
 		// Only the verdict reads SidecarRatioKey and MissingCallShareKey; see its sidecar_test.go and missing_calls_test.go.
 		if key.Name == spec.InjectedRequestKey || key.Name == spec.AssumedCoresKey || key.Name == spec.SidecarRatioKey || key.Name == spec.MissingCallShareKey {

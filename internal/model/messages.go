@@ -20,14 +20,18 @@ const (
 	messageBackendReset                    // none: a host dropped its connections
 
 	// To the platform, of which every shard has a replica.
-	messageRequest     // zone; slot; requestKind, plus requestHasChange
-	messageRelease     // zone; the tick at which the machine becomes a spare
-	messagePushRequest // none; the count of the callers' hosts
-	messageStageHealth // index into evidenceCounts; that count; layer
+	messageRequest         // zone; slot; requestKind, plus requestHasChange
+	messageRelease         // zone; the tick at which the machine becomes a spare
+	messagePushRequest     // none; the count of the callers' hosts
+	messageStageHealth     // index into evidenceCounts; that count; layer
+	messageInstanceRelease // none; slot; 1 if repair requests its machine reimaged
+	messageProtection      // none; 1 if the disruption budget permits no eviction
 
 	// From the platform to message.service, or to its callers.
 	messageGrant       // zone; slot; the tick of completion
 	messageDenial      // twice the zone, plus 1 if another may grant the request; slot; the tick of the timeout
+	messagePending     // zone; slot: the request waits in that pool
+	messageNotice      // notice; slot; the tick at which a lost machine returns
 	messageMembership  // none; the tick of the push request
 	messagePushTimeout // none
 	messageStageStart  // none; the bake in ticks; layer
@@ -36,8 +40,8 @@ const (
 )
 
 var messageKindNames = [...]string{
-	"load", "health", "boots", "backend_reset", "request", "release", "push_request", "stage_health",
-	"grant", "denial", "membership", "push_timeout", "stage_start", "stage", "rollout_end",
+	"load", "health", "boots", "backend_reset", "request", "release", "push_request", "stage_health", "instance_release", "protection",
+	"grant", "denial", "pending", "notice", "membership", "push_timeout", "stage_start", "stage", "rollout_end",
 }
 
 // message is four words of a sim.Batch. Its meaning depends neither on the shard count nor on other services' configs.
@@ -110,7 +114,7 @@ const (
 
 var messagePeers = [len(messageKindNames)]MessagePeer{
 	messageLoad: PeerCallees, messageBoots: PeerCallees, messageHealth: PeerCallers, messageBackendReset: PeerCallers,
-	messageRequest: PeerZone, messageRelease: PeerZone, messageGrant: PeerZone, messageDenial: PeerZone,
+	messageRequest: PeerZone, messageRelease: PeerZone, messageGrant: PeerZone, messageDenial: PeerZone, messagePending: PeerZone,
 }
 
 func (m message) describe(now tick) Message {

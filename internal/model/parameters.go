@@ -6,7 +6,6 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/kobaltline/twin/internal/base/fixed"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -254,9 +253,8 @@ func (p *parameters) findServiceConfig(layers layerSet, now tick) uint16 {
 // selectPlatformKeys returns the part of edit that can affect a platform.* key. The other keys may be valid only
 // relative to a service's values.
 func selectPlatformKeys(fleet *spec.FleetConfig, edit spec.Edit) spec.Edit {
-	isPlatformKey := func(key string) bool { return strings.HasPrefix(key, "platform.") }
 	return edit.FilterKeys(func(key string) bool {
-		return isPlatformKey(key) || slices.ContainsFunc(slices.Sorted(maps.Keys(fleet.Keys[key].Effects)), isPlatformKey)
+		return spec.IsPlatformKey(key) || slices.ContainsFunc(slices.Sorted(maps.Keys(fleet.Keys[key].Effects)), spec.IsPlatformKey)
 	})
 }
 

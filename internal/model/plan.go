@@ -40,6 +40,7 @@ type commonParameters struct {
 	isFrozen             [controller.RoleCount]bool
 	tickCount            tick
 	zoneCount            int
+	hasMachines          bool
 	stagesPlatformChange bool
 	// upgradeDigest identifies a change that replaces controllers.
 	upgradeDigest string
@@ -61,6 +62,7 @@ func newScopedPlan(prepared *Prepared, runSpec RunSpec, similar *runParameters, 
 	p.common = commonParameters{
 		seed:      sim.NewSeed(prepared.recordingSeed, uint64(runSpec.Replicate)),
 		replicate: runSpec.Replicate, hasLoadJitter: runSpec.LoadJitter, tickCount: prepared.tickCount, zoneCount: len(prepared.zones),
+		hasMachines: prepared.poolLayout != nil,
 	}
 	for _, name := range runSpec.Frozen {
 		role, err := controller.ParseRole(string(name))

@@ -17,6 +17,7 @@ type platformParameters struct {
 	spareLosses []spareLoss
 	slowdowns   []provisioningSlowdown
 	rollouts    []*rolloutPlan
+	poolParameters
 }
 
 // platform holds the zones, and the distributor that delivers membership pushes and rollout stages. Every shard has a
@@ -36,6 +37,7 @@ type platform struct {
 	pushQueue     workQueue
 	deliveries    []delivery
 	rolloutStates []rollout
+	pools
 
 	// The remaining fields are valid during one step.
 	now            tick
@@ -52,6 +54,7 @@ type delivery struct {
 
 func (p *plan) planPlatform(runSpec RunSpec, isStaged bool, faults []compiledFault) (err error) {
 	p.platform.zones, p.platform.spareSizes = p.zones, p.spareSizes
+	p.planPools(faults)
 	p.platform.config, err = newPlatformParameters(p.fleet, runSpec.Change, isStaged, faults)
 	if err != nil {
 		return err
@@ -82,22 +85,31 @@ func newPlatform(owner *shard, parameters *platformParameters, isReporting bool)
 
 // getConfig returns the platform.* keys in this tick, with or without a staged change.
 func (p *platform) getConfig(hasChange bool) *spec.PlatformConfig {
+	return &p.config.configs[p.findConfig(hasChange)].Platform
+}
+
+func (p *platform) findConfig(hasChange bool) uint16 {
 	layers := p.config.initialLayers
 	if hasChange && p.shard.stagesPlatformChange {
 		layers = layers.assign(changeLayer, true)
 	}
-	return &p.config.configs[p.config.findServiceConfig(layers, p.now)].Platform
+	return p.config.findServiceConfig(layers, p.now)
 }
 
 // step handles the messages of tick now, which it overwrites, and returns those that arrive in the following tick.
 func (p *platform) step(now tick, inbox []message) ([]message, error) {
 	p.now, p.inbox, p.replies = now, inbox, p.replies[:0]
-	p.answerRequests()
+	if p.layout == nil {
+		p.answerRequests()
+	} else if err := p.stepPools(); err != nil {
+		return nil, err
+	}
 	pushes := p.inbox[:0]
 	for _, m := range p.inbox {
-		if m.kind == messagePushRequest {
+		switch m.kind {
+		case messagePushRequest:
 			pushes = append(pushes, m)
-		} else if m.kind == messageStageHealth {
+		case messageStageHealth:
 			p.receiveStageHealth(m)
 		}
 	}
@@ -124,9 +136,13 @@ func (p *platform) step(now tick, inbox []message) ([]message, error) {
 	return p.replies, nil
 }
 
-// getDistributorConfig returns the keys of the push queue, which follow a staged change once it is complete.
+// getDistributorConfig returns the keys of the push queue and the pools, which follow a staged change once it is complete.
 func (p *platform) getDistributorConfig() *spec.PlatformConfig {
-	return p.getConfig(len(p.rolloutStates) > 0 && p.rolloutStates[0].status == RolloutCompleted)
+	return &p.config.configs[p.findDistributorConfig()].Platform
+}
+
+func (p *platform) findDistributorConfig() uint16 {
+	return p.findConfig(len(p.rolloutStates) > 0 && p.rolloutStates[0].status == RolloutCompleted)
 }
 
 // addPushWork queues a push to hostCount hosts.

@@ -29,6 +29,8 @@ type Prepared struct {
 	recordingSeed uint64
 	recordings    []recording
 	storage       Storage
+	// poolLayout is nil in a fleet without shared machines.
+	poolLayout *poolLayout
 
 	// These also depend on the config. baseParameters describes each service in a run without changes or faults.
 	baseParameters []*parameters
@@ -82,6 +84,7 @@ func PrepareInParallel(source *snapshot.Snapshot, runTasks TaskRunner, storage S
 		return nil, err
 	}
 	p.linkServices()
+	p.poolLayout = p.buildPoolLayout()
 	return p.Derive(source)
 }
 

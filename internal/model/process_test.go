@@ -11,6 +11,7 @@ import (
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/model/controllers"
 	"github.com/kobaltline/twin/internal/model/controllers/autoscaler"
+	"github.com/kobaltline/twin/internal/model/controllers/nodeautoscaler"
 	"github.com/kobaltline/twin/internal/model/controllers/pusher"
 	"github.com/kobaltline/twin/internal/model/controllers/repair"
 	"github.com/kobaltline/twin/internal/sim"
@@ -45,6 +46,8 @@ func callStockController(call *sim.Call) error {
 		return decideEncoded(call, wire.Autoscaler, autoscaler.Controller{})
 	case controller.RoleRepair:
 		return decideEncoded(call, wire.Repair, repair.Controller{})
+	case controller.RoleNodeAutoscaler:
+		return decideEncoded(call, wire.NodeAutoscaler, nodeautoscaler.Controller{})
 	default:
 		return decideEncoded(call, wire.Pusher, pusher.Controller{})
 	}
@@ -55,7 +58,7 @@ func (f testFleet) executeWithProcesses(runSpec model.RunSpec, caller callerFunc
 }
 
 func TestProcessControllersGiveSameTrace(t *testing.T) {
-	roles := []controller.Role{controller.RoleRepair, controller.RolePusher, controller.RoleAutoscaler}
+	roles := []controller.Role{controller.RoleRepair, controller.RolePusher, controller.RoleAutoscaler, controller.RoleNodeAutoscaler}
 	forEachRandomRun(t, func(t *testing.T, fleet testFleet, runSpec model.RunSpec) {
 		expectEqualRuns(t, fleet.executeRun(runSpec), fleet.executeWithProcesses(runSpec, callStockController, roles[runSpec.Replicate:]...))
 	})

@@ -118,13 +118,13 @@ func (s *service) getRefurbishedTick() tick {
 }
 
 // releaseMachine returns a slot's machine, if it has one, to its zone's spare pool at the given tick, or when a lost
-// machine is reachable again.
+// machine is reachable again. A pool of shared machines needs no release, because the slot's next request implies it.
 func (s *service) releaseMachine(slot int, availableAt tick) {
 	h := &s.hosts[slot]
 	if h.phase == phaseLost || h.phase == phaseReimaging {
 		availableAt = max(availableAt, h.deadline)
 	}
-	if h.hasMachine() && availableAt < s.shard.tickCount {
+	if h.hasMachine() && !s.shard.hasMachines && availableAt < s.shard.tickCount {
 		s.sendToPlatform(messageRelease, h.zone, int32(availableAt), 0)
 	}
 }

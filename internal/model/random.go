@@ -26,6 +26,9 @@ const (
 	purposeFirstProbe
 	purposeArrivals
 	purposeServiceTimes
+	purposeMachine
+	purposeCharge
+	purposeMachineFault
 )
 
 // durationSpread is the relative half-width of the per-host variation of provisioning and reimage times.

@@ -3,6 +3,7 @@ package model_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -41,7 +42,7 @@ func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.I
 // drawSettings returns each key with a probability of 1 in rarity, as a YAML mapping.
 func drawSettings(random *rand.Rand, rarity int, isFleetWide bool) string {
 	entries := []string{"banner: hello"}
-	for _, key := range spec.ListKeys() {
+	for _, key := range spec.ListEffectiveKeys(false) {
 		if key.Name == "repair.startup_timeout" || key.Name == spec.InjectedRequestKey || key.Name == spec.AssumedCoresKey || key.Name == "probes_before_restart" ||
 			key.Name == spec.LiveBeforeReadyKey || key.Name == spec.SidecarRatioKey || key.Name == spec.MissingCallShareKey { // A further draw would change the run of every seed, the golden ones included.
 			continue
@@ -103,8 +104,9 @@ func drawFleet(random *rand.Rand, maxServiceCount, sparsity int) snapshottest.Fl
 }
 
 func drawFault(t testing.TB, random *rand.Rand, serviceCount int) model.Fault {
+	kinds := slices.DeleteFunc(spec.ListFaultKinds(), func(kind spec.FaultKind) bool { return kind == spec.FaultMaintenance }) // See addMachineInputs.
 	fault := model.Fault{
-		Kind: pickOne(random, spec.ListFaultKinds()...), At: spec.Duration(random.IntN(20)) * 145 * spec.Second,
+		Kind: pickOne(random, kinds...), At: spec.Duration(random.IntN(20)) * 145 * spec.Second,
 		Duration: pickOne(random, 0, 25*spec.Second, 4*minute, 20*minute), Fraction: pickOne(random, 0, spec.One/3),
 		Services: pickOne(random, nil, []int{random.IntN(serviceCount)}), Zones: pickOne(random, nil, nil, []int{0}),
 	}
@@ -128,7 +130,7 @@ func drawFault(t testing.TB, random *rand.Rand, serviceCount int) model.Fault {
 // drawRun returns a small fleet and a run that mix all keys, fault kinds and change modes.
 func drawRun(t testing.TB, seed uint64) (testFleet, model.RunSpec) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	fleet := newTestFleet(t, drawFleet(random, 7, 1))
+	fleet := newRandomFleet(t, seed, drawFleet(random, 7, 1))
 	return fleet, drawRunSpec(t, random, fleet)
 }
 
@@ -145,6 +147,9 @@ func drawRunSpec(t testing.TB, random *rand.Rand, fleet testFleet) model.RunSpec
 	}
 	if runSpec.Replicate == 2 {
 		runSpec.LoadJitter, runSpec.PushDelay = true, pickOne(random, 0, 7*spec.Minute)
+	}
+	if fleet.Snapshot.HasMachines() {
+		addMachineInputs(t, random, &runSpec)
 	}
 	return runSpec
 }

@@ -104,6 +104,8 @@ func (s *service) applyRepairDecision(actions *instanceActions) {
 		activity := s.recordActivity(slot, RecordRestart+RecordKind(action.Kind-controller.Restart), reason)
 		activity.ready, activity.total = ready, total
 		switch {
+		case s.shard.hasMachines && (action.Kind == controller.Replace || action.Kind == controller.Reimage && h.isReachable()):
+			s.repairInstance(slot, action.Kind == controller.Reimage)
 		case action.Kind == controller.Replace:
 			h.queueRequest(requestReplace)
 		case action.Kind == controller.Reimage && h.isReachable():

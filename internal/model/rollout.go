@@ -6,7 +6,6 @@ import (
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/health"
-	"github.com/kobaltline/twin/internal/sim"
 )
 
 // rollout is the distributor's state of one staged push.
@@ -91,21 +90,9 @@ func (p *platform) advanceRollout(r *rollout) error {
 		Now: now.toMillis(), Seed: uint32(p.shard.seed) + uint32(controller.RolePusher), State: r.pusherState, Settings: r.plan.settings,
 	}
 	input.Observation.Rollout = new(r.describeProgress())
-	var decision controller.Decision
-	invoker := &p.shard.decider.controllers.Pusher
-	request, decisionErr := invoker.Invoke(&input, &decision)
-	if request != nil {
-		calls := []sim.Call{{Endpoint: sim.Endpoint(controller.RolePusher), Request: request}}
-		if err := p.shard.decider.callBatch(calls); err != nil {
-			return err
-		}
-		decisionErr = invoker.Finish(calls[0].Reply, &decision)
-	}
-	if decisionErr != nil {
-		decision = controller.Decision{}
-		if p.isReporting {
-			p.shard.recordFailure(NoService, decisionErr)
-		}
+	decision, err := invokePlatformController(p, &p.shard.decider.controllers.Pusher, controller.RolePusher, &input)
+	if err != nil {
+		return err
 	}
 	r.pusher, r.pusherState = controllerInstance{wake: decision.Wake}, decision.State
 	p.startStage(r, decision.Actions)

@@ -71,9 +71,9 @@ func (p *scopedPass) isReplayedStage(m *message) bool {
 	return m.kind >= messageStageStart && p.isReplayed[m.second]
 }
 
-// answerRequests is the shard's answerRequests. The platform starts at the scope's first request, unless it has a rollout.
+// answerRequests is the shard's answerRequests. The platform starts at the scope's first request, unless it has a rollout or pools.
 func (p *scopedPass) answerRequests(now tick, requests []message) ([]message, error) {
-	if !p.hasPlatform && len(requests)+len(p.run.platform.rollouts) > 0 {
+	if !p.hasPlatform && (len(requests)+len(p.run.platform.rollouts) > 0 || p.run.common.hasMachines) {
 		boundary := p.run.log.base
 		p.hasPlatform, p.shard.platform.boundary = true, &boundaryRequests{boundary.getRequestIndex(), boundary.common.seed, p.isInScope}
 		for earlier := range now {
@@ -172,7 +172,7 @@ func (l *Log) buildRequestIndex() *requestIndex {
 	byZone := make([][]message, l.common.zoneCount)
 	for now := range l.common.tickCount {
 		for _, m := range all.getMessages(now) {
-			if m.kind == messageRequest && requestKind(m.second) != requestReimage {
+			if m.kind == messageRequest && requestKind(m.second) != requestReimage && !l.common.hasMachines {
 				byZone[m.index] = append(byZone[m.index], m)
 			} else {
 				index.others.messages = append(index.others.messages, m)

@@ -32,7 +32,7 @@ func (f testFleet) buildLog(runSpec model.RunSpec, shardCount int) *model.Log {
 func TestAScopedRunOnItsOwnLogEqualsTheFullRun(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 2))
-		fleet := newTestFleet(t, drawFleet(random, 24, pickOne(random, 2, 8, 20)))
+		fleet := newRandomFleet(t, seed, drawFleet(random, 24, pickOne(random, 2, 8, 20)))
 		runSpec, serviceCount := drawRunSpec(t, random, fleet), len(fleet.Snapshot.Services)
 		expected := fleet.executeSimulation(fleet.newSimulation(runSpec, model.Options{}))
 		scope := model.MergeServices(random.Perm(serviceCount)[:1+random.IntN(serviceCount)])
@@ -49,7 +49,7 @@ func TestAScopedRunOnItsOwnLogEqualsTheFullRun(t *testing.T) {
 func TestAScopeOfAllServicesReadsNothingOfItsBoundary(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 3))
-		fleet := newTestFleet(t, drawFleet(random, 24, pickOne(random, 2, 8, 20)))
+		fleet := newRandomFleet(t, seed, drawFleet(random, 24, pickOne(random, 2, 8, 20)))
 		boundary, runSpec := fleet.recordRun(drawRunSpec(t, random, fleet), model.Options{}, nil), drawRunSpec(t, random, fleet)
 		var options model.DifferentialOptions
 		if seed%2 == 0 {

@@ -102,7 +102,7 @@ func (f *compiledFault) matchesMachine(machine *snapshot.Host) bool {
 
 // selectHosts returns the fault as it applies to a service, or nil if it cannot affect the service.
 func (p *Prepared) selectHosts(fault *compiledFault, service int) *serviceFault {
-	if !matchesSelector(fault.Services, service) || fault.start >= p.tickCount {
+	if !matchesSelector(fault.Services, service) || fault.start >= p.tickCount || p.actsOnlyOnPools(fault) {
 		return nil
 	}
 	slots, matches := p.recordings[service].slots, make([]int, 0, 64) // Most services fit on the stack.

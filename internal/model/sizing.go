@@ -120,6 +120,9 @@ func (s *service) removeHosts(count int, activity *pendingActivity) {
 			s.countHost(slot, activity)
 			s.removeMember(slot)
 			s.releaseMachine(slot, s.shard.now)
+			if s.shard.hasMachines {
+				s.sendToPlatform(messageInstanceRelease, 0, int32(slot), 0)
+			}
 			s.endProcess(slot, phaseAbsent, 0)
 			s.hosts[slot] = host{}
 			s.updateHost(slot)

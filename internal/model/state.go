@@ -126,6 +126,7 @@ func (s *service) copyState(c *stateCopier) {
 }
 
 func (p *platform) copyState(c *stateCopier) {
+	p.pools.copyState(c)
 	copyValue(c, &p.pushQueue)
 	copySlice(c, &p.deliveries)
 	for index := range p.zoneStates {

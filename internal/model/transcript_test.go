@@ -33,8 +33,12 @@ type transcriptInput struct {
 		From, To, Kind  string
 		Share, Fraction float64
 	}
-	Spares                 *int // per zone; default 10
-	Minutes                int  // default 20
+	Spares   *int // per zone; default 10
+	Machines struct {
+		Count    int // per zone
+		Capacity float64
+	}
+	Minutes                int // default 20
 	Config, Change, Faults any
 	Mode                   spec.ChangeMode
 	Pushes                 []struct {
@@ -92,6 +96,9 @@ func encodeYAML(t *testing.T, value any) string {
 
 func (input *transcriptInput) buildFleet(t *testing.T) testFleet {
 	description := snapshottest.Fleet{Duration: time.Duration(cmp.Or(input.Minutes, 20)) * time.Minute, SparesPerZone: *cmp.Or(input.Spares, new(10))}
+	if input.Machines.Count > 0 {
+		description.SparesPerZone, description.MachinesPerZone, description.MachineCapacity = 0, input.Machines.Count, input.Machines.Capacity
+	}
 	if input.Config != nil {
 		description.ConfigYAML = encodeYAML(t, input.Config)
 	}

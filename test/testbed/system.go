@@ -31,7 +31,7 @@ type System struct {
 	now         Duration
 	services    []*service
 	balancer    *process
-	controllers [controller.RoleCount]controllerProcess
+	controllers [controller.RoleNodeAutoscaler]controllerProcess // The testbed has no shared machines.
 
 	cluster      *cluster
 	monitoring   *prometheus
@@ -59,7 +59,7 @@ func (s *System) startProcesses(ctx context.Context) error {
 		}
 		s.services = append(s.services, service)
 	}
-	for role := range controller.Role(controller.RoleCount) {
+	for role := range controller.RoleNodeAutoscaler {
 		if err := s.startController(role); err != nil {
 			return err
 		}

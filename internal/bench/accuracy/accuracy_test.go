@@ -13,7 +13,7 @@ import (
 func TestCasesAreReproducibleAndCoverEveryKeyAndTemplate(t *testing.T) {
 	fleet, err := generateFleet(t.Context(), generator.Options{HostCount: 400, ServiceCount: 30, CallCount: 90, Seed: 8}, 0)
 	testsupport.RequireNoError(t, err)
-	for isCommonSense, expectedCount := range map[bool]int{false: len(spec.ListKeys()), true: len(commonSenseTemplates)} {
+	for isCommonSense, expectedCount := range map[bool]int{false: len(spec.ListEffectiveKeys(false)), true: len(commonSenseTemplates)} {
 		generate := func() []Case {
 			return generateCases(fleet, rand.New(rand.NewPCG(1, 1)), []string{"any", "fleet-wide"}, 20*expectedCount, isCommonSense)
 		}

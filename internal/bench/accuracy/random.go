@@ -35,7 +35,7 @@ func multiplyKey(key string, factor float64) spec.Edit {
 
 // drawRandomEdit edits any built-in key. A number moves by 1% to 800%, with as many small steps as large ones.
 func drawRandomEdit(random *rand.Rand, config *spec.Config) (name string, edit spec.Edit) {
-	keys := spec.ListKeys()
+	keys := spec.ListEffectiveKeys(false)
 	key := drawElement(random, keys...)
 	if random.IntN(5) == 0 {
 		key = drawElement(random, keys[0], keys[0], keys[1]) // Most real changes act through cpu_cost and startup_time.

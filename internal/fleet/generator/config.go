@@ -3,6 +3,7 @@ package generator
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -75,7 +76,10 @@ func formatConfig(random *rand.Rand, services []*serviceTraits, options Options)
 	slices.Sort(lines)
 	var defaults strings.Builder
 	values := scalePlatformRates(options.PlatformHostCount)
-	for _, key := range spec.ListKeys() {
+	if options.MachineCount > 0 {
+		maps.Copy(values, options.Profile.listMachineSettings())
+	}
+	for _, key := range spec.ListEffectiveKeys(options.MachineCount > 0) {
 		if key.Default != "" {
 			fmt.Fprintf(&defaults, ",\n  %s: %s", key.Name, cmp.Or(values[key.Name], key.Default))
 		}

@@ -32,6 +32,8 @@ type Options struct {
 	Seed         uint64
 	Interval     time.Duration // default: 30 s, or 10 s for ProfileIncident
 	End          time.Time     // the last sample is at or just before it; default: now
+	// MachineCount, unless it is 0, makes the hosts instances on that many shared machines, without spares.
+	MachineCount int
 	// PlatformHostCount is the fleet size for which the platform's rates are sufficient; default: HostCount.
 	PlatformHostCount int
 }
@@ -109,14 +111,20 @@ func (o *Options) validate() error {
 	if !slices.Contains(Profiles, o.Profile) {
 		return spec.Errorf("", 0, "the profile is %q; expected calm, busy or incident", o.Profile)
 	}
-	limits := []struct {
+	type limit struct {
 		name                    string
 		value, minimum, maximum int
-	}{
+	}
+	limits := []limit{
 		{"hosts", o.HostCount, 1, maxHostCount},
 		{"services", o.ServiceCount, 1, min(o.HostCount, snapshot.MaxServiceCount)},
 		{"calls", o.CallCount, 0, min(o.ServiceCount*o.ServiceCount, snapshot.MaxCallCount)},
 		{"platform hosts", o.PlatformHostCount, 1, maxHostCount},
+	}
+	if o.MachineCount != 0 {
+		const maxInstancesPerMachine = 250
+		minimum := max(len(listRegions(o.HostCount))*zonesPerRegion, (o.HostCount+maxInstancesPerMachine-1)/maxInstancesPerMachine)
+		limits = append(limits, limit{"hosts", o.HostCount, minimum, maxHostCount}, limit{"machines", o.MachineCount, minimum, min(o.HostCount, snapshot.MaxMachineCount)})
 	}
 	for _, limit := range limits {
 		if limit.value < limit.minimum || limit.value > limit.maximum {

@@ -19,22 +19,23 @@ const (
 	newHardwareCapacity = spec.One * 3 / 2
 )
 
+func listRegions(hostCount int) []string {
+	if hostCount >= minMultiRegionHostCount {
+		return []string{"east", "west"}
+	}
+	return []string{"east"}
+}
+
 // placeHosts spreads each service and the spares over the zones round-robin, and over racks at random.
 func placeHosts(random *rand.Rand, services []*serviceTraits, options Options) (*snapshot.Inventory, error) {
-	hostCount := options.HostCount
-	regions := []string{"east"}
-	if hostCount >= minMultiRegionHostCount {
-		regions = append(regions, "west")
-	}
+	hostCount, regions := options.HostCount, listRegions(options.HostCount)
 	zoneCount := len(regions) * zonesPerRegion
 	rackCount := max(minRacksPerZone, hostCount/zoneCount/hostsPerRack)
-	inventory := snapshot.NewInventory()
-	placedCount := 0
-	addHost := func(name, serviceName string, capacity spec.Ratio) error {
-		region := regions[placedCount%len(regions)]
-		zone := fmt.Sprintf("%s-%d", region, placedCount/len(regions)%zonesPerRegion+1)
-		placedCount++
-		return inventory.AddHost(snapshot.HostRow{
+	var hosts []snapshot.HostRow
+	addHost := func(name, serviceName string, capacity spec.Ratio) {
+		region := regions[len(hosts)%len(regions)]
+		zone := fmt.Sprintf("%s-%d", region, len(hosts)/len(regions)%zonesPerRegion+1)
+		hosts = append(hosts, snapshot.HostRow{
 			Host: name, Service: serviceName, Zone: zone, Region: region, Capacity: capacity,
 			Rack: fmt.Sprintf("%s-r%d", zone, random.IntN(rackCount)+1),
 		})
@@ -47,13 +48,21 @@ func placeHosts(random *rand.Rand, services []*serviceTraits, options Options) (
 			if hasMixedHardware && random.IntN(4) == 0 {
 				capacity = newHardwareCapacity
 			}
-			if err := addHost(fmt.Sprintf("%s-%04d", service.name, i+1), service.name, capacity); err != nil {
-				return nil, err
-			}
+			addHost(fmt.Sprintf("%s-%04d", service.name, i+1), service.name, capacity)
 		}
 	}
 	for i := range max(minSparesPerZone*zoneCount, hostCount/options.Profile.getHostsPerSpare()) {
-		if err := addHost(fmt.Sprintf("spare-%05d", i+1), "", spec.One); err != nil {
+		addHost(fmt.Sprintf("spare-%05d", i+1), "", spec.One)
+	}
+	inventory := snapshot.NewInventory()
+	if options.MachineCount > 0 {
+		hosts = hosts[:hostCount] // The spares were drawn so that the calls and the demand are those of the fleet without machines.
+		if err := placeOnMachines(inventory, hosts, zoneCount, options); err != nil {
+			return nil, err
+		}
+	}
+	for _, host := range hosts {
+		if err := inventory.AddHost(host); err != nil {
 			return nil, err
 		}
 	}

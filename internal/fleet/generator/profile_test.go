@@ -33,7 +33,7 @@ func TestNoSettingIsADefault(t *testing.T) {
 		for _, name := range fleet.ServiceNames() {
 			for key, setting := range testsupport.RequireValue(fleet.Config.ResolveValues(name,
 				spec.Inferred{MinHosts: 2, MaxHosts: 4})) {
-				if setting.Origin == spec.OriginDefault {
+				if setting.Origin == spec.OriginDefault && (fleet.HasMachines() || !spec.IsMachineKey(key)) {
 					t.Fatalf("%s: %s of %s has the origin %s; expected given or inferred", profile, key, name, setting.Origin)
 				}
 			}

@@ -22,7 +22,7 @@ func Build(ctx context.Context, fleetDirectory string) (*Snapshot, telemetry.Cov
 	if err != nil {
 		return nil, telemetry.Coverage{}, err
 	}
-	fleet, err := readHostsFile(files.hosts)
+	fleet, err := readHostsFile(files.hosts, files.machines)
 	if err != nil {
 		return nil, telemetry.Coverage{}, err
 	}
@@ -68,18 +68,18 @@ func (s *Snapshot) checkStatedDigests(configPath string) error {
 	return nil
 }
 
-// ReadHosts reads only the hosts.csv of a fleet directory: the result has zones, spares, and
+// ReadHosts reads only the hosts.csv and machines.csv of a fleet directory: the result has zones, spares, machines, and
 // services whose slots have no membership.
 func ReadHosts(fleetDirectory string) (*Fleet, error) {
 	listing, err := listDirectory(fleetDirectory)
 	if err != nil {
 		return nil, err
 	}
-	path := listing.takeFile(true, listTableNames(HostsFileName))
+	path, machinesPath := listing.takeFile(true, listTableNames(HostsFileName)), listing.takeFile(false, listTableNames(MachinesFileName))
 	if listing.err != nil {
 		return nil, listing.err
 	}
-	return readHostsFile(path)
+	return readHostsFile(path, machinesPath)
 }
 
 // readCallsAndConfig returns the services that those files name and hosts.csv does not, such as retired ones.
@@ -167,7 +167,7 @@ func (s *Service) SetSeries(series []telemetry.Series, sampleCount int) {
 		for _, outage := range host.Outages {
 			s.Failures = append(s.Failures, Failure{len(members), outage.FirstSample, outage.LastSample})
 		}
-		members = append(members, Slot{s.Slots[i].Host, host.FirstSample, host.FirstSample + len(host.CPU) - 1, host.PeakMemory})
+		members = append(members, Slot{s.Slots[i].Host, host.FirstSample, host.FirstSample + len(host.CPU) - 1, host.PeakMemory, s.Slots[i].MachineNumber})
 		columns = append(columns, host.CPU)
 	}
 	slices.SortFunc(s.Failures, CompareFailures)

@@ -14,7 +14,7 @@ func createOneHostSnapshot(t testing.TB) *Snapshot {
 	built, err := New(Fleet{
 		Window: Window{Interval: spec.Minute, SampleCount: 2}, Zones: []Zone{{Name: "a"}}, Calls: []Call{{Share: 1}},
 		Services: []Service{{
-			Name: "web", Slots: []Slot{{Host{Name: "web-1", Capacity: spec.One}, 0, 1, 4000}}, Metrics: []MetricsPoint{{RequestsPerSecond: 5}},
+			Name: "web", Slots: []Slot{{Host{Name: "web-1", Capacity: spec.One}, 0, 1, 4000, 0}}, Metrics: []MetricsPoint{{RequestsPerSecond: 5}},
 			Failures: []Failure{{0, 1, 1}}, CPU: []uint16{5000, 0},
 		}},
 	}, nil)

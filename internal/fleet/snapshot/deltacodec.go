@@ -86,6 +86,9 @@ func (f *Fleet) computeRecordingDigest() (string, error) {
 	setDigest(&recording.HostsChunk, func() []byte { return f.encodeIndex(true) })
 	setDigest(&recording.CallsChunk, func() []byte { return encodeCalls(f.Calls) })
 	setDigest(&recording.MembershipChunk, func() []byte { return encodeMembership(f.Services) })
+	if f.HasMachines() {
+		setDigest(&recording.MachinesChunk, f.encodeMachines)
+	}
 	blocks := f.splitIntoBlocks()
 	for _, services := range deltaRangeLimits.splitIntoRanges(f.Services) {
 		digests := make([]string, len(blocks))

@@ -13,6 +13,7 @@ import (
 // Names of the files in a fleet directory.
 const (
 	HostsFileName    = "hosts.csv"
+	MachinesFileName = "machines.csv"
 	CallsFileName    = "calls.csv"
 	MetricsFileName  = "service_metrics.csv"
 	ConfigFileName   = "fleet.yaml"
@@ -24,7 +25,7 @@ var TelemetryFileNames = []string{"telemetry.csv", "telemetry.csv.gz", "telemetr
 
 // fleetFiles holds the paths of a fleet directory's files; an absent optional file has an empty path.
 type fleetFiles struct {
-	hosts, calls, telemetry, metrics, config, imported string
+	hosts, machines, calls, telemetry, metrics, config, imported string
 	// ignored holds the names of the files that resemble an absent optional file.
 	ignored []string
 }
@@ -36,6 +37,7 @@ func findFleetFiles(directory string) (fleetFiles, error) {
 	}
 	files := fleetFiles{
 		hosts:     listing.takeFile(true, listTableNames(HostsFileName)),
+		machines:  listing.takeFile(false, listTableNames(MachinesFileName)),
 		calls:     listing.takeFile(false, listTableNames(CallsFileName)),
 		metrics:   listing.takeFile(false, listTableNames(MetricsFileName)),
 		config:    listing.takeFile(false, []string{ConfigFileName, "fleet.yml", "fleet.yaml.txt", "fleet.yml.txt"}),

@@ -56,7 +56,9 @@ type Fleet struct {
 	Zones    []Zone    // sorted by name
 	Services []Service // sorted by name
 	Spares   []Host    // sorted by name
-	Calls    []Call    // sorted by caller, callee and kind
+	// Machines is sorted by name. If there are any, the hosts are instances on them, and the fleet has no spares.
+	Machines []Host
+	Calls    []Call // sorted by caller, callee and kind
 	Config   spec.FleetConfig
 	// Mix holds the values that were pushed on top of Config. Read it with ListCurrentEdits. DeriveMix sets it.
 	Mix Mix
@@ -92,6 +94,8 @@ type Slot struct {
 	LastSample  int
 	// PeakMemory is the host's highest recorded memory use, where CPUScale is its limit. It is 0 if unknown.
 	PeakMemory uint16
+	// MachineNumber is 1 plus the index of the host's machine in Fleet.Machines, or 0 if it is unknown.
+	MachineNumber int32
 }
 
 // IsMember reports whether the slot's host belonged to the service at the given sample.
@@ -115,6 +119,8 @@ type Service struct {
 	CPU []uint16
 	// Metrics is sorted by FirstSample, which is 0 in the first point. It is nil if none were recorded.
 	Metrics []MetricsPoint
+	// Request is the part of a machine's capacity that a host occupies. It is 0 in a fleet without machines.
+	Request spec.Ratio
 }
 
 // CPURow returns the utilization of every slot at one sample.

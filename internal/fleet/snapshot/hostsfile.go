@@ -18,42 +18,66 @@ import (
 type HostRow struct {
 	Host, Service, Zone, Rack, Region string
 	Capacity                          spec.Ratio
+	// Machine and Request apply only in a fleet with machines. Both are optional; Request is Capacity by default.
+	Machine string
+	Request spec.Ratio
 }
 
 // Inventory collects host rows in any order and checks that they are consistent.
 type Inventory struct {
-	rowsByHost map[string]HostRow
+	rowsByHost, rowsByMachine map[string]HostRow
 	// regionsByZone holds the sorted regions of the rows with a zone name, the empty one included.
 	regionsByZone map[string][]string
 }
 
 // NewInventory returns an empty inventory.
 func NewInventory() *Inventory {
-	return &Inventory{rowsByHost: map[string]HostRow{}, regionsByZone: map[string][]string{}}
+	return &Inventory{rowsByHost: map[string]HostRow{}, rowsByMachine: map[string]HostRow{}, regionsByZone: map[string][]string{}}
 }
 
 // AddHost adds a row. A zone's region needs to be named in only one of its rows, unless
 // several regions have a zone of that name.
 func (v *Inventory) AddHost(row HostRow) error {
 	_, isDuplicate := v.rowsByHost[row.Host]
+	switch {
+	case row.Host == "":
+		return errors.New("host is empty")
+	case isDuplicate:
+		return fmt.Errorf("duplicate host %q", row.Host)
+	case len(v.rowsByHost) == MaxHostCount:
+		return fmt.Errorf("the fleet has more than %d hosts", MaxHostCount)
+	}
+	if len(v.rowsByMachine) > 0 {
+		if err := v.completeInstanceRow(&row); err != nil {
+			return err
+		}
+	}
+	if err := v.addZone(row); err != nil {
+		return err
+	}
+	v.rowsByHost[row.Host] = row
+	return nil
+}
+
+func (v *Inventory) addZone(row HostRow) error {
 	regions := v.regionsByZone[row.Zone]
 	if index, found := slices.BinarySearch(regions, row.Region); !found {
 		regions = slices.Insert(slices.Clone(regions), index, row.Region)
 	}
 	switch {
-	case row.Host == "":
-		return errors.New("host is empty")
 	case row.Zone == "":
 		return fmt.Errorf("zone of host %q is empty", row.Host)
-	case isDuplicate:
-		return fmt.Errorf("duplicate host %q", row.Host)
 	case len(regions) > 2 && regions[0] == "":
 		return fmt.Errorf("zone %q is in both region %q and region %q, so each of its rows needs a region", row.Zone, regions[1], regions[2])
-	case len(v.rowsByHost) == MaxHostCount:
-		return fmt.Errorf("the fleet has more than %d hosts", MaxHostCount)
 	}
-	v.rowsByHost[row.Host], v.regionsByZone[row.Zone] = row, regions
+	v.regionsByZone[row.Zone] = regions
 	return nil
+}
+
+// buildHost requires the zones of fleet.
+func (v *Inventory) buildHost(fleet *Fleet, row HostRow) Host {
+	zone, _ := fleet.FindZone(v.getZone(row.Zone, row.Region).Name)
+	return Host{Name: row.Host, Zone: zone, Rack: row.Rack, Capacity: row.Capacity}
 }
 
 // getZone returns the zone of a row. If several regions have a zone of that name, it is called region/zone.
@@ -65,7 +89,7 @@ func (v *Inventory) getZone(name, region string) Zone {
 	return Zone{name, regions[len(regions)-1]}
 }
 
-// BuildFleet returns the sorted zones, spares and services of the inventory, without telemetry.
+// BuildFleet returns the sorted zones, spares, machines and services of the inventory, without telemetry.
 func (v *Inventory) BuildFleet() *Fleet {
 	fleet := &Fleet{}
 	for name, regions := range v.regionsByZone {
@@ -78,8 +102,7 @@ func (v *Inventory) BuildFleet() *Fleet {
 	slotsByService := map[string][]Slot{}
 	for _, name := range slices.Sorted(maps.Keys(v.rowsByHost)) {
 		row := v.rowsByHost[name]
-		zone, _ := fleet.FindZone(v.getZone(row.Zone, row.Region).Name)
-		host := Host{Name: name, Zone: zone, Rack: row.Rack, Capacity: row.Capacity}
+		host := v.buildHost(fleet, row)
 		if row.Service == "" {
 			fleet.Spares = append(fleet.Spares, host)
 		} else {
@@ -89,6 +112,7 @@ func (v *Inventory) BuildFleet() *Fleet {
 	for _, name := range slices.Sorted(maps.Keys(slotsByService)) {
 		fleet.Services = append(fleet.Services, Service{Name: name, Slots: slotsByService[name]})
 	}
+	v.placeInstances(fleet)
 	return fleet
 }
 
@@ -111,27 +135,39 @@ func (f *Fleet) findCaseCollisions() (collisions []string) {
 	return collisions
 }
 
-type hostColumns struct{ host, service, zone, rack, region, capacity int }
+type hostColumns struct{ host, service, zone, rack, region, capacity, machine, request int }
 
-func readHostsFile(path string) (*Fleet, error) {
+var zoneColumnNames = []string{"zone", "availability_zone"}
+
+// readHostsFile takes an empty machinesPath for a fleet without machines, whose columns machine and request it then ignores.
+func readHostsFile(path, machinesPath string) (*Fleet, error) {
+	inventory := NewInventory()
+	if machinesPath != "" {
+		if err := inventory.readMachinesFile(machinesPath); err != nil {
+			return nil, err
+		}
+	}
 	reader, err := csvtable.Open(path, telemetry.HostColumnNames...)
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	var columns hostColumns
+	columns := hostColumns{machine: -1, request: -1}
 	err = reader.Header.BindColumns(
 		csvtable.Column{Index: &columns.host, Names: telemetry.HostColumnNames, Required: true},
 		csvtable.Column{Index: &columns.service, Names: []string{"service"}, Required: true},
-		csvtable.Column{Index: &columns.zone, Names: []string{"zone", "availability_zone"}, Required: true},
+		csvtable.Column{Index: &columns.zone, Names: zoneColumnNames, Required: true},
 		csvtable.Column{Index: &columns.rack, Names: []string{"rack"}},
 		csvtable.Column{Index: &columns.region, Names: []string{"region"}},
 		csvtable.Column{Index: &columns.capacity, Names: []string{"capacity"}},
 	)
+	if err == nil && machinesPath != "" {
+		err = reader.Header.BindColumns(
+			csvtable.Column{Index: &columns.machine, Names: machineColumnNames}, csvtable.Column{Index: &columns.request, Names: []string{"request"}})
+	}
 	if err != nil {
 		return nil, err
 	}
-	inventory := NewInventory()
 	err = reader.VisitRecords(func(_ int, record csvtable.Record) error {
 		row, err := columns.parseRow(record)
 		if err != nil {
@@ -149,6 +185,9 @@ func readHostsFile(path string) (*Fleet, error) {
 	if len(fleet.Services) > MaxServiceCount {
 		return nil, spec.Errorf(path, 0, "the fleet has %d services; the limit is %d", len(fleet.Services), MaxServiceCount)
 	}
+	if err := fleet.validateMachines(); err != nil {
+		return nil, spec.Errorf(path, 0, "%v", err)
+	}
 	return fleet, nil
 }
 
@@ -159,7 +198,7 @@ func (c *hostColumns) parseRow(record csvtable.Record) (row HostRow, err error) 
 		value  *string
 	}{
 		{"host", c.host, &row.Host}, {"service", c.service, &row.Service}, {"zone", c.zone, &row.Zone},
-		{"rack", c.rack, &row.Rack}, {"region", c.region, &row.Region},
+		{"rack", c.rack, &row.Rack}, {"region", c.region, &row.Region}, {"machine", c.machine, &row.Machine},
 	}
 	for _, name := range names {
 		if *name.value, err = csvtable.ParseName(name.column, record.GetField(name.index)); err != nil {
@@ -175,6 +214,11 @@ func (c *hostColumns) parseRow(record csvtable.Record) (row HostRow, err error) 
 	if field := record.GetField(c.capacity); len(field) > 0 {
 		if row.Capacity, err = parseRatio("capacity", field, MaxCapacity); err == nil && row.Capacity == 0 {
 			err = fmt.Errorf("capacity of host %q is 0; expected a positive number", row.Host)
+		}
+	}
+	if field := record.GetField(c.request); len(field) > 0 && err == nil {
+		if row.Request, err = parseRatio("request", field, MaxCapacity); err == nil && row.Request == 0 {
+			err = fmt.Errorf("request of host %q is 0; expected a positive number", row.Host)
 		}
 	}
 	return row, err

@@ -10,8 +10,11 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
-// FormatVersion is the version of the manifest and of every chunk encoding in new snapshots.
-const FormatVersion = 3
+// FormatVersion is the latest version of the manifest and of every chunk encoding. It adds only the machines chunk to
+// rangeFormatVersion, which a new snapshot without machines has, so that its ID stays.
+const FormatVersion = 4
+
+const rangeFormatVersion = 3
 
 // maxClockSkew is how far the recording machine's clock may be ahead of the validating machine's.
 const maxClockSkew = time.Minute
@@ -42,6 +45,8 @@ type Recording struct {
 	CallCount    int `json:"call_count"`
 	// IndexChunk holds the zones, the spares and the names of the services.
 	IndexChunk string `json:"index_chunk,omitempty"`
+	// MachinesChunk holds the shared machines, and each service's request and placement. It is empty without machines.
+	MachinesChunk string `json:"machines_chunk,omitempty"`
 	// Before format version 3, these chunks describe the whole fleet, and the ranges have only telemetry.
 	TopologyChunks
 	Telemetry []ServiceRange `json:"telemetry"`
@@ -73,7 +78,7 @@ type ServiceRange struct {
 }
 
 // hasRangeTopology reports whether the topology is split by service range, as it is from format version 3 on.
-func (m *Manifest) hasRangeTopology() bool { return m.FormatVersion >= 3 }
+func (m *Manifest) hasRangeTopology() bool { return m.FormatVersion >= rangeFormatVersion }
 
 // splitIntoChunks returns the samples of each of a range's BlockChunks.
 func (m *Manifest) splitIntoChunks() []sampleBlock {
@@ -101,6 +106,9 @@ func (m *Manifest) validate() error {
 	}
 	if m.FormatVersion != deltaFormatVersion && !isDigest(m.RecordingDigest) {
 		return fmt.Errorf("recording_digest %.80q is not a hexadecimal SHA-256", m.RecordingDigest)
+	}
+	if (m.MachinesChunk != "") != (m.FormatVersion > rangeFormatVersion) {
+		return fmt.Errorf("format_version is %d and machines_chunk is %.80q; expected that chunk exactly in version %d", m.FormatVersion, m.MachinesChunk, FormatVersion)
 	}
 	if err := validateSize(m.Window, m.HostCount, m.ServiceCount, m.CallCount); err != nil {
 		return err
@@ -134,6 +142,9 @@ func (m *Manifest) ChunkDigests() []string {
 	digests := []string{m.ConfigChunk, m.IndexChunk}
 	if !m.hasRangeTopology() {
 		digests = []string{m.ConfigChunk, m.HostsChunk, m.CallsChunk, m.MembershipChunk}
+	}
+	if m.MachinesChunk != "" {
+		digests = append(digests, m.MachinesChunk)
 	}
 	digests = slices.Concat(digests, m.Mix.PushChunks, m.Mix.StageChunks)
 	for _, process := range m.Mix.Controllers {

@@ -21,7 +21,7 @@ func drawService(t *rapid.T, name string, slotCount, sampleCount int) Service {
 	for slot := range service.Slots {
 		first := rapid.IntRange(0, sampleCount-1).Draw(t, "first sample")
 		last := sampleCount - 1 - rapid.IntRange(0, sampleCount-1-first).Draw(t, "samples after the last")
-		service.Slots[slot] = Slot{Host{Name: fmt.Sprintf("%s%03d", name, slot), Capacity: spec.One}, first, last, 0}
+		service.Slots[slot] = Slot{Host{Name: fmt.Sprintf("%s%03d", name, slot), Capacity: spec.One}, first, last, 0, 0}
 		lowest := rapid.Uint16Range(0, CPUScale/scale).Draw(t, "lowest value")
 		for sample := first; sample <= last; sample++ {
 			service.CPURow(sample)[slot] = scale * rapid.Uint16Range(lowest, CPUScale/scale).Draw(t, "value")
@@ -108,7 +108,7 @@ func FuzzPackedChunk(f *testing.F) {
 	service := &fleet.Services[0]
 	service.Slots, service.CPU = nil, nil
 	for slot := range slotCount {
-		service.Slots = append(service.Slots, Slot{Host{Name: fmt.Sprintf("%03d", slot), Capacity: spec.One}, 0, sampleCount - 1, 0})
+		service.Slots = append(service.Slots, Slot{Host{Name: fmt.Sprintf("%03d", slot), Capacity: spec.One}, 0, sampleCount - 1, 0, 0})
 		service.CPU = append(service.CPU, uint16(slot), uint16(slot%3))
 	}
 	built := testsupport.RequireValue(New(fleet, nil))

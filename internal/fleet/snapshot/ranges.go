@@ -48,10 +48,14 @@ func (f *Fleet) summarizeRecording() Recording {
 
 // encodeRecording sets fleet.PackedCPU, and returns a manifest that lists the fleet's topology and telemetry.
 func encodeRecording(fleet *Fleet, chunks *chunkSet) (manifest Manifest, err error) {
-	manifest = Manifest{FormatVersion: FormatVersion, ModelVersion: ModelVersion, Recording: fleet.summarizeRecording()}
+	manifest = Manifest{FormatVersion: rangeFormatVersion, ModelVersion: ModelVersion, Recording: fleet.summarizeRecording()}
 	manifest.RecordingDigest, err = fleet.computeRecordingDigest()
 	if err == nil {
 		manifest.IndexChunk, err = chunks.addContent(fleet.encodeIndex(false))
+	}
+	if err == nil && fleet.HasMachines() {
+		manifest.FormatVersion = FormatVersion
+		manifest.MachinesChunk, err = chunks.addContent(fleet.encodeMachines())
 	}
 	if err == nil {
 		manifest.Telemetry, err = fleet.packTelemetry(chunks)
@@ -134,6 +138,9 @@ func (d *topologyDecoder) decodeFleet() (err error) {
 			chunkDecoding{manifest.HostsChunk, func(content []byte) error { return fleet.decodeIndex(content, true) }},
 			chunkDecoding{manifest.MembershipChunk, func(content []byte) error { return decodeMembership(content, fleet.Services) }},
 			d.newCallsDecoding(manifest.CallsChunk, &fleet.Calls))
+	}
+	if err == nil && manifest.MachinesChunk != "" {
+		err = decodeChunk(d.ctx, d.fetch, manifest.MachinesChunk, fleet.decodeMachines)
 	}
 	if err != nil {
 		return err

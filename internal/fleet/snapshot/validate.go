@@ -100,7 +100,7 @@ func (f *Fleet) validateTopology() error {
 		}
 		previousName = spare.Name
 	}
-	return f.validateCalls()
+	return cmp.Or(f.validateMachines(), f.validateCalls())
 }
 
 func (f *Fleet) validateHost(host Host, previousName string) error {

@@ -25,11 +25,16 @@ func GetTelemetryFileName(format string) (string, error) {
 	return "", spec.Errorf("", 0, "format %q is not one of csv, csv.gz, parquet", format)
 }
 
-// WriteRecording writes the telemetry file, hosts.csv, calls.csv and service_metrics.csv into directory.
+// WriteRecording writes the telemetry file, hosts.csv, machines.csv, calls.csv and service_metrics.csv into directory.
 func (f *Fleet) WriteRecording(ctx context.Context, directory, telemetryFileName string) error {
 	table := telemetry.Table{SampleCount: f.SampleCount, HasMemory: hasMemory(f.Services), AppendRows: f.appendTelemetryRows}
 	if err := WriteTelemetry(ctx, directory, telemetryFileName, table); err != nil {
 		return err
+	}
+	if !f.HasMachines() {
+		if err := RemoveFile(filepath.Join(directory, MachinesFileName)); err != nil {
+			return err
+		}
 	}
 	return errors.Join(f.WriteHosts(directory), f.WriteCalls(directory), f.WriteServiceMetrics(directory))
 }
@@ -65,22 +70,25 @@ func (f *Fleet) WriteCalls(directory string) error {
 	return writeCSV(filepath.Join(directory, CallsFileName), rows)
 }
 
-// WriteHosts writes hosts.csv into directory.
+// WriteHosts writes hosts.csv and machines.csv into directory.
 func (f *Fleet) WriteHosts(directory string) error {
 	rows := [][]string{{"host", "service", "zone", "rack", "region", "capacity"}}
-	appendRow := func(host Host, serviceName string) {
+	if f.HasMachines() {
+		rows[0] = append(rows[0], "machine", "request")
+	}
+	appendRow := func(host Host, serviceName string, placement []string) {
 		zone := f.Zones[host.Zone]
-		rows = append(rows, []string{host.Name, serviceName, zone.Name, host.Rack, zone.Region, host.Capacity.String()})
+		rows = append(rows, append([]string{host.Name, serviceName, zone.Name, host.Rack, zone.Region, host.Capacity.String()}, placement...))
 	}
 	for _, service := range f.Services {
 		for _, slot := range service.Slots {
-			appendRow(slot.Host, service.Name)
+			appendRow(slot.Host, service.Name, f.formatPlacement(&service, &slot))
 		}
 	}
 	for _, spare := range f.Spares {
-		appendRow(spare, "")
+		appendRow(spare, "", nil)
 	}
-	return writeCSV(filepath.Join(directory, HostsFileName), rows)
+	return errors.Join(writeCSV(filepath.Join(directory, HostsFileName), rows), f.writeMachines(directory))
 }
 
 func (f *Fleet) appendTelemetryRows(rows []telemetry.Row, sample int) []telemetry.Row {

@@ -80,6 +80,7 @@ type Config struct {
 	DrainTime            Duration
 	Replicas             int
 	MaxBackends          int
+	DisruptionBudget     Ratio
 	InjectedRequest      Ratio
 	AssumedCores         Ratio
 	RecordedCores        Ratio // the imported value of AssumedCores
@@ -191,7 +192,7 @@ type PusherConfig struct {
 	Custom             string // see ControllerProcess.EncodeCustomSettings
 }
 
-// PlatformConfig holds the platform.* keys, which are equal for all services.
+// PlatformConfig holds the platform.* and node_autoscaler.* keys, which are equal for all services.
 type PlatformConfig struct {
 	ProvisionTime  Duration
 	ReimageTime    Duration
@@ -199,6 +200,9 @@ type PlatformConfig struct {
 	PushRate       int // hosts per second
 	MaxRepairing   Ratio
 	RequestTimeout Duration
+	LaunchTime     Duration
+	DrainTimeout   Duration
+	NodeAutoscaler NodeAutoscalerConfig
 }
 
 // Inferred holds the defaults that come from a service's recording.

@@ -66,7 +66,7 @@ func (f *FleetConfig) HasController(name ControllerName, process ControllerProce
 // IsUndeclaredControllerKey reports whether key has a controller's prefix, but no meaning. The replacement of a controller leaves such keys.
 func (f *FleetConfig) IsUndeclaredControllerKey(key string) bool {
 	section, _, hasSection := strings.Cut(key, ".")
-	return hasSection && slices.Contains([]ControllerName{Autoscaler, Repair, Pusher}, ControllerName(section)) && f.CheckKey(key) != nil
+	return hasSection && slices.Contains(ControllerNames, ControllerName(section)) && f.CheckKey(key) != nil
 }
 
 // ListControllerDigests returns the sorted digests of the executables to which the change upgrades.
@@ -82,7 +82,7 @@ func (c *Change) ListControllerDigests() (digests []string) {
 // ControllerInput names an input that a controller receives only if it declares it.
 type ControllerInput string
 
-// The optional inputs. Repair has only InputService, and the pusher has none.
+// The optional inputs. Repair has only InputService, and the other controllers have none.
 const (
 	InputService     ControllerInput = "service"
 	InputRequests    ControllerInput = "requests"
@@ -150,13 +150,13 @@ func (d *decoder) readControllerProcess(controller ControllerName, node *yaml.No
 		},
 	}, "executable")
 	isUnavailable := func(input ControllerInput) bool {
-		return controller == Pusher || controller == Repair && input != InputService
+		return controller == Pusher || controller == NodeAutoscaler || controller == Repair && input != InputService
 	}
 	if index := slices.IndexFunc(process.Inputs, isUnavailable); index >= 0 {
 		d.failf(node, "the %s controller has no input %q", controller, process.Inputs[index])
 	}
-	if process.Polling && controller == Pusher {
-		d.failf(node, "polling is available for the autoscaler and repair; a pusher polls with wake.at")
+	if process.Polling && (controller == Pusher || controller == NodeAutoscaler) {
+		d.failf(node, "polling is available for the autoscaler and repair; a %s polls with wake.at", controller)
 	}
 	if !process.Polling && process.Resolution != (InputResolution{}) {
 		d.failf(node, "resolution needs polling: true")
@@ -222,6 +222,7 @@ func (r *resolver) applyCustomSettings() {
 	r.config.Autoscaler.Custom = r.fleet.Controllers[Autoscaler].EncodeCustomSettings(r.explicit)
 	r.config.Repair.Custom = r.fleet.Controllers[Repair].EncodeCustomSettings(r.explicit)
 	r.config.Pusher.Custom = r.fleet.Controllers[Pusher].EncodeCustomSettings(r.explicit)
+	r.config.Platform.NodeAutoscaler.Custom = r.fleet.Controllers[NodeAutoscaler].EncodeCustomSettings(r.explicit)
 }
 
 // LoadControllers returns the controllers that a fleet.yaml declares.

@@ -113,6 +113,8 @@ func (f *FleetConfig) UnmarshalJSON(data []byte) (err error) {
 // namesBuiltInSinceModelVersion6 holds the built-in keys that a stored configuration may have as undeclared application keys.
 var namesBuiltInSinceModelVersion6 = []string{
 	"assumed_cpu_cores", "injected_cpu_request", "live_before_ready", "missing_call_share", "probes_before_restart", repairTimeoutKey, "sidecar_cpu_ratio",
+	"disruption_budget", "node_autoscaler.enabled", "node_autoscaler.headroom", "node_autoscaler.max_growth", "node_autoscaler.max_removing",
+	"node_autoscaler.min_utilization", "node_autoscaler.scale_down_delay",
 }
 
 // UnmarshalStored decodes the configuration of a snapshot. Its settings skip the checks of a user's file, which

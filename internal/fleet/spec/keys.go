@@ -33,7 +33,9 @@ type Key struct {
 // ListKeys returns the built-in keys in documentation order.
 func ListKeys() []Key { return slices.Clone(builtInKeys) }
 
-var builtInKeys = []Key{
+var builtInKeys = slices.Concat(commonKeys, machineKeys)
+
+var commonKeys = []Key{
 	newRatioKey(Key{Name: "cpu_cost", Default: "1", Description: "CPU per request. The snapshot's value corresponds to the recording."},
 		func(c *Config) *Ratio { return &c.CPUCost }, One/1000, 1000*One),
 	newDurationKey(Key{Name: "startup_time", Default: "20s", Description: "Time from process start until the host serves and passes probes."},
@@ -166,13 +168,15 @@ var keysByName = func() map[string]*Key {
 	return keys
 }()
 
-func isPlatformKey(name string) bool { return strings.HasPrefix(name, "platform.") }
+func isPlatformKey(name string) bool {
+	return strings.HasPrefix(name, "platform.") || strings.HasPrefix(name, "node_autoscaler.")
+}
 
 // IsControllerKey reports whether a key configures the automation rather than the service's process. Pushing such a
 // key reloads no host.
 func IsControllerKey(name string) bool {
 	prefix, _, hasPrefix := strings.Cut(name, ".")
-	return name == "replicas" || hasPrefix && slices.Contains([]string{"autoscaler", "repair", "pusher", "platform"}, prefix)
+	return name == "replicas" || name == "disruption_budget" || hasPrefix && slices.Contains(builtInSections, prefix)
 }
 
 // IsFittedKey reports whether the model fits the recording to a key, so that the effect of a new value depends on the recorded one.

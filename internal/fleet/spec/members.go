@@ -8,7 +8,7 @@ import (
 )
 
 // builtInSections lists the mappings that hold built-in keys.
-var builtInSections = []string{"autoscaler", "repair", "pusher", "platform"}
+var builtInSections = []string{"autoscaler", "repair", "pusher", "platform", "node_autoscaler"}
 
 // isMemberKey reports whether key is inside the mapping parent, as db.pool.max is inside db.
 func isMemberKey(key, parent string) bool {
@@ -67,7 +67,8 @@ func (f *FleetConfig) listReplacedMappings(edit Edit) (keys []string) {
 
 // IsServiceKey reports whether a built-in key has one value for a service as a whole.
 func IsServiceKey(key string) bool {
-	return isMemberKey(key, "autoscaler") || isMemberKey(key, "pusher") || key == "replicas" || key == "max_backends" || key == "repair.max_unhealthy"
+	return isMemberKey(key, "autoscaler") || isMemberKey(key, "pusher") || key == "replicas" || key == "max_backends" ||
+		key == "repair.max_unhealthy" || key == "disruption_budget"
 }
 
 // CheckNewChange returns an *InputError if the edits of a change have no single meaning. It applies to a user's

@@ -23,7 +23,7 @@ const (
 	ModeReverted ChangeMode = "reverted" // staged, then rolled back
 )
 
-// ControllerName identifies one of the three controllers.
+// ControllerName identifies one of the controllers.
 type ControllerName string
 
 // Controller names.
@@ -31,10 +31,15 @@ const (
 	Autoscaler ControllerName = "autoscaler"
 	Repair     ControllerName = "repair"
 	Pusher     ControllerName = "pusher"
+	// NodeAutoscaler acts only in a fleet with shared machines.
+	NodeAutoscaler ControllerName = "node_autoscaler"
 )
 
+// ControllerNames lists every controller. It is read-only.
+var ControllerNames = []ControllerName{Autoscaler, Repair, Pusher, NodeAutoscaler}
+
 // ParseControllerName reads a controller name, ignoring letter case.
-var ParseControllerName = newChoiceParser(Autoscaler, Repair, Pusher)
+var ParseControllerName = newChoiceParser(ControllerNames...)
 
 // FaultKind is the type of an injected fault.
 type FaultKind string
@@ -57,6 +62,7 @@ const (
 	FaultAgedHosts            FaultKind = "aged_hosts"
 	FaultBadPush              FaultKind = "bad_push"
 	FaultLoadRamp             FaultKind = "load_ramp"
+	FaultMaintenance          FaultKind = "maintenance"
 )
 
 // faultParameters maps each fault kind to the name of its parameter, if any.
@@ -65,6 +71,7 @@ var faultParameters = map[FaultKind]string{
 	FaultErrors: "rate", FaultFalseHealth: "", FaultTelemetryDelay: "delay", FaultProvisioningSlowdown: "factor",
 	FaultControllerStall: "controller", FaultMassRestart: "", FaultRestartLoop: "factor",
 	FaultHang: "", FaultSlowStart: "factor", FaultAgedHosts: "", FaultBadPush: "set", FaultLoadRamp: "rate",
+	FaultMaintenance: "rate",
 }
 
 // ListFaultKinds returns every fault kind, sorted.
@@ -195,6 +202,9 @@ func (d *decoder) readFault(node *yaml.Node) (fault Fault) {
 		fault.Multiply = d.readFactors(name, node, func(string, *yaml.Node) {})
 	}
 	present := d.readFields("a fault", node, readers, "kind")
+	if fault.Kind == FaultMaintenance || fault.Controller == NodeAutoscaler {
+		d.checkMachineSelector(node, &fault)
+	}
 	present["set"] = len(fault.Set)+len(fault.Multiply) > 0
 	for _, name := range slices.Sorted(maps.Keys(parameters)) {
 		switch isExpected := name == faultParameters[fault.Kind]; {
@@ -205,6 +215,13 @@ func (d *decoder) readFault(node *yaml.Node) (fault Fault) {
 		}
 	}
 	return fault
+}
+
+// checkMachineSelector takes a fault that acts on pools, whose machines have instances of any service.
+func (d *decoder) checkMachineSelector(node *yaml.Node, fault *Fault) {
+	if !fault.Services.IsAll() || fault.ServiceRank.By != "" || fault.MaxServices+fault.MinServiceHosts+fault.Cohort+len(fault.Hosts) > 0 {
+		d.failf(node, "this fault of kind %s acts on machines, so it cannot select services or hosts; select regions, zones, racks or a fraction", fault.Kind)
+	}
 }
 
 // SelectScenarios returns the available scenarios that have one of names, in

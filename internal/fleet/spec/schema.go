@@ -77,7 +77,7 @@ func newControllersSchema() Schema {
 		"polling": Schema{"type": "boolean"}, "inputs": newListSchema(newEnumSchema(controllerInputs...)),
 		"resolution": newMapSchema(Schema{"type": []string{"number", "string"}}), "settings": Schema{"type": "object"},
 	}, "executable")
-	return newObjectSchema(Schema{string(Autoscaler): process, string(Repair): process, string(Pusher): process})
+	return newObjectSchema(Schema{string(Autoscaler): process, string(Repair): process, string(Pusher): process, string(NodeAutoscaler): process})
 }
 
 func newSettingsSchema() Schema {
@@ -113,7 +113,7 @@ func newFaultSchema() Schema {
 		"max_services": countSchema, "min_service_hosts": countSchema, "cohort": countSchema,
 		"region_ranks": ranks, "zone_ranks": ranks, "rack_ranks": ranks, "fraction": ratioSchema,
 		"set": settingsReference, "multiply": newMapSchema(ratioSchema), "factor": ratioSchema, "latency": durationSchema, "rate": ratioSchema,
-		"delay": durationSchema, "controller": newEnumSchema(Autoscaler, Repair, Pusher),
+		"delay": durationSchema, "controller": newEnumSchema(ControllerNames...),
 	}, "kind")
 }
 

@@ -12,15 +12,17 @@ import (
 	"github.com/kobaltline/twin/controller/wire"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/controllers/autoscaler"
+	"github.com/kobaltline/twin/internal/model/controllers/nodeautoscaler"
 	"github.com/kobaltline/twin/internal/model/controllers/pusher"
 	"github.com/kobaltline/twin/internal/model/controllers/repair"
 )
 
 // Set holds one invoker per role. It is safe for concurrent use.
 type Set struct {
-	Autoscaler Invoker[controller.AutoscalerSettings, controller.AutoscalerObservation]
-	Repair     Invoker[[]controller.RepairSettings, controller.RepairObservation]
-	Pusher     Invoker[controller.PusherSettings, controller.PusherObservation]
+	Autoscaler     Invoker[controller.AutoscalerSettings, controller.AutoscalerObservation]
+	Repair         Invoker[[]controller.RepairSettings, controller.RepairObservation]
+	Pusher         Invoker[controller.PusherSettings, controller.PusherObservation]
+	NodeAutoscaler Invoker[controller.NodeAutoscalerSettings, controller.NodeAutoscalerObservation]
 }
 
 // NewSet returns a set in which processRoles are child processes that declare nothing, and the other
@@ -36,9 +38,10 @@ func NewSet(processRoles ...controller.Role) *Set {
 // NewProcessSet returns a set in which the roles with a nil process are the linked stock controllers.
 func NewProcessSet(processes [controller.RoleCount]*spec.ControllerProcess) *Set {
 	return &Set{
-		Autoscaler: newInvoker(wire.Autoscaler, autoscaler.Controller{}, normalizeAutoscalerInput, processes),
-		Repair:     newInvoker(wire.Repair, repair.Controller{}, normalizeRepairInput, processes),
-		Pusher:     newInvoker(wire.Pusher, pusher.Controller{}, nil, processes),
+		Autoscaler:     newInvoker(wire.Autoscaler, autoscaler.Controller{}, normalizeAutoscalerInput, processes),
+		Repair:         newInvoker(wire.Repair, repair.Controller{}, normalizeRepairInput, processes),
+		Pusher:         newInvoker(wire.Pusher, pusher.Controller{}, nil, processes),
+		NodeAutoscaler: newInvoker(wire.NodeAutoscaler, nodeautoscaler.Controller{}, nil, processes),
 	}
 }
 

@@ -15,9 +15,10 @@ const MaxStateBytes = 1 << 20
 // that the model can apply actions without checking them again. The zero value
 // is ready to use. It is not safe for concurrent use.
 type Validator struct {
-	autoscaler controller.AutoscalerInput
-	repair     controller.RepairInput
-	pusher     controller.PusherInput
+	autoscaler     controller.AutoscalerInput
+	repair         controller.RepairInput
+	pusher         controller.PusherInput
+	nodeAutoscaler controller.NodeAutoscalerInput
 }
 
 // ParseInput decodes request, and returns a pointer to the role's input type
@@ -28,6 +29,8 @@ func (v *Validator) ParseInput(role controller.Role, request []byte) (any, error
 		return &v.autoscaler, wire.Autoscaler.ParseInput(request, &v.autoscaler)
 	case controller.RoleRepair:
 		return &v.repair, wire.Repair.ParseInput(request, &v.repair)
+	case controller.RoleNodeAutoscaler:
+		return &v.nodeAutoscaler, wire.NodeAutoscaler.ParseInput(request, &v.nodeAutoscaler)
 	default:
 		return &v.pusher, wire.Pusher.ParseInput(request, &v.pusher)
 	}
@@ -35,12 +38,12 @@ func (v *Validator) ParseInput(role controller.Role, request []byte) (any, error
 
 // GetInput returns a pointer to the role's input that was parsed last.
 func (v *Validator) GetInput(role controller.Role) any {
-	return [controller.RoleCount]any{&v.autoscaler, &v.repair, &v.pusher}[role]
+	return [controller.RoleCount]any{&v.autoscaler, &v.repair, &v.pusher, &v.nodeAutoscaler}[role]
 }
 
 // GetState returns the state in the role's input that was parsed last.
 func (v *Validator) GetState(role controller.Role) []byte {
-	return [controller.RoleCount][]byte{v.autoscaler.State, v.repair.State, v.pusher.State}[role]
+	return [controller.RoleCount][]byte{v.autoscaler.State, v.repair.State, v.pusher.State, v.nodeAutoscaler.State}[role]
 }
 
 // CheckDecision returns an error if decision violates the contract for request.
@@ -53,6 +56,8 @@ func (v *Validator) CheckDecision(role controller.Role, request []byte, decision
 		return checkDecision(&v.autoscaler, decision, checkAutoscalerActions)
 	case controller.RoleRepair:
 		return checkDecision(&v.repair, decision, checkRepairActions)
+	case controller.RoleNodeAutoscaler:
+		return checkDecision(&v.nodeAutoscaler, decision, checkNodeAutoscalerActions)
 	default:
 		return checkDecision(&v.pusher, decision, checkPusherActions)
 	}
@@ -76,9 +81,18 @@ func checkDecision[S, O any](
 }
 
 func checkAutoscalerActions(input *controller.AutoscalerInput, actions []controller.Action) error {
-	action, limit := actions[0], input.Observation.Total()
+	total := input.Observation.Total()
+	return checkScalingActions(actions, max(input.Settings.MinHosts, input.Settings.MaxHosts)-total, total)
+}
+
+func checkNodeAutoscalerActions(input *controller.NodeAutoscalerInput, actions []controller.Action) error {
+	return checkScalingActions(actions, input.Settings.MaxMachines-input.Observation.Total(), input.Observation.Ready)
+}
+
+func checkScalingActions(actions []controller.Action, maxAddedCount, maxRemovedCount int) error {
+	action, limit := actions[0], maxRemovedCount
 	if action.Kind == controller.ScaleUp {
-		limit = max(input.Settings.MinHosts, input.Settings.MaxHosts) - limit
+		limit = maxAddedCount
 	}
 	switch {
 	case len(actions) > 1 || action.Kind != controller.ScaleUp && action.Kind != controller.ScaleDown:

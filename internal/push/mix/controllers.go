@@ -13,7 +13,7 @@ import (
 func resolveControllers(recording *snapshot.Fleet, committed []rollout.Setting) (map[spec.ControllerName]spec.ControllerProcess, error) {
 	config := rollout.ServiceConfig{Committed: committed}
 	_, controllers, err := splitControllers(config.SelectEffective(&recording.Config, recording.Zones, "").Committed)
-	for _, name := range []spec.ControllerName{spec.Autoscaler, spec.Repair, spec.Pusher} {
+	for _, name := range spec.ControllerNames {
 		if _, isCommitted := controllers[name]; !isCommitted && err == nil {
 			controllers[name] = recording.GetController(name)
 		}
@@ -25,7 +25,7 @@ func resolveControllers(recording *snapshot.Fleet, committed []rollout.Setting) 
 func ListReplacedControllers(previous, next *snapshot.Fleet, committed []rollout.Setting) (names []spec.ControllerName, err error) {
 	before, beforeError := resolveControllers(previous, committed)
 	after, afterError := resolveControllers(next, committed)
-	for _, name := range []spec.ControllerName{spec.Autoscaler, spec.Repair, spec.Pusher} {
+	for _, name := range spec.ControllerNames {
 		if !before[name].IsEquivalent(after[name]) {
 			names = append(names, name)
 		}

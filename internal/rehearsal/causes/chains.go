@@ -34,7 +34,7 @@ func (c Chain) ListNames() (names []string) {
 // ListControllers returns the sorted controllers that act in the chain.
 func (c Chain) ListControllers() (controllers []string) {
 	for _, kind := range []byte(c) {
-		if controller, _, _ := strings.Cut(Kind(kind).String(), "."); Kind(kind) < Overload {
+		if controller, _, _ := strings.Cut(Kind(kind).String(), "."); Kind(kind) < Overload || Kind(kind) == Consolidation {
 			controllers = append(controllers, controller)
 		}
 	}

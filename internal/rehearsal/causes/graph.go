@@ -28,6 +28,11 @@ const (
 	Overload // the service lacks capacity
 	Retry    // its callers retry the requests that an overload failed
 	Reload   // a callee's membership push restarts its hosts; this only ends a chain
+	// The remaining kinds occur only with shared machines, and are in the order of model.RecordKind too.
+	Consolidation
+	Eviction
+	BlockedDrain
+	Pending
 	kindCount
 )
 
@@ -40,6 +45,9 @@ func (k Kind) String() string {
 		return model.RecordReload.String()
 	case Retry:
 		return "traffic.retry"
+	}
+	if k >= Consolidation {
+		return (model.RecordConsolidation + model.RecordKind(k-Consolidation)).String()
 	}
 	return (model.RecordRestart + model.RecordKind(k)).String()
 }

@@ -40,6 +40,8 @@ type hostState struct {
 	// writer ended or started the host's current process. resizer added the host, or removed it.
 	writer, resizer *Node
 	isUnready       bool
+	// remover evicted the instance or made it wait for a machine, and it is not ready yet.
+	remover *Node
 	// coldUntil is when the controllers stop seeing the warm-up of the process.
 	coldUntil sim.Time
 }
@@ -69,7 +71,10 @@ type history struct {
 	membershipChanges                     []*Node
 	overload, scaleDown, stage, hotReload *Node
 	// removedCount is the number of hosts that scale-downs removed and that no new, ready host has replaced.
-	removedCount int
+	removedCount   int
+	hasPoolActions bool
+	// blockedDrain is the latest node of that kind.
+	blockedDrain *Node
 }
 
 func newHistory(service int, activities []model.Activity, warmupTime spec.Duration, endTime sim.Time) *history {
@@ -95,6 +100,8 @@ func newHistory(service int, activities []model.Activity, warmupTime spec.Durati
 			h.addReload(activity, restartsHosts[index])
 		case model.RecordOverload:
 			h.addOverload(activity)
+		case model.RecordConsolidation, model.RecordEviction, model.RecordDrainBlocked, model.RecordHostsPending:
+			h.addPoolAction(activity)
 		case model.RecordFault:
 			if restartsHosts[index] {
 				h.stopHosts(activity, nil)
@@ -168,14 +175,14 @@ func (h *history) addTransition(activity model.Activity) {
 		case model.RecordHostsStarted:
 			host.isUnready = true
 			h.starts = append(h.starts, interval{activity.Time, activity.Time + observationDelay, host.writer})
-			if host.writer != nil && (host.writer.Kind == ScaleUp || host.writer.Kind == Replace) {
+			if host.writer != nil && (host.writer.Kind == ScaleUp || host.writer.Kind == Replace || host.writer.Kind >= Consolidation) {
 				h.membershipChanges = append(h.membershipChanges, host.writer)
 			}
 		case model.RecordHostsReady:
 			if host.writer != nil && host.writer.Kind == ScaleUp {
 				h.removedCount = max(h.removedCount-1, 0)
 			}
-			host.isUnready, host.coldUntil = false, activity.Time+h.warmupTime+observationDelay
+			host.remover, host.isUnready, host.coldUntil = nil, false, activity.Time+h.warmupTime+observationDelay
 			h.starts = append(h.starts, interval{activity.Time, host.coldUntil, host.writer})
 		case model.RecordHostsFailed:
 			// Whoever started a process caused the failure of its boot. Any other failure has no writer.
@@ -246,6 +253,9 @@ func (h *history) addLoadCauses(effect *Node) {
 		if effect.Kind == ScaleUp {
 			effect.addCause(h.overloads.findAt(now))
 		}
+	}
+	if h.hasPoolActions {
+		h.addPoolCauses(effect)
 	}
 	if effect.Kind == Overload && h.removedCount > 0 {
 		effect.addCause(h.scaleDown)

@@ -87,20 +87,26 @@ func (s *Subject) Explain(ctx context.Context, analyzer Analyzer) (*Explanation,
 		Timeline: []Event{}, Ablations: []Ablation{}, NecessaryControllers: []spec.ControllerName{},
 	}
 	if s.Verdict.Result == verdict.Fail {
-		all := []spec.ControllerName{spec.Autoscaler, spec.Repair, spec.Pusher}
+		all := slices.Clip(spec.ControllerNames[:3])
 		explanation.Ablations = []Ablation{{Frozen: all[0:1]}, {Frozen: all[1:2]}, {Frozen: all[2:3]}, {Frozen: all}}
 	}
 	var playback *Playback
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		playback, err = analyzer.GetPlayback(ctx)
+		playback, err = analyzer.GetPlayback(groupContext)
 		return err
 	})
 	for index := range explanation.Ablations {
-		group.Go(func() error { return analyzer.EvaluateAblation(ctx, &explanation.Ablations[index]) })
+		group.Go(func() error { return analyzer.EvaluateAblation(groupContext, &explanation.Ablations[index]) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
+	}
+	if playback.HasMachines && len(explanation.Ablations) > 0 {
+		explanation.Ablations = append(explanation.Ablations[:3], Ablation{Frozen: spec.ControllerNames[3:]}, Ablation{Frozen: spec.ControllerNames})
+		if err := cmp.Or(analyzer.EvaluateAblation(ctx, &explanation.Ablations[3]), analyzer.EvaluateAblation(ctx, &explanation.Ablations[4])); err != nil {
+			return nil, err
+		}
 	}
 	for _, ablation := range explanation.Ablations {
 		if ablation.RemovesFailure && len(ablation.Frozen) == 1 {

@@ -26,6 +26,8 @@ type Playback struct {
 	// AffectedServices lists the first of AffectedServiceCount services, by descending increase of the error rate.
 	AffectedServices     []AffectedService `json:"affected_services"`
 	AffectedServiceCount int               `json:"affected_service_count"`
+	// HasMachines is true for a fleet with shared machines.
+	HasMachines bool `json:"has_machines,omitempty"`
 }
 
 // AffectedService is a service whose activity or errors the change alters. Its error rates are over the whole window.
@@ -50,7 +52,7 @@ func (s *Subject) BuildPlayback(ctx context.Context, executor rehearsal.Executor
 	playback := &Playback{
 		Service: serviceName, Duration: s.Fleet.Snapshot.Duration(), SpanLength: spanLength,
 		Control: s.buildHistory(runs.Control, service), Candidate: s.buildHistory(runs.Candidate, service),
-		Timeline: []Action{}, AffectedServices: []AffectedService{},
+		Timeline: []Action{}, AffectedServices: []AffectedService{}, HasMachines: s.Fleet.Snapshot.HasMachines(),
 	}
 	for _, event := range s.buildTimeline(runs) {
 		playback.Timeline = append(playback.Timeline, newAction(event))

@@ -30,6 +30,15 @@ var reasonPhrases = map[string]string{
 	model.ReasonHung.String():           "the process had stopped answering",
 	model.ReasonOutOfMemory.String():    "the process exceeded its memory limit",
 	model.ReasonMissingMetrics.String(): "the hosts' metrics were missing",
+	model.ReasonConsolidation.String():  "the pool was below node_autoscaler.min_utilization",
+	model.ReasonMachineReimage.String(): "repair or maintenance drained the machine",
+	model.ReasonDrainTimeout.String():   "the drain had reached platform.drain_timeout",
+}
+
+var kindPhrases = map[string]string{
+	model.RecordMembershipPush.String(): "the host list had changed, so every caller reloads",
+	model.RecordDrainBlocked.String():   "the disruption budget permitted no eviction",
+	model.RecordHostsPending.String():   "no pool had capacity, so the instances waited for machines",
 }
 
 // WriteText writes the explanation for a terminal. Table cells are separated by tabs.
@@ -107,8 +116,8 @@ func describeObservation(event Event, details ...string) string {
 	if event.Reason != "" {
 		details = append(details, cmp.Or(reasonPhrases[event.Reason], event.Reason))
 	}
-	if event.Kind == model.RecordMembershipPush.String() {
-		details = append(details, "the host list had changed, so every caller reloads")
+	if phrase := kindPhrases[event.Kind]; phrase != "" {
+		details = append(details, phrase)
 	}
 	return strings.Join(details, "; ")
 }

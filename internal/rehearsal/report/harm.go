@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
@@ -43,6 +44,8 @@ type serviceHarm struct {
 	worst         verdict.Violation
 	worstScenario string
 	scenarios     map[string]bool
+	// blocksDrains is true if an interaction of some scenario has the service's blocked drains, which count as churn.
+	blocksDrains bool
 }
 
 // compareViolations orders the worse violation first.
@@ -58,13 +61,16 @@ func collectHarm(failures []api.Verdict) []*serviceHarm {
 		for _, violation := range failure.Violations {
 			harm := harmByService[violation.Service]
 			if harm == nil {
-				harm = &serviceHarm{violation, failure.Scenario, map[string]bool{}}
+				harm = &serviceHarm{worst: violation, worstScenario: failure.Scenario, scenarios: map[string]bool{}}
 				harmByService[violation.Service] = harm
 			}
 			if compareViolations(violation, harm.worst) < 0 {
 				harm.worst, harm.worstScenario = violation, failure.Scenario
 			}
 			harm.scenarios[failure.Scenario] = true
+			harm.blocksDrains = harm.blocksDrains || slices.ContainsFunc(failure.Interactions, func(interaction verdict.Interaction) bool {
+				return slices.Contains(interaction.Chain, model.RecordDrainBlocked.String()) && slices.Contains(interaction.Services, violation.Service)
+			})
 		}
 	}
 	return slices.SortedFunc(maps.Values(harmByService), func(a, b *serviceHarm) int {
@@ -76,8 +82,12 @@ func (h *serviceHarm) String() string {
 	worst := h.worst
 	description := FormatViolation(worst)
 	if index := findHarmPhrase(worst.Check); index >= 0 {
+		format := harmPhrases[index].format
+		if worst.Check == verdict.CheckChurn && h.blocksDrains {
+			format = "its disruption budget blocks a drain for ten minutes, or repair restarts a host, %s times, instead of %s"
+		}
 		description = cmp.Or(worst.Service, "fleet") + ": " +
-			fmt.Sprintf(harmPhrases[index].format, FormatMeasure(worst.Check, worst.Candidate), FormatMeasure(worst.Check, worst.Control))
+			fmt.Sprintf(format, FormatMeasure(worst.Check, worst.Candidate), FormatMeasure(worst.Check, worst.Control))
 	}
 	if len(h.scenarios) == 1 {
 		return fmt.Sprintf("%s (in %s)", description, h.worstScenario)

@@ -171,10 +171,11 @@ scenarios:
 
   # The provisioner.
   - name: slow-provisioning-surge
-    description: Provisioning takes three times as long while demand rises by 30%.
+    description: Provisioning takes three times as long while demand rises by 30%, and maintenance holds a tenth of any shared machines.
     faults:
       - {kind: provisioning_slowdown, factor: 3, at: 1h30m, duration: 40m}
       - {kind: traffic_surge, factor: 1.3, at: 1h35m, duration: 25m}
+      - {kind: maintenance, rate: 0.1, at: 50m, duration: 80m}
   - name: slow-replacement
     description: The largest services lose 15% of their hosts while provisioning takes four times as long.
     faults:
@@ -208,8 +209,10 @@ scenarios:
       - {kind: slow_start, factor: 1.5, at: 3h, duration: 15m}
       - {kind: mass_restart, fraction: 0.25, at: 3h}
   - name: aged-hosts
-    description: Every process with a limited lifetime reaches it within one minute.
-    faults: [{kind: aged_hosts, at: 2h, duration: 1m}]
+    description: Every process with a limited lifetime reaches it within one minute. Maintenance reimages shared machines, a tenth at a time.
+    faults:
+      - {kind: aged_hosts, at: 2h, duration: 1m}
+      - {kind: maintenance, rate: 0.1, at: 1h, duration: 3h}
   - name: changed-hangs
     description: The processes of the changed services hang, a fifth at a time. Only a restart ends a hang.
     faults:

@@ -41,10 +41,8 @@ func expandLoadRamp(prepared *model.Prepared, ramp model.Fault, effects *Effects
 // test which service asks first. Services whose growth the change restricts come first, by the share of their size that they
 // lose, so the worst gets the ramp that it would get alone. The others that can grow share the rest. effects may be nil.
 func allocateSpares(prepared *model.Prepared, selection []int, effects *Effects) map[int]int {
-	remaining, growingCount := len(prepared.Snapshot.Spares)/2, 0
-	getSize := func(service int) int {
-		return prepared.Snapshot.Config.GetSparesPerHost(prepared.Snapshot.Services[service].Name)
-	}
+	remaining, growingCount := prepared.CountSpares()/2, 0
+	getSize := prepared.GetSparesPerHost
 	growths, lostShares := map[int]int{}, map[int]int64{}
 	for service := range prepared.Snapshot.Services {
 		if !isSelected(selection, service) {

@@ -78,6 +78,9 @@ var keyDependencies = []keyDependency{
 	{keys: []string{"autoscaler.target_cpu", "autoscaler.algorithm"}, settings: []string{"startup_time", "platform.provision_time"}},
 	{keys: []string{"repair.startup_grace", "repair.startup_timeout", "repair.failure_threshold", "repair.probe_period"}, settings: []string{"startup_time"}},
 	{keys: []string{"repair.", "restart_on_exit", "platform.reimage_time", "platform.max_repairing"}, faults: hostFailures},
+	{keys: []string{"node_autoscaler.", "platform.launch_time"}, settings: []string{"node_autoscaler.enabled", "platform.launch_time"}},
+	{keys: []string{"node_autoscaler.min_utilization", "node_autoscaler.max_removing", "platform.drain_timeout"}, settings: []string{"disruption_budget"}},
+	{keys: []string{"disruption_budget", "platform.drain_timeout"}, settings: []string{"startup_time"}, faults: []spec.FaultKind{spec.FaultMaintenance}},
 	{
 		keys: []string{"crash_after"}, faults: []spec.FaultKind{spec.FaultAgedHosts},
 		isExempt: func(_, after *spec.Config) bool { return after.CrashAfter == 0 },
@@ -91,7 +94,9 @@ var keyDependencies = []keyDependency{
 }
 
 // representativeKeys has, by controller, the built-in key whose dependencies its own settings have.
-var representativeKeys = map[string]string{"autoscaler": "autoscaler.algorithm", "repair": "repair.startup_grace", "pusher": "pusher.auto_rollback"}
+var representativeKeys = map[string]string{
+	"autoscaler": "autoscaler.algorithm", "repair": "repair.startup_grace", "pusher": "pusher.auto_rollback", "node_autoscaler": "node_autoscaler.min_utilization",
+}
 
 // listDependencies returns the rows that apply to an edit of a built-in key, or of a controller's own setting.
 func listDependencies(key string, before, after *spec.Config) []*keyDependency {

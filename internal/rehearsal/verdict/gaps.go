@@ -33,7 +33,7 @@ var telemetryNames = map[telemetryKind]string{
 // ListGaps returns the gaps that cause the most approvals first.
 func ListGaps(prepared *model.Prepared) []Gap {
 	gapsByID, rowsByKey := map[gapID]*Gap{}, map[string][]*keyDependency{}
-	for _, key := range spec.ListKeys() {
+	for _, key := range spec.ListEffectiveKeys(prepared.Snapshot.HasMachines()) {
 		rowsByKey[key.Name] = listAllDependencies(key.Name)
 	}
 	for service := range prepared.Snapshot.Services {

@@ -27,8 +27,12 @@ func (e *Evaluation) listLiveUpgradeKeys() (keys []string) {
 }
 
 // listKeysWithAssumedInputs returns the upgrade or the settings of an autoscaler, for each service that lacks the telemetry of one of its inputs.
+// It adds the upgrade of a node autoscaler that has no pool to observe.
 func (e *Evaluation) listKeysWithAssumedInputs() (unverified unverifiedList) {
 	fleet := &e.prepared.Snapshot.Fleet
+	if _, isUpgraded := e.run.Change.Controllers[spec.NodeAutoscaler]; isUpgraded && !fleet.HasMachines() {
+		unverified.addKeys("", []string{spec.ControllerKeyPrefix + string(spec.NodeAutoscaler)}, reasonWithoutMachines)
+	}
 	_, isUpgraded := e.run.Change.Controllers[spec.Autoscaler]
 	for _, input := range fleet.Config.UpgradeControllers(e.run.Change).Controllers[spec.Autoscaler].Inputs {
 		for _, group := range e.effects.Groups {

@@ -48,7 +48,7 @@ func getKeyRisk(key string) string {
 		return riskRestartLoop
 	case "reload", "restart_overlaps", "restart_waits_for_ready", "restart_on_exit", "warmup_time", "warmup_cpu_cost", "platform":
 		return riskSlowRecovery
-	case "autoscaler":
+	case "autoscaler", "node_autoscaler":
 		return riskLateScaling
 	}
 	return riskOverload

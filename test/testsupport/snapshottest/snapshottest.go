@@ -21,11 +21,14 @@ type Fleet struct {
 	Calls         []Call
 	Zones         []string // default: east-1, east-2, east-3; all are in region "east"
 	SparesPerZone int
-	ConfigYAML    string                         // the content of fleet.yaml
-	Executables   map[spec.ControllerName][]byte // by controller name
-	Duration      time.Duration                  // default: 6 h
-	Interval      time.Duration                  // default: 30 s
-	End           time.Time                      // default: a fixed time in the past
+	// MachinesPerZone, unless it is 0, places the hosts round-robin on shared machines with MachineCapacity, each with a request of 1.
+	MachinesPerZone int
+	MachineCapacity float64
+	ConfigYAML      string                         // the content of fleet.yaml
+	Executables     map[spec.ControllerName][]byte // by controller name
+	Duration        time.Duration                  // default: 6 h
+	Interval        time.Duration                  // default: 30 s
+	End             time.Time                      // default: a fixed time in the past
 }
 
 // Service describes a service. Its hosts are named NAME-0000, NAME-0001, ... and are assigned to
@@ -84,6 +87,7 @@ func Build(description Fleet) (*snapshot.Snapshot, error) {
 		fleet.Services = append(fleet.Services, buildService(&fleet, service))
 	}
 	slices.SortFunc(fleet.Services, func(a, b snapshot.Service) int { return cmp.Compare(a.Name, b.Name) })
+	placeOnMachines(&fleet, description)
 	for _, call := range description.Calls {
 		caller, hasCaller := fleet.FindService(call.Caller)
 		callee, hasCallee := fleet.FindService(call.Callee)
@@ -97,6 +101,25 @@ func Build(description Fleet) (*snapshot.Snapshot, error) {
 	}
 	slices.SortFunc(fleet.Calls, snapshot.CompareCalls)
 	return snapshot.New(fleet, description.Executables)
+}
+
+func placeOnMachines(fleet *snapshot.Fleet, description Fleet) {
+	for index := range description.MachinesPerZone * len(fleet.Zones) {
+		machine := buildHost(fleet, "machine", index)
+		machine.Capacity = snapshot.RoundToRatio(description.MachineCapacity)
+		fleet.Machines = append(fleet.Machines, machine)
+	}
+	placedCounts := make([]int, len(fleet.Zones))
+	for index := 0; index < len(fleet.Services) && fleet.HasMachines(); index++ {
+		service := &fleet.Services[index]
+		service.Request = spec.One
+		for slot := range service.Slots {
+			host := &service.Slots[slot]
+			machine := placedCounts[host.Zone]%description.MachinesPerZone*len(fleet.Zones) + host.Zone
+			host.MachineNumber, host.Rack = int32(machine+1), fleet.Machines[machine].Rack
+			placedCounts[host.Zone]++
+		}
+	}
 }
 
 func buildWindow(description Fleet) snapshot.Window {

@@ -49,6 +49,10 @@ func (p *program) runWorkload(ctx context.Context, result *CheckResult) (err err
 		err = comparison[controller.PusherSettings, controller.PusherObservation]{
 			b, session, result, &checked.Pusher, &stock.Pusher, workload.Generator.NewPusherInput, controller.MinPeriod,
 		}.runSteps()
+	case controller.RoleNodeAutoscaler:
+		err = comparison[controller.NodeAutoscalerSettings, controller.NodeAutoscalerObservation]{
+			b, session, result, &checked.NodeAutoscaler, &stock.NodeAutoscaler, workload.Generator.NewNodeAutoscalerInput, 6 * controller.MinPeriod,
+		}.runSteps()
 	}
 	if err == nil {
 		err = session.Verify()

@@ -33,8 +33,8 @@ func newSnapshot(t testing.TB, executable []byte, codec string) *snapshot.Snapsh
 	t.Helper()
 	return snapshottest.New(t, snapshottest.Fleet{
 		Services:    []snapshottest.Service{{Name: "web", HostCount: 1, CPU: 0.5}},
-		ConfigYAML:  fmt.Sprintf("controllers: {autoscaler: %s, repair: %[1]s, pusher: %[1]s}", "{executable: ./custom, codec: "+codec+"}"),
-		Executables: map[spec.ControllerName][]byte{spec.Autoscaler: executable, spec.Repair: executable, spec.Pusher: executable},
+		ConfigYAML:  fmt.Sprintf("controllers: {autoscaler: %s, repair: %[1]s, pusher: %[1]s, node_autoscaler: %[1]s}", "{executable: ./custom, codec: "+codec+"}"),
+		Executables: map[spec.ControllerName][]byte{spec.Autoscaler: executable, spec.Repair: executable, spec.Pusher: executable, spec.NodeAutoscaler: executable},
 	})
 }
 

@@ -72,6 +72,8 @@ func (g Generator) NewRequest(role controller.Role) []byte {
 		return wire.Autoscaler.AppendInput(nil, g.NewAutoscalerInput())
 	case controller.RoleRepair:
 		return wire.Repair.AppendInput(nil, g.NewRepairInput())
+	case controller.RoleNodeAutoscaler:
+		return wire.NodeAutoscaler.AppendInput(nil, g.NewNodeAutoscalerInput())
 	default:
 		return wire.Pusher.AppendInput(nil, g.NewPusherInput())
 	}
@@ -92,6 +94,26 @@ func (g Generator) NewAutoscalerInput() *controller.AutoscalerInput {
 		Observation: controller.AutoscalerObservation{
 			Ready: g.Random.IntN(40), Unready: g.drawSparseCount(10), Missing: g.drawSparseCount(5),
 			Pending: g.drawSparseCount(10), CPU: g.Random.Int64N(controller.One + 1), Metrics: g.newMetrics(),
+		},
+	}
+}
+
+// NewNodeAutoscalerInput returns a random node autoscaler input.
+func (g Generator) NewNodeAutoscalerInput() *controller.NodeAutoscalerInput {
+	pool := controller.NodeAutoscalerObservation{
+		Ready: g.Random.IntN(400), Unreachable: g.drawSparseCount(200), Launching: g.drawSparseCount(10),
+		Removing: g.drawSparseCount(10), Reimaging: g.drawSparseCount(10),
+	}
+	pool.Capacity = int64(pool.Ready) * controller.One
+	pool.Placed = g.Random.Int64N(pool.Capacity + 1)
+	if g.Random.IntN(3) == 0 {
+		pool.Placed, pool.Pending, pool.PendingAge = pool.Capacity, g.Random.Int64N(20*controller.One), (1+g.Random.Int64N(30))*controller.MinPeriod
+	}
+	return &controller.NodeAutoscalerInput{
+		Now: g.Now, Seed: g.Seed, State: g.State, Observation: pool,
+		Settings: controller.NodeAutoscalerSettings{
+			Enabled: g.Seed%17 != 16, MinUtilization: int64(g.Seed%10) * 10 * percent, Headroom: int64(g.Seed%3) * 5 * percent,
+			ScaleDownDelay: int64(g.Seed%11) * minute, MaxRemoving: 10 * percent, MaxMachines: int(300 + g.Seed%400), Custom: g.getCustomSettings(),
 		},
 	}
 }

@@ -1,0 +1,3 @@
+scenarios:
+  - name: quiet-day
+    description: The change is deployed, and nothing else happens.

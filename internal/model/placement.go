@@ -1,0 +1,225 @@
+package model
+
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/base/fixed"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/sim"
+)
+
+const (
+	// maxMachineProbeCount is the length of an instance's hash sequence. A quarter of a pool's positions are recorded machines.
+	maxMachineProbeCount = 256
+	// An instance avoids the machines of its own service for antiAffinityProbeCount probes, unless that has more slots than maxAntiAffinitySlotCount.
+	antiAffinityProbeCount, maxAntiAffinitySlotCount = 64, 32
+)
+
+// placement is where the instance in a slot is. It is 0 for an empty slot, positive on a machine, and negative while pending.
+type placement int32
+
+func placeOnMachine(zone, position int) placement {
+	return placement(1 + position*snapshot.MaxPoolCount + zone)
+}
+
+func placeInQueue(zone int, since tick) placement { return -placeOnMachine(zone, int(since)) }
+
+// split returns the pool, and the position of the machine or the tick of the request.
+func (p placement) split() (zone, value int) {
+	encoded := uint32(max(p, -p) - 1)
+	return int(encoded % snapshot.MaxPoolCount), int(encoded / snapshot.MaxPoolCount)
+}
+
+// pendingInstance is a request that waits in a pool's queue.
+type pendingInstance struct {
+	request message
+	since   tick
+}
+
+// computeCharge returns what count instances of a service count against a pool, apart from a constant. In a large pool
+// that is a multiple of one machine, rounded without bias, so most instances change no shared counter.
+func (p *platform) computeCharge(service int32, zone int, count int32) spec.Ratio {
+	recorded, exact := &p.layout.pools[zone], spec.Ratio(count)*p.layout.requests[service]
+	if len(recorded.machines) < minRoundedMachineCount {
+		return exact
+	}
+	exact += spec.Ratio(p.getRandomSource(service).drawIndex(zone, purposeCharge, 0, int(recorded.machineSize)))
+	return exact - exact%recorded.machineSize
+}
+
+// computeAddedCharge returns the charge of the instance that follows count others.
+func (p *platform) computeAddedCharge(service int32, zone int, count int32) spec.Ratio {
+	return p.computeCharge(service, zone, count+1) - p.computeCharge(service, zone, count)
+}
+
+func (p *platform) getInstanceCounts(service int32, zone int) *instanceCounts {
+	return &p.instanceCounts[int(service)*len(p.poolStates)+zone]
+}
+
+// setPlacement moves the instance in a slot, and updates the counts and the charges.
+func (p *platform) setPlacement(service, slot int32, next placement) {
+	placements := &p.placements[service]
+	if missingCount := int(slot) + 1 - len(*placements); missingCount > 0 {
+		*placements = append(*placements, make([]placement, missingCount)...)
+	}
+	p.countInstance(service, (*placements)[slot], -1)
+	p.countInstance(service, next, 1)
+	(*placements)[slot] = next
+}
+
+// countInstance takes a delta of 1 or -1.
+func (p *platform) countInstance(service int32, at placement, delta int32) {
+	if at == 0 {
+		return
+	}
+	zone, position := at.split()
+	state, counts := &p.poolStates[zone], p.getInstanceCounts(service, zone)
+	state.totalCharge += spec.Ratio(delta) * p.computeAddedCharge(service, zone, counts.total+min(delta, 0))
+	counts.total += delta
+	if at > 0 {
+		state.placedCharge += spec.Ratio(delta) * p.computeAddedCharge(service, zone, counts.placed+min(delta, 0))
+		counts.placed += delta
+		state.machines[position].instanceCount += delta
+	}
+}
+
+// receiveReleases empties the slots that services give up. A request gives up its slot's previous instance too.
+func (p *platform) receiveReleases(config *spec.PlatformConfig) {
+	for _, m := range p.inbox {
+		if m.kind == messageProtection {
+			p.isProtected[m.service] = m.first != 0
+		}
+		if m.kind != messageRequest && m.kind != messageInstanceRelease || int(m.first) >= len(p.placements[m.service]) {
+			continue
+		}
+		previous := p.placements[m.service][m.first]
+		p.setPlacement(m.service, m.first, 0)
+		if previous > 0 {
+			zone, position := previous.split()
+			needsRepair := &p.poolStates[zone].machines[position].needsReimage[causeRepair]
+			*needsRepair = *needsRepair || m.kind == messageInstanceRelease && m.second != 0
+			p.finishDrain(zone, position, config)
+		}
+	}
+}
+
+// fitsMachine reports whether the request of a service fits on the largest machine of a pool.
+func (p *platform) fitsMachine(service int32, zone int) bool {
+	return p.layout.requests[service] <= p.layout.pools[zone].maxMachineSize
+}
+
+func (p *platform) hasCapacity(service int32, zone int) bool {
+	state := &p.poolStates[zone]
+	return state.machineCounts[groupReady] > 0 && state.placedCharge+p.computeAddedCharge(service, zone, p.getInstanceCounts(service, zone).placed) <= state.capacity
+}
+
+// servePendingInstances places a pool's pending instances in order, until one does not fit. The others time out after
+// platform.request_timeout, so that they try other pools again.
+func (p *platform) servePendingInstances(zone int) {
+	state, timeout := &p.poolStates[zone], ceilTicks(p.getDistributorConfig().RequestTimeout)
+	for ; len(state.queue) > 0; state.queue = state.queue[1:] {
+		switch pending, request := state.queue[0], &state.queue[0].request; {
+		case p.placements[request.service][request.first] != placeInQueue(zone, pending.since):
+		case p.hasCapacity(request.service, zone):
+			p.grantInstance(request, zone, true)
+		case p.now >= pending.since+timeout:
+			p.setPlacement(request.service, request.first, 0)
+			p.replies = append(p.replies, message{request.service, messageDenial, uint16(zone) << 1, request.first, int32(p.now + 1)})
+		default:
+			return
+		}
+	}
+}
+
+// placeRequestedInstances serves a tick's requests in the order of sortRequests.
+func (p *platform) placeRequestedInstances() {
+	p.requests = p.requests[:0]
+	for index := range p.inbox {
+		if m := &p.inbox[index]; m.kind == messageRequest {
+			priority := p.getRandomSource(m.service).drawFraction(int(m.first), purposeQueueOrder, p.now)
+			p.requests = append(p.requests, uint64(priority)<<32|uint64(index))
+		}
+	}
+	p.sortRequests()
+	for _, request := range p.requests {
+		p.placeInstance(&p.inbox[uint32(request)])
+	}
+}
+
+// placeInstance tries the requested pool and two others. Without capacity, the instance waits in the first that can grow.
+func (p *platform) placeInstance(request *message) {
+	const noPool = -1
+	poolCount, queueZone := len(p.poolStates), noPool
+	start := p.getRandomSource(request.service).drawIndex(int(request.first), purposeZoneChoice, p.now, max(poolCount-1, 1))
+	for attempt := range min(poolCount, maxZoneAttempts) {
+		zone := int(request.index)
+		if attempt > 0 {
+			zone = (zone + 1 + (start+attempt)%(poolCount-1)) % poolCount
+		}
+		switch {
+		case !p.fitsMachine(request.service, zone):
+		case len(p.poolStates[zone].queue) == 0 && p.hasCapacity(request.service, zone):
+			p.grantInstance(request, zone, false)
+			return
+		case queueZone == noPool || p.poolStates[queueZone].isImpaired() && !p.poolStates[zone].isImpaired():
+			queueZone = zone
+		}
+	}
+	if queueZone == noPool {
+		timeout := p.now + ceilTicks(p.getDistributorConfig().RequestTimeout)
+		p.replies = append(p.replies, message{request.service, messageDenial, request.index << 1, request.first, int32(timeout)})
+		return
+	}
+	p.setPlacement(request.service, request.first, placeInQueue(queueZone, p.now))
+	p.poolStates[queueZone].queue = append(p.poolStates[queueZone].queue, pendingInstance{*request, p.now})
+	p.replies = append(p.replies, message{request.service, messagePending, uint16(queueZone), request.first, 0})
+}
+
+// isImpaired reports whether over a third of the pool is lost, so that launches are unlikely to succeed.
+func (p *pool) isImpaired() bool { return 3*p.machineCounts[groupUnreachable] > p.countMachines() }
+
+func (p *platform) grantInstance(request *message, zone int, hasWaited bool) {
+	p.setPlacement(request.service, request.first, placeOnMachine(zone, p.selectMachine(request, zone, hasWaited)))
+	granted := message{request.service, messageGrant, uint16(zone), request.first, 0}
+	duration := multiplyDuration(p.getConfig(request.second&requestHasChange != 0).ProvisionTime, p.getSlowdown(&granted))
+	granted.second = int32(min(p.now+p.getRandomSource(request.service).drawDuration(int(request.first), purposePlatformTime, p.now, duration, durationSpread), neverTick))
+	p.replies = append(p.replies, granted)
+}
+
+// selectMachine returns the first ready position of the instance's hash sequence. An instance that has waited gets one
+// of the machines for which it waited. The pool must have a ready machine.
+func (p *platform) selectMachine(request *message, zone int, hasWaited bool) int {
+	state, own := &p.poolStates[zone], p.placements[request.service]
+	random := randomSource(sim.Seed(p.getRandomSource(request.service)).Derive(uint64(request.first)))
+	position := 0
+	for probe := range maxMachineProbeCount {
+		position = random.drawIndex(probe, purposeMachine, p.now, p.layout.pools[zone].countPositions())
+		if hasWaited && len(state.arrivals) > 0 {
+			position = int(state.arrivals[random.drawConsistentIndex(probe, p.now, len(state.arrivals))])
+		}
+		if position < len(state.machines) && state.machines[position].getGroup() == groupReady &&
+			(probe >= antiAffinityProbeCount || len(own) > maxAntiAffinitySlotCount || !slices.Contains(own, placeOnMachine(zone, position))) {
+			return position
+		}
+	}
+	for position %= len(state.machines); state.machines[position].getGroup() != groupReady; {
+		position = (position + 1) % len(state.machines)
+	}
+	return position
+}
+
+// drawIndex returns a uniformly distributed value in [0, count).
+func (r randomSource) drawIndex(slot int, use purpose, now tick, count int) int {
+	return int(sim.Seed(r).DrawBelow(uint64(slot), uint64(use), now.toTime(), int64(count)))
+}
+
+// drawConsistentIndex is drawIndex by jump consistent hashing: a count that is higher by 1 changes one in count results.
+func (r randomSource) drawConsistentIndex(slot int, now tick, count int) (index int) {
+	jumps := randomSource(sim.Seed(r).Derive(uint64(slot)))
+	for next := 0; next < count; {
+		index = next
+		next = (index + 1) * int(fixed.One) / (int(jumps.drawFraction(index, purposeMachine, now)) + 1)
+	}
+	return index
+}
