@@ -12,8 +12,6 @@ import (
 	"github.com/kobaltline/twin/internal/push/revision"
 )
 
-var controllerNames = []spec.ControllerName{spec.Autoscaler, spec.Repair, spec.Pusher}
-
 // GetControllerPath returns the path of the platform that holds the process of a controller.
 func GetControllerPath(name spec.ControllerName) revision.Path {
 	return revision.Path(spec.ControllerKeyPrefix + name)
@@ -31,7 +29,7 @@ func decodeController(name spec.ControllerName, text string) (process spec.Contr
 // original ones while fleet.yaml has a reverted upgrade.
 func (s *service) resolveControllers() (controllers map[spec.ControllerName]spec.ControllerProcess, err error) {
 	controllers = map[spec.ControllerName]spec.ControllerProcess{}
-	for _, name := range controllerNames {
+	for _, name := range spec.ControllerNames {
 		path := GetControllerPath(name)
 		text, original := s.Revision.SelectConfig(revision.Scope{}).ListValues().FormatJSON(path), s.Record.Originals[path]
 		isGiven := func(reverted revision.Value) bool {
@@ -52,7 +50,7 @@ func (s *service) resolveControllers() (controllers map[spec.ControllerName]spec
 func listControllersInForce(recording *snapshot.Fleet, platform plan.ServiceConfig) (controllers map[spec.ControllerName]spec.ControllerProcess, err error) {
 	platform.Record = cmp.Or(platform.Record, &plan.Service{})
 	controllers, err = newBuilder(recording).newService("", platform).resolveControllers()
-	for _, name := range controllerNames {
+	for _, name := range spec.ControllerNames {
 		if _, isCommitted := controllers[name]; !isCommitted && err == nil {
 			controllers[name] = recording.GetController(name)
 		}
@@ -64,7 +62,7 @@ func listControllersInForce(recording *snapshot.Fleet, platform plan.ServiceConf
 func ListReplacedControllers(previous, next *snapshot.Fleet, platform plan.ServiceConfig) (names []spec.ControllerName, err error) {
 	before, beforeError := listControllersInForce(previous, platform)
 	after, afterError := listControllersInForce(next, platform)
-	for _, name := range controllerNames {
+	for _, name := range spec.ControllerNames {
 		if !before[name].IsEquivalent(after[name]) {
 			names = append(names, name)
 		}

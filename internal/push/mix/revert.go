@@ -62,7 +62,7 @@ func (d *Difference) revertPlatform(b *builder, required *plan.Mix, target *plan
 		d.Change.Edits = []spec.ScopedEdit{{Edit: difference.toEdit()}}
 	}
 	restored, err := listControllersInForce(b.fleet, required.Candidate[""])
-	for _, name := range controllerNames {
+	for _, name := range spec.ControllerNames {
 		if target.Paths.Has(GetControllerPath(name)) && err == nil {
 			if d.Change.Controllers == nil {
 				d.Change.Controllers = map[spec.ControllerName]spec.ControllerProcess{}
