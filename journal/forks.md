@@ -25,3 +25,8 @@ That is far less than the 29% of the ticks that precede the mean first fault, be
 
 A burst on 32 cores took 1,397, 1,236 and 1,205 core-seconds with forks and cheaper keys, and 1,612, 1,314 and 1,331 without. Its fleet-wide changes ended early in all six runs, through a fault that has since been fixed.
 A worker's peak memory rose from 2.5 to 3.4 GiB for four cores.
+
+## Fewer checkpoints
+
+The first version saved one every 25 minutes, in every replicate. Once the step had become cheaper, saving took 21 of a burst's 843 core-seconds, mostly for checkpoints that no run used.
+They are now 50 minutes apart, in the first four replicates. I measured that only together with [a limit on transient logs](burst-placement.md), so the gain of forks at today's step is unknown.
