@@ -36,10 +36,10 @@ func TestRecordingBecomesCurrentOnceItIsWarm(t *testing.T) {
 		t.Errorf("upload %+v; expected it to be current after 0.3 s", current)
 	}
 
-	worker.delaysControls.Store(false)
-	current = uploadNext(config, time.Hour)
-	c.waitUntil("the cluster is idle", func() bool { status := c.getStatus(); return status.QueuedTasks+status.RunningTasks == 0 })
-	worker.delaysControls.Store(true)
+	// The leader prewarms the current recording at any time after its upload. Those controls must not keep all cores.
+	worker.mutex.Lock()
+	worker.undelayedSnapshotID = current.ID
+	worker.mutex.Unlock()
 	uploads := make(chan api.SnapshotUpload)
 	go func() { uploads <- uploadNext(config, time.Hour) }()
 	c.waitUntil("the worker executes controls of the next recording", func() bool {

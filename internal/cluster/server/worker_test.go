@@ -33,8 +33,9 @@ type fakeWorker struct {
 	announcedSnapshotID, preloadedSnapshotID string
 	// startedCount counts the assignments that started a task other than a control.
 	startedCount int
-	// delaysControls keeps the control tasks running.
-	delaysControls atomic.Bool
+	// delaysControls keeps the control tasks running, except those of undelayedSnapshotID.
+	delaysControls      atomic.Bool
+	undelayedSnapshotID string
 }
 
 func newFakeWorker(evaluate evaluateFunc) *fakeWorker {
@@ -92,7 +93,7 @@ func (w *fakeWorker) listRequests() []*twinv1.SessionRequest {
 		result := &twinv1.TaskResult{Task: assignment.GetTask()}
 		if assignment.GetTask().GetKind() != twinv1.TaskKind_TASK_KIND_CONTROL {
 			result = w.evaluate(assignment)
-		} else if w.delaysControls.Load() {
+		} else if w.delaysControls.Load() && assignment.GetTask().GetSnapshotId() != w.undelayedSnapshotID {
 			result = nil
 		}
 		heartbeat.Tasks = append(heartbeat.Tasks, &twinv1.TaskProgress{TaskId: assignment.GetTask().GetId(), Finished: result != nil})
