@@ -161,6 +161,8 @@ Running real processes and the old suites changed these rules of the draft:
 | A rollback needed a free share for the hosts that it preempts. | It takes over their stage's share. `Stage.YieldedAt` records a yield, so that `released_at` is true. | The planner's tests; the harness's `budget` check |
 | A moved host lost the keys that its previous service had pushed, and an excluded one kept them. | Both get the agent's saved originals. | `test/gate` |
 | A permit that a halt overtook stayed in the host's record until its next poll, and delayed the end of a revert. | Such a host is invited. | `test/gate` |
+| A rollback filled its stage service by service, so the last services began late. | The services take turns. | 40,000 stand-in hosts |
+| A capture could give a host both a scalar and another host's member of it. A mapping with the names `org.example` and `org.example.sql` was written by the shorter one. Either reloaded the host forever. | The member displaces the scalar, and such a mapping is written whole. If only `org.example` is managed, a host that lacks the longer name stays behind. | Seed 501568, and a named case |
 
 Tests that pinned a deleted mechanism, for review:
 
@@ -171,8 +173,12 @@ Tests that pinned a deleted mechanism, for review:
 | `test/stagesim`: a catch-up that fails requests; frequent leader changes | Needs a resume; other expected times |
 | `test/pushsim`: `fleet-yaml-spreads-adopted-value`, `reimage-restarts-failed-catch-up`, the checker's leftovers | Another order of hosts; only the reimaged host is retried; a leftover may return to a value that a write replaced |
 | `push/supervisor`: drift of a lost recording | Replaced, because no drift is deferred |
-| `test/faults/checker` | Mixes omit inert keys, so `cpu_cost` identifies another rollout's value in a mix. A host in both a forward stage and its preempting rollback counts once. |
+| `test/faults/checker` | Mixes omit inert keys, so `cpu_cost` identifies another rollout's value in a mix. A host in both a forward stage and its preempting rollback counts once. A stage may omit planned hosts, as many as fit into its budget; the old gate listed them. `stage-ignores-other-rollouts` and `budgets-not-shared` are still detected. |
+| `test/pushsim`: the substitute for the health checks | It fails a stage without evidence if no host is left for another, as `push/evidence` does after a second bake. |
 | `test/gate`: an oversized value | Waits for the hosts' errors, because no stage starts on them |
+
+On the seeds of `docs/stages.md`, the stages decide as before: 37 harmless rollouts of 5,000 are wrong, instead of 38. Of 200 fleet-wide values that harm one service,
+18 crash loops are stopped late or only paused, instead of 14, and 1 late hang completes, instead of 21. The cause of the last difference was not isolated; the simulation's steps of 5 minutes may exaggerate it.
 
 ### B. Rehearsals
 
