@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/push/revision"
@@ -32,20 +33,19 @@ func ListHostSpecificPaths(paths revision.Paths, votes []revision.Vote, captured
 
 // listImageValues returns Host.Own for a disk that the ledger does not know: what its image has in the host-specific paths.
 // It omits the values that a rollout has delivered, because an image can be the copy of a host.
-func (service *serviceState) listImageValues(report *Report, observed revision.Values, hasMoved bool) (own []revision.Leaf) {
-	for _, path := range service.HostSpecific {
-		values := observed
-		for written := path; written != ""; written = written.GetParent() {
-			if text, isWritten := report.Replaced[written]; isWritten {
-				values, _ = revision.ParseValues(written, text) // Invalid text counts as no value.
-				if hasMoved {                                   // What the agent has replaced can be a pushed value of the previous service.
-					values = nil
-				}
-			}
-		}
-		own = append(own, slices.DeleteFunc(slices.Clone(values.SelectPaths(revision.Paths{path})), service.wasPushed)...)
+func (service *serviceState) listImageValues(report *Report, observed revision.Values, hasMoved bool) []revision.Leaf {
+	if len(service.HostSpecific) == 0 {
+		return nil
 	}
-	return sortLeaves(own)
+	// The original of a mapping replaces those of its members.
+	for _, path := range slices.Backward(slices.Sorted(maps.Keys(report.Replaced))) {
+		observed = observed.Select(func(leaf revision.Path) bool { return !path.Contains(leaf) })
+		// What the agent of a moved host has replaced can be a pushed value of its previous service.
+		if original, err := revision.ParseValues(path, report.Replaced[path]); err == nil && !hasMoved {
+			observed = observed.SetLeaves(original...)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(observed.SelectPaths(service.HostSpecific)), service.wasPushed)
 }
 
 // AddPushedValues remembers those of values that are in host-specific paths. Beyond maxPushedDigestCount, no path stays host-specific.
