@@ -1,0 +1,35 @@
+package server
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
+)
+
+func TestConcurrentAbortsOnAllServersNeedNoRetry(t *testing.T) {
+	const rolloutCount = 45
+	c := startRehearsalCluster(t, 3, Config{})
+	testsupport.RequireValue(c.operator.UploadSnapshot(t.Context(), newTestSnapshot(t, snapshottest.Fleet{End: time.Now().Truncate(time.Minute)})))
+	c.startWorker(reportVerdicts("a", ""))
+	var ids []string
+	for index := range rolloutCount {
+		request := api.RolloutRequest{Rehearsal: c.submitRehearsal(newRequest(index + 1)), Queue: true}
+		c.waitForStatus(request.Rehearsal, api.StatusPass)
+		ids = append(ids, testsupport.RequireValue(c.operator.StartRollout(t.Context(), request)).ID)
+	}
+	var running sync.WaitGroup
+	for index, id := range ids[1:] {
+		operator := c.newClient(c.servers[index%len(c.servers)].config.Address)
+		operator.FailoverTimeout = 0
+		running.Go(func() {
+			if aborted, err := operator.AbortRollout(t.Context(), id); err != nil || aborted.Status != api.RolloutAborted {
+				t.Errorf("rollout %s has the status %q, error %v; expected it to be aborted", id, aborted.Status, err)
+			}
+		})
+	}
+	running.Wait()
+}
