@@ -248,3 +248,10 @@ or a narrow abort or revert, 0.1 to show a fleet-wide rollout, 0.27 to revert it
 | `TestRevertAfterARestoreReachesAHostThatReturnsAfterItsEnd` | `TestHostThatMissesARevertAfterARestoreShowsDrift`, an accepted loss |
 | Three other tests of a revert after a restore | A lost rollout's dependency also refuses after its adoption. Later stages of a known rollout, and its restored value, are no drift. |
 | Tests of controllers and restores with a canary that baked for an hour | A halted canary instead, because a host is in one stage at a time |
+
+## What is left
+
+- The original checker of `history/audit` fails on every seed, because a rollback withdraws other unfinished rollouts. It also found a forward stage of a host that was down beyond a just lowered `max_service_percent`.
+- `operator/migrated-revert-unsets-committed-value` failed one of six runs: its revert is now rehearsed, and was refused. The migration could compute `Rollout.EndContext` where the old rule needed no rehearsal.
+- Modelled steps in one call graph are serial, and `configfile` still re-encodes its files.
+- The goal of 20,000 clean seeds on the final rules
