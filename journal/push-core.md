@@ -1,12 +1,12 @@
 # Push core: whole configs and one write path
 
-**No server uses this design yet.** Its packages, its ledger commands, its simulator and its migration exist beside the old code. [The switch](#what-the-switch-needs) is listed below.
+This design runs the live push, and the old reconciler is deleted. [The switch](#the-switch) changed some rules of the draft, and replaced tests.
 
 ## The problem
 
-Ledger version 3 derives a host's config key by key from the history of rollouts. Any subset of that history can occur on a host, so the code enumerates the rehearsed ones.
-That caused about a quarter of the 862 recorded bugs; the reconciler has 93 methods and six permit paths. Its rules are in the apply function, so each fix needs a ledger version.
-The gate starves too: in a compressed day, a quarter of the changes never started, no fleet-wide rollout finished, and one slow stage blocked all others.
+Ledger version 3 derived a host's config key by key from the history of rollouts. Any subset of that history could occur on a host, so the code enumerated the rehearsed ones.
+That caused about a quarter of the 862 recorded bugs; the reconciler had 93 methods and six permit paths. Its rules were in the apply function, so each fix needed a ledger version.
+The gate starved too: in a compressed day, a quarter of the changes never started, no fleet-wide rollout finished, and one slow stage blocked all others.
 
 ## The design
 
@@ -73,7 +73,8 @@ That model gave shared budgets to small rollouts first, which is why strict orde
 
 - Catch-ups and commits need a worker. So does a revert after a change of a related service, and every revert of a migrated rollout that had ended.
 - A rollback also withdraws other unfinished rollouts from its hosts, until their next stages. A running rollout is rehearsed at its next step after a revert, not at once.
-- A path stays managed after its revert, until `twin config release`. New and reimaged hosts then get the captured default. **For a key that differs on every host, that is no value**, unless `fleet.yaml` has one.
+- A path stays managed after its revert, until `twin config release`. New and reimaged hosts then get the captured default, also a host that had differed from the majority.
+- The revert of a rollout of a6dcb8e that may have replaced adopted values of single hosts is refused. 5bbaea3b recovered those from snapshots.
 - A host that lacks a halted rollout's value gets nothing, even if it is new. Two zones cannot have concurrent rollouts of one path.
 - After a restore, a host that misses a revert shows drift.
 
@@ -133,37 +134,117 @@ My own wrong guess: the first 800 seeds restored nothing, because a store withou
 Every state of the second, and every 23rd of the first, converts without an override. The final states continue in the simulator with no write, and their reverts restore each host's first values.
 The conversion repeats the bake of each running rollout's last stage, and keeps the 1,000 latest ended rollouts revertible.
 
-## What the switch needs
+The leader migrates once every server has version 4, and 4 s later, when the last old permit has expired. It stages the records in commands of 4 MiB, and the last command makes them count.
+Until then rehearsals and `config show` convert the old tables on each change, halts use those tables, and other commands wait.
+One conversion of 4,000 hosts, 300 services and 1,000 rollouts took 2.4 s of CPU and 0.7 MB. Larger ledgers were not measured.
 
-The three parts share only `records.Mirror`, behind one mutex, and the `plan.Recording` of part B. `test/pushsim/server_test.go` and `operator_test.go` show each call.
+`test/pushsim/testdata/record_stopped_histories.sh` stops random histories of the old code. The simulator continues them with the agents' states, reverts every rollout, and compares the files with the old tests' independent model.
+The first 200 showed three faults of the conversion and one of the rules. The next 1,500 showed two more: an agent's write of an unmanaged key counted as drift, and so did a reimage just before the upgrade.
+Seven of those 1,500 still differ. In six, a host's disk or its agent's data was replaced shortly before, and it gets the default instead of its own value. One revert is refused. CI runs 19 histories.
+
+## The switch
 
 ### A. The leader, the agents and stage health
 
-1. Replace `supervisor/driver.go` with a loop around `gate.Step`, `EncodeDecision` and `Ledger.CommitDecision`. Map `ErrNeedsVerdicts` to its outcome. If `Sync` replaces the `State`, set the recording and the presences again.
-2. Feed `SetPresence`. Keep a host connected for the reconnect timeout, or a short outage lets a rollout complete without it. Derive `PresenceLost` from the lifecycles. Send `Output.Invitations`.
-3. Implement `Config.JudgeStage` from `rollout/evidence.go`, on `plan.Stage`. Suspects, CPU costs, startup times and the count of inconclusive stages need a record. A second inconclusive stage must fail, unless a halt sealed it.
-   `pusher.auto_rollback: false` is `JudgementPending`. The surveys' stage number is now the decision's.
-4. Let the pusher choose: `selectStageHosts` takes services in turn, and calls no pusher. A suspect service's second sample is missing too.
-5. Answer permits with `permit.AnswerRequest` and `Ledger.RecordReports`, and void the replies of refused reports. Compute `Trust` as `verifyService` and `mayClaimOtherService` do, which needs the previous record.
-6. Add a disk ID to `PermitRequest`; the presence's can belong to another request. The agent must read all keys again after a write and before its next request, because a mapping's value contains its members'. Stand-in hosts must too.
-7. Call `RemoveHosts` for hosts that no recording lists. Until then, one that has left keeps a rollout without a passed stage from completing.
+`recordstore.Store` holds the mirror behind one mutex. `push/supervisor` runs `gate.Step` on the leader, feeds presences, answers permits and sends invitations. `push/evidence` judges a stage from surveys, and `gate/pusher.go` asks the pusher.
+Running real processes and the old suites changed these rules of the draft:
+
+| Draft | Rule now | Found by |
+|---|---|---|
+| A stage closed at the end of its bake. | It frees its share, and is judged until the rollout's next step has passed. | Late failures in `test/stagesim` |
+| The gate waited for reconnections after a leader change. | `PresenceReconnecting`, for 10 s after each disconnection | `test/livepush` |
+| A completion waited for every connected host. | Not for new or reimaged ones, which autoscaling supplies forever | `test/stagesim` |
+| A missed revert was a catch-up without a rollout, so no halt of the rollout stopped it. | It is a rollback with that source (`LastPush.Reverted`). | `agents/halt-refused-during-reverse-catch-up` |
+| A reimage ended a failed catch-up, which then took a new batch. | Only that host is retried (`isRetrying`). | `test/stagesim` |
+| Any failed catch-up ended once its hosts were healthy. | CPU, errors, restarts and callers need a resume, because no health check shows them. | `test/stagesim` |
+| A path that no host can report stayed managed, and blocked all others. | An abandoned rollout releases it. | `agents/large-value-locks-out-agents` |
+| A rollback needed a free share for the hosts that it preempts. | It takes over their stage's share. `Stage.YieldedAt` records a yield, so that `released_at` is true. | The planner's tests; the harness's `budget` check |
+| A moved host lost the keys that its previous service had pushed, and an excluded one kept them. | Both get the agent's saved originals. | `test/gate` |
+| A permit that a halt overtook stayed in the host's record until its next poll, and delayed the end of a revert. | Such a host is invited. | `test/gate` |
+| A rollback filled its stage service by service, so the last services began late. | The services take turns. | 40,000 stand-in hosts |
+| A capture could give a host both a scalar and another host's member of it. A mapping with the names `org.example` and `org.example.sql` was written by the shorter one. Either reloaded the host forever. | The member displaces the scalar, and such a mapping is written whole. If only `org.example` is managed, a host that lacks the longer name stays behind. | Seed 501568, and a named case |
+
+Tests that pinned a deleted mechanism, for review:
+
+| Test | Change |
+|---|---|
+| The planner's tests in `push/rollout` | Ported to `test/stagesim`. Dropped: proposals and `NeedsVerdicts`, `IsBlocked`, merged catch-ups, yielding, shared zones, the gate halt's cause, a stage's kept hosts and a stricter policy. Their equivalents in `test/pushsim` and `test/gate` were not compared one by one. |
+| `test/stagesim`: the rollback of hosts that are down | 6 and 1 hosts instead of 3, 3 and 1, because down hosts take no share of their service |
+| `test/stagesim`: a catch-up that fails requests; frequent leader changes | Needs a resume; other expected times |
+| `test/pushsim`: `fleet-yaml-spreads-adopted-value`, `reimage-restarts-failed-catch-up`, the checker's leftovers | Another order of hosts; only the reimaged host is retried; a leftover may return to a value that a write replaced |
+| `push/supervisor`: drift of a lost recording | Replaced, because no drift is deferred |
+| `test/faults/checker` | Mixes omit inert keys, so `cpu_cost` identifies another rollout's value in a mix. A host in both a forward stage and its preempting rollback counts once. A stage may omit planned hosts, as many as fit into its budget; the old gate listed them. `stage-ignores-other-rollouts` and `budgets-not-shared` are still detected. |
+| `test/pushsim`: the substitute for the health checks | It fails a stage without evidence if no host is left for another, as `push/evidence` does after a second bake. |
+| `test/gate`: an oversized value | Waits for the hosts' errors, because no stage starts on them |
+
+On the seeds of `docs/stages.md`, the stages decide as before: 37 harmless rollouts of 5,000 are wrong, instead of 38. Of 200 fleet-wide values that harm one service,
+18 crash loops are stopped late or only paused, instead of 14, and 1 late hang completes, instead of 21. The cause of the last difference was not isolated; the simulation's steps of 5 minutes may exaggerate it.
 
 ### B. Rehearsals
 
-1. Build `plan.Recording`: the groups of the call graph, each service's digest, given values, imported ones from `FleetConfig.SelectObserved`, and the inert and secret paths. Secrets by name pattern, and declassified ones, are not handled.
-2. Turn a `plan.Mix` into a derived snapshot and a change, in `push/mix`, and answer `gate.Rehearsal`. A mix has real secret values: replace them with references. `Path` has lost the escape of a key; take it from `fleet.yaml`.
-3. Recorded effects need the times at which hosts had each value. Read them from the `revision`, `permit` and `closed_stage` records, which have no reader or retention yet.
-4. Set `Request.FixedServices`, and use `Mix.References`. A key that `fleet.yaml` restates does not move them yet. Measured CPU costs and startup times have no place.
-5. Add the controls that rule 6 lacks: without the keys that live controllers get only at a commit, and a commit's live mix with the hosts that will catch up. The empty service holds platform keys and controller upgrades; only the migration's test has one.
-6. Report an alarm, a quarantine or a changed old value of a `multiply` as `Result.Failure`. Follow renamed zones, and halt a rollout whose service is retired.
-7. Then batch.
+`push/mix` turns a `plan.Mix` into a derived snapshot, and `server/rollout_step.go` gets its verdicts. No rehearsal reads a rollout's history: a service's record has what it needs.
 
-### C. Commands, documents and the upgrade
+| Need | Record |
+|---|---|
+| The times at which hosts had each value, for recorded effects | `Timeline` of the service and of each host |
+| The value before twin's first push, and reverted values that `fleet.yaml` still states | `Service.Originals` |
+| The baseline and the latest fixes | `Service.References` |
+| Measured CPU costs and startup times | `Service.CPUCosts` and `StartupTimes` |
 
-1. Route start, revert, abort, adopt and resume to the methods of `plan.Decision`, with a retry on `ErrConflict`. A start now returns before its verdicts; wait for its status. Add `--queue`, `--dry-run` on `ListRequiredMixes`, and `twin config release` with the event `released`.
-2. Keep the admission checks that the apply function made: the rehearsal, approvals and their consumption, the recording's age, and who may supersede. `Request.Details` holds what they need.
-3. Build `rollout show`, `rollout list`, `status`, `config show`, `config export` and the metrics from `State`, `ListDrift`, `ListBehind` and `Gate.DescribeWait`. Redact secrets, and show no `Layout`. Adopting an imported value is not built.
-   Ended rollouts have no index by time, fleet-wide halts are not indexed under new rollouts, and pruning must keep the snapshots of `Stage.Evidence`.
-4. Upgrade: once every server has this release, refuse the old push commands, wait 4 s for permits, and commit `migration.Convert`. Halts must work throughout. It converts no baselines, no details of rollouts and no closed stages.
-   Split that decision if it exceeds 16 MiB; its size at scale is unmeasured. Test it on the stopped histories of the ledger's random push model, and by a rolling upgrade under load.
-5. Move the old apply code to `ledger/legacy`, with `HaltRecord` and `ScanHostConfigs`, so that `store` imports nothing from `push`. Delete the reconciler, and write the operators' page.
+A mix has only the services that can affect the step's own, and of single hosts only the modelled values. So equal steps get equal snapshots, and a quiet committed mix reuses the verdicts of the start.
+People's rehearsals omit the overrides of single hosts. Steps of opaque keys alone do not conflict with each other, because no mix has their effects.
+
+| Draft | Rule now | Found by |
+|---|---|---|
+| A revert was rehearsed on the committed config alone. | Also on the live mix | `test/gate` |
+| The live mix gave a host that had not reported a path its pushed value. | It lacks it. | `test/gate` |
+| A new region renamed the zones, and so removed their values. | `FollowZones` | `gate/new-region-removes-zone-values` |
+| An unverified host got a captured mapping with a secret member. | It gets nothing. | `test/gate` |
+| A host that missed a commit got the majority's members of a mapping from its revert. | `Host.Own` covers pushed paths, and `CapturedMembers` bounds it. | Stopped random histories |
+| A reimaged host lost a key that differs on every host. | It keeps its image's value (`Service.HostSpecific`), unless a rollout has had that value (`PushedDigests`). | `history/audit` |
+| A revert omitted the values that an aborted revert had left before it. | It restores them. | `history/audit` |
+| A superseding start kept its old values after the superseded rollout had completed. | It is rehearsed again. | `history/audit` |
+| A rollout's catch-ups and rollbacks overlapped within its budget. | One at a time, except for hosts that are down | `history/audit` |
+| A host counted in the stages of several rollouts' documents. | A shared stage counts under its first rollout, and a preempted one is released. | `history/audit` |
+| A host that was applying a value at its abort lost it in a catch-up. | It keeps what it ends up with (`Host.Kept`). | `history/audit` |
+| An aborted repetition of a change took over the first rollout's hosts. | They stay the first one's. | `history/audit` |
+| After a restore, the adoption of one canary's lost value made it the default. | Hosts that have not reported it count against a majority. | The property test of `test/gate` |
+
+| Test | Change |
+|---|---|
+| `push/mix` | Ported to revisions. Dropped: added hosts that complete a push, and adopted layers. Steps after a fix may end 0.8% later than one change, with an approval, because the snapshots and so the seeds differ. |
+| `cluster/server`: held values, inverses and the calls of a revert | Deleted with those functions; `push/mix` tests reverts |
+| `TestFleetYAMLMayStateARevertedValueLater`, `TestRevertRestoresNoExpiredCorrection`, `TestDeletingARecordingRestoresTheCorrectionsThatItExpired` | Replaced by tests of a release and of adoptions, because no correction expires |
+| `TestRevertIsRehearsedWithoutTheHaltedValueThatHostsHaveSkipped` | Expects that those hosts get no halted value |
+| `TestStageIsRehearsedAgainAfterACatchUpHasRevertedDrift`, `TestRecheckOfAnInvalidChangeHalts` | Deleted: no catch-up overwrites drift, and there are no rechecks |
+| `TestStageIsAlsoRehearsedWithoutKeysThatTheLiveControllerHasNotGotYet` | Lost its control without a controller, which rule 6 now blocks too |
+| `unrehearsed_config_test.go` | An image with a secret, a join under a halt and a host's own value expect the accepted losses. |
+| The checker of `test/pushsim` | A host may keep a value that no change of its service has had, where the config has none. |
+| The property test of `test/gate` | Its keys are modelled, and its services call each other. |
+| `TestRevertAfterAnUpgradeRestoresAdoptedHostValues`, `…RestoresNeitherARevertedValueNorDrift` | One test, which expects a refusal |
+
+### C. Commands and documents
+
+A command calls a method of `plan.Decision` through `recordstore.Store`. `push/document` builds every API document from the records. A start checks its admission and rehearses
+on the caller's request, so a refusal stays synchronous; the gate then repeats the same function, which finds saved verdicts unless something has changed.
+The old apply code is frozen in `store/ledger/legacy`. Old rollouts are read from its tables, and its commands are refused after the migration.
+
+| Draft | Rule now | Found by |
+|---|---|---|
+| A command retried its compare-and-swap until a timeout. | A server's decisions take a lock in order, and a follower forwards after three conflicts. | The abort of a fleet-wide rollout took 1.5 s of its 3 s. |
+| After a restore, a lost rollout's value of an unmanaged key was the host's own. | It is drift (`Host.Unexplained`), and refuses the revert of an ended rollout until it is adopted. | The restore cases of `operations` |
+| The revert of an aborted rollout needed all of its paths unchanged. | It restores those that no later rollout has replaced, but locks all, and later reverts do not bring its values back. | `test/gate` |
+| A revert's document named the hosts that had reported its values. | Also disconnected ones with an unconfirmed permit | A flaky test in `test/gate` |
+
+With 20,000 hosts, three servers, and 3 fleet-wide and 12 narrow rollouts on a saturated machine, the median seconds of a command were: 0.39 for a narrow start, 0.03 for a list, a status
+or a narrow abort or revert, 0.1 to show a fleet-wide rollout, 0.27 to revert it, and 9 to start it, which waits for every host's report.
+
+| Test | Change |
+|---|---|
+| The ledger's tests that drove the reconciler | `TestFrozenRulesGiveTheOutcomesAndRecordsOfTheirRelease` replays 310 transcripts that those tests produced at 5bbaea3b. They cover 85% of `legacy`. |
+| The ledger's retention tests and its benchmark of a year | Rewritten on decisions |
+| `cluster/server`: repeated rehearsals of a revert | Deleted with that mechanism |
+| `TestRevertHaltsAnUnfinishedRolloutThatThenFails` | `TestUnfinishedRolloutThatFailsAfterARevertGetsNoFurtherHost`: it is rehearsed at its next step |
+| `TestRevertAfterARestoreReachesAHostThatReturnsAfterItsEnd` | `TestHostThatMissesARevertAfterARestoreShowsDrift`, an accepted loss |
+| Three other tests of a revert after a restore | A lost rollout's dependency also refuses after its adoption. Later stages of a known rollout, and its restored value, are no drift. |
+| Tests of controllers and restores with a canary that baked for an hour | A halted canary instead, because a host is in one stage at a time |

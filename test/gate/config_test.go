@@ -52,7 +52,7 @@ func TestSupersededValueStaysUntilALaterRolloutCoversItsHost(t *testing.T) {
 	first, canary := c.pushCanary("set: {threads: 32, mode: slow}")
 	second := c.rehearseChange("services: [api], multiply: {threads: 0.5}", fastPlan).ID
 	c.assertRefusal(first+" owns key threads", "rollout", "start", second)
-	c.waitForStatus(c.startRollout(second, "--supersede"), api.RolloutComplete)
+	superseding := c.waitForStatus(c.startRollout(second, "--supersede"), api.RolloutComplete).ID
 	c.waitForStatus(first, api.RolloutAborted)
 	c.waitForValue("threads", "8", listHosts("api")...)
 	expected := []api.ConfigOverride{{Service: "api", Key: "mode", Value: new(spec.Value("slow")), Hosts: []string{canary}, Rollout: first}}
@@ -62,6 +62,17 @@ func TestSupersededValueStaysUntilALaterRolloutCoversItsHost(t *testing.T) {
 	c.revertRollout(first)
 	c.waitForValue("mode", "", canary)
 	testsupport.AssertEqual(t, "threads of the canary", c.readValue(canary, "threads"), "8")
+	c.revertRollout(superseding)
+	c.waitForValue("threads", "16", listHosts("api")...)
+}
+
+// pushHaltedCanary returns an unfinished rollout whose stage soon frees its host for other rollouts.
+func (c *testCluster) pushHaltedCanary(edit string) string {
+	c.Helper()
+	id := c.pushChange(edit, "rollout: [{budget: 1, bake: 3s}]")
+	c.waitUntil("the canary is updated", func() bool { return c.getRollout(id).UpdatedHostCount > 0 })
+	c.runCommand("halt", id)
+	return id
 }
 
 func (c *testCluster) waitForDriftCount(expected int) {
@@ -188,7 +199,7 @@ func TestControllerAgentGetsOnlyCommittedValues(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	c.writeHostConfig("api-controllers", `{"autoscaler.max_hosts": 10}`)
 	c.startAgent("api-controllers", "api", "--controller")
-	canary, _ := c.pushCanary("set: {mode: slow}")
+	canary := c.pushHaltedCanary("set: {mode: slow}")
 	id := c.completeChange("set: {autoscaler.max_hosts: 20}")
 	c.waitForValue("autoscaler.max_hosts", "20", "api-controllers")
 	testsupport.AssertEqual(t, "value of rollout "+canary, c.readValue("api-controllers", "mode"), "")

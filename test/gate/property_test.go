@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +20,7 @@ import (
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 var (
@@ -28,6 +31,9 @@ var (
 
 // pushedKeys are absent from the hosts at first. Each rollout gives one of them a number that no other uses.
 var pushedKeys = []string{"mode", "first_load", "second_load"}
+
+// propertyConfig gives each of pushedKeys an effect, because a mix has only the modelled values of single hosts.
+var propertyConfig = strings.Replace(fleetConfig, "mode: {inert: true}", `mode: {effects: {cpu_cost: "1.0"}}`, 1)
 
 // reload is what a host's reload command saw.
 type reload struct {
@@ -78,6 +84,7 @@ func TestEveryForwardStageHasPassingVerdictsForWhatTheHostsHold(t *testing.T) {
 				testCluster: startCluster(t, localcluster.Options{}, services...), random: rand.New(rand.NewPCG(seed, 0)),
 				stages: map[int64]stageRecord{}, counts: map[string]int{}, variants: map[[2]string]map[[2]string]string{},
 			}
+			r.storeConnectedRecording()
 			for index := 0; index < *operationCount || len(r.stages) < *operationCount/6; index++ {
 				r.sendCommand(index)
 				time.Sleep(time.Duration(r.random.IntN(400)) * time.Millisecond)
@@ -87,8 +94,23 @@ func TestEveryForwardStageHasPassingVerdictsForWhatTheHostsHold(t *testing.T) {
 			r.checkAppliedValues()
 			r.checkRehearsedMixes()
 			t.Log(r.counts)
+			for _, startedAt := range slices.Sorted(maps.Keys(r.stages)) {
+				if stage := r.stages[startedAt]; t.Failed() {
+					t.Logf("%s: %s %s=%s on %v; catch-up: %t; lost: %t", stage.StartedAt.Format(time.StampMilli), stage.Direction, stage.key, stage.value, stage.Hosts, stage.CatchUp, stage.isLost)
+				}
+			}
 		})
 	}
+}
+
+// storeConnectedRecording lets web call api, because a stage's mix has only the services that can affect its own.
+func (r *randomRun) storeConnectedRecording() {
+	r.recordingEnd = r.recordingEnd.Add(30 * time.Second)
+	testsupport.RequireValue(r.Client.UploadSnapshot(r.Context(), snapshottest.New(r, snapshottest.Fleet{
+		ConfigYAML: propertyConfig, SparesPerZone: 1, End: r.recordingEnd,
+		Calls:    []snapshottest.Call{{Caller: "web", Callee: "api", Kind: snapshot.CallAsync, Share: 1}},
+		Services: []snapshottest.Service{{Name: "api", HostCount: hostsPerService, CPU: 0.4}, {Name: "web", HostCount: hostsPerService, CPU: 0.4}},
+	})))
 }
 
 func (r *randomRun) sendCommand(index int) {
@@ -109,7 +131,7 @@ func (r *randomRun) sendCommand(index int) {
 	case 11, 12, 13:
 		r.attemptCommand("rollout", "revert", id)
 	case 14, 15:
-		r.storeRecording(fleetConfig)
+		r.storeConnectedRecording()
 		r.counts["snapshot create"]++
 	case 16, 17:
 		r.attemptCommand("config", "adopt", services[r.random.IntN(len(services))])
@@ -307,7 +329,7 @@ func (r *randomRun) isAwaitingRevertOfLostStage(host, key, rehearsed string, cha
 	return false
 }
 
-// coversHeldValue reports whether the verdicts of stage also hold while a host has value: key is inert, the host gets the stage
+// coversHeldValue reports whether the verdicts of stage also hold while a host has value: the host gets the stage
 // only after its catch-up, or the stage has also passed with that value.
 func (r *randomRun) coversHeldValue(stage stageRecord, host, key, value string) bool {
 	for id, candidate := range r.variants {
@@ -319,5 +341,5 @@ func (r *randomRun) coversHeldValue(stage stageRecord, host, key, value string) 
 	hasBoth := func(loaded reload) bool {
 		return string(loaded.Config[key]) == value && string(loaded.Config[stage.key]) == stage.value
 	}
-	return key == "mode" || slices.Contains(stage.Hosts, host) && !slices.ContainsFunc(r.readReloads(host), hasBoth)
+	return slices.Contains(stage.Hosts, host) && !slices.ContainsFunc(r.readReloads(host), hasBoth)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 func TestRevertAfterARestoreReachesTheHostsOfLaterStages(t *testing.T) {
@@ -17,8 +18,9 @@ func TestRevertAfterARestoreReachesTheHostsOfLaterStages(t *testing.T) {
 		c.startAgent(host, "api")
 	}
 	c.waitForStatus(id, api.RolloutComplete)
+	c.waitForValue("mode", `"fast"`, hosts...) // An agent that connects after the completion catches up.
 	c.restoreBackup(backup)
-	c.waitUntil("the agents report the later values", func() bool { return c.getStatus().DriftCount == len(hosts) })
+	c.waitUntil("the agents report the later values", func() bool { return c.getRollout(id).UpdatedHostCount == len(hosts) })
 	c.runCommand("rollout", "revert", id)
 	c.runCommand("rollout", "resume", "--all")
 	c.waitForStatus(id, api.RolloutReverted)
@@ -27,7 +29,7 @@ func TestRevertAfterARestoreReachesTheHostsOfLaterStages(t *testing.T) {
 	c.waitUntil("no host has drift or is behind", func() bool { return c.getStatus().DriftCount+c.getStatus().BehindCount == 0 })
 }
 
-func TestRevertAfterARestoreReachesAHostThatReturnsAfterItsEnd(t *testing.T) {
+func TestHostThatMissesARevertAfterARestoreShowsDrift(t *testing.T) {
 	const host = "api-0000"
 	c := startCluster(t, localcluster.Options{})
 	backup, id := c.Directory.Join("backup.zip"), c.pushChange("set: {mode: fast}", canaryPlan)
@@ -40,13 +42,14 @@ func TestRevertAfterARestoreReachesAHostThatReturnsAfterItsEnd(t *testing.T) {
 	c.revertRollout(id)
 	c.runCommand("rollout", "resume", "--all")
 	c.startAgent(host, "api")
-	c.waitForValue("mode", "", host)
+	c.waitForDriftCount(1)
+	c.assertRefusal(`mode = "fast" instead of (absent)`, "rollout", "start", c.rehearseChange("services: [api], set: {threads: 8}").ID)
 }
 
 func TestRevertAfterARestoreIsRefusedIfALostRolloutDependsOnIt(t *testing.T) {
-	for name, test := range map[string]struct{ earlier, lost, expectedMessage string }{
-		"shared key": {"set: {mode: fast, threads: 12}", "set: {mode: faster}", "changed key mode on host"},
-		"other key":  {"set: {first_load: 1}", "set: {second_load: 1000}", "its revert was rehearsed"},
+	for name, test := range map[string]struct{ earlier, lost, expectedMessage, expectedAfterAdoption string }{
+		"shared key": {"set: {mode: fast, threads: 12}", "set: {mode: faster}", "changed key mode on host", "was adopted since"},
+		"other key":  {"set: {first_load: 1}", "set: {second_load: 1000}", "changed key second_load on host", "its revert was rehearsed"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, localcluster.Options{}, "api")
@@ -57,6 +60,8 @@ func TestRevertAfterARestoreIsRefusedIfALostRolloutDependsOnIt(t *testing.T) {
 			c.restoreBackup(backup)
 			c.waitForDriftCount(hostsPerService)
 			c.assertRefusal(test.expectedMessage, "rollout", "revert", id)
+			c.runCommand("config", "adopt", "api")
+			c.assertRefusal(test.expectedAfterAdoption, "rollout", "revert", id)
 		})
 	}
 }
@@ -73,7 +78,7 @@ func TestRevertThatARestoreLostCanBeRepeated(t *testing.T) {
 	c.waitForDriftCount(0)
 }
 
-func TestRevertOfAPushOverALostRolloutRestoresItsValueAsDrift(t *testing.T) {
+func TestRevertOfAPushOverALostRolloutRestoresItsValue(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	hosts, backup := listHosts("api"), c.Directory.Join("backup.zip")
 	c.completeChange("set: {mode: slow}")
@@ -90,7 +95,8 @@ func TestRevertOfAPushOverALostRolloutRestoresItsValueAsDrift(t *testing.T) {
 	c.revertRollout(id)
 	c.waitForValue("threads", "16", hosts...)
 	c.waitForValue("mode", `"fast"`, hosts...)
-	c.waitForDriftCount(hostsPerService)
+	c.waitForDriftCount(1) // The start has adopted the value of the connected hosts.
 	c.runCommand("config", "adopt", "api")
 	c.waitForDriftCount(0)
+	c.assertCommitted("mode", api.ConfigValue{Value: "fast", Origin: spec.OriginPushed})
 }

@@ -24,7 +24,7 @@ func startVersion2Cluster(t *testing.T) *rollingUpgrade {
 	return u
 }
 
-// upgradeAll restarts every process with this release, and waits for ledger version 3, without which no host is reconciled.
+// upgradeAll restarts every process with this release, and waits for the migration of the live push.
 func (u *rollingUpgrade) upgradeAll() {
 	for _, process := range slices.Backward(u.Processes) {
 		process.Stop()
@@ -33,11 +33,7 @@ func (u *rollingUpgrade) upgradeAll() {
 		process.Argv[0] = clustertest.BuildExecutable(u)
 		testsupport.RequireNoError(u, process.Start())
 	}
-	u.writeHostConfig("probe", `{"threads": 1}`)
-	u.startAgent("probe", "probe")
-	u.waitForDriftCount(1)
-	u.writeHostConfig("probe", initialConfig)
-	u.waitForDriftCount(0)
+	u.waitUntil("a command can be decided", func() bool { return clustertest.RunCommand(u, u.Cluster, "config", "adopt", "catalog").ExitCode == 0 })
 	u.waitUntil("all processes are connected", func() bool {
 		status := u.getStatus()
 		return status.AgentCount == len(u.agents) && len(status.Workers) == len(u.ListProcesses(pki.RoleWorker))
@@ -48,22 +44,17 @@ func (u *rollingUpgrade) pushToWeb(edit, plan string) string {
 	return u.startRollout(u.rehearseChange("services: [web]", edit, plan).ID)
 }
 
-func TestRevertAfterAnUpgradeRestoresAdoptedHostValues(t *testing.T) {
+func TestRevertAfterAnUpgradeLosesNoAdoptedHostValue(t *testing.T) {
 	const plan = "rollout: [{budget: 50%, bake: 0s}]"
 	u := startVersion2Cluster(t)
-	host, other := u.hosts["web"][0], u.hosts["web"][1]
+	host := u.hosts["web"][0]
 	u.waitForStatus(u.pushToWeb("set: {mode: first}", plan), api.RolloutComplete)
 	u.writeHostConfig(host, `{"threads": 7, "mode": "8"}`)
 	u.waitForDriftCount(1)
 	testsupport.RequireNoError(t, u.runReleased("config", "adopt", "web"))
 	id := u.waitForStatus(u.pushToWeb("set: {mode: second, threads: 12}", plan), api.RolloutComplete).ID
 	u.upgradeAll()
-	u.revertRollout(id)
-	testsupport.AssertEqual(t, "adopted values", u.readValue(host, "mode")+u.readValue(host, "threads"), `"8"7`)
-	testsupport.AssertEqual(t, "committed values", u.readValue(other, "mode")+u.readValue(other, "threads"), `"first"16`)
-	if !t.Failed() {
-		u.waitUntil("no host has drift or is behind", func() bool { return u.getStatus().DriftCount+u.getStatus().BehindCount == 0 })
-	}
+	u.assertRefusal("the ledger lacks the old values of mode", "rollout", "revert", id)
 }
 
 func TestReusedKeySkipsNoRequestAfterAnUpgrade(t *testing.T) {
@@ -95,31 +86,6 @@ func TestReusedKeySkipsNoRequestAfterAnUpgrade(t *testing.T) {
 	sendRequests(1, http.StatusConflict)
 	requests[0] = slices.Delete(requests[0], 1, 2) // The gate refuses any approval of a rehearsal of an older model version.
 	sendRequests(0, http.StatusOK)
-}
-
-func TestRevertAfterAnUpgradeRestoresNeitherARevertedValueNorDrift(t *testing.T) {
-	u := startVersion2Cluster(t)
-	hosts := u.hosts["web"]
-	u.waitForStatus(u.pushToWeb("set: {threads: 9}", fastPlan), api.RolloutComplete)
-	for _, host := range hosts {
-		u.writeHostConfig(host, `{"threads": 7}`)
-	}
-	u.waitForDriftCount(len(hosts))
-	testsupport.RequireNoError(t, u.runReleased("config", "adopt", "web"))
-	aborted := u.pushToWeb("set: {threads: 1}", canaryPlan)
-	u.waitUntil("the canary is updated", func() bool { return u.getRollout(aborted).UpdatedHostCount == 1 })
-	u.runCommand("rollout", "abort", aborted)
-	u.writeHostConfig(hosts[(slices.Index(hosts, u.getRollout(aborted).Stages[0].Hosts[0])+1)%len(hosts)], `{"threads": 2}`)
-	u.waitForDriftCount(1)
-	rehearsalID := u.rehearseChange("services: [web], set: {threads: 12}, rollout: [{budget: 50%, bake: 0s}]").ID
-	testsupport.RequireNoError(t, u.runReleased("approve", rehearsalID, "--reason", "test"))
-	fix := u.waitForStatus(u.startRollout(rehearsalID), api.RolloutComplete).ID
-	u.revertRollout(aborted)
-	u.upgradeAll()
-	u.revertRollout(fix)
-	for _, host := range hosts {
-		testsupport.AssertEqual(t, "threads of "+host, u.readValue(host, "threads"), "7")
-	}
 }
 
 func TestStatusMarksAnOldWorkerAfterAnUpgrade(t *testing.T) {

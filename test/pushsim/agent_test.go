@@ -49,6 +49,8 @@ type agent struct {
 	writeError             error
 	// beforeApply, unless it is nil, runs between a permit's arrival and its write.
 	beforeApply func()
+	// lastPermit is the latest one that has arrived.
+	lastPermit *twinv1.Permit
 }
 
 func (w *world) findAgent(name string) *agent {
@@ -211,8 +213,8 @@ func (a *agent) step() {
 	}
 	a.nextPollAt = w.now + pollInterval/2 + w.random.IntN(pollInterval/2)
 	request.Host, request.Service, request.Controller, request.Unavailable = a.Name, a.Service, a.IsController, !a.isHealthy
-	if diskID := a.diskID; a.isConnected {
-		w.sendMessage(func() { w.servers[w.random.IntN(len(w.servers))].answerRequest(a, request, diskID) })
+	if request.DiskId = a.diskID; a.isConnected {
+		w.sendMessage(func() { w.servers[w.random.IntN(len(w.servers))].answerRequest(a, request) })
 	}
 }
 
@@ -241,7 +243,7 @@ func (a *agent) receiveReply(request *twinv1.PermitRequest, reply *twinv1.Permit
 
 func (a *agent) applyPermit(permit *twinv1.Permit) {
 	w, keys := a.world, slices.Sorted(maps.Keys(permit.GetValues()))
-	if a.beforeApply != nil {
+	if a.lastPermit = permit; a.beforeApply != nil {
 		a.beforeApply()
 	}
 	if a.needsRead = true; a.machine.DropOutdatedPermit(a.readValues(keys)) {

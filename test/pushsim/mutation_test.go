@@ -40,16 +40,16 @@ func (m mutation) requireCase(name string) mutation {
 var mutations = []mutation{
 	newMutation("rollback-keeps-unfinished-rollouts", "plan/write.go", "write.Target, write.IsReverse = committed, true", "write.IsReverse = true"),
 	newMutation("steps-omit-the-committed-mix", "plan/mix.go", "if step.Kind != StepCatchUp {", "if step.Kind == StepStart || step.Kind == StepRevert {"),
-	newMutation("stages-omit-the-live-mix", "plan/mix.go", "step.Kind != StepStart && step.Kind != StepRevert", "step.Kind == StepCatchUp"),
-	newMutation("reverts-need-no-verdicts", "plan/end.go", "d.computeContext(targets) == rollout.EndContext", "true"),
+	newMutation("stages-omit-the-live-mix", "plan/mix.go", "if step.Kind != StepStart {", "if step.Kind == StepCatchUp {"),
+	newMutation("reverts-need-no-verdicts", "plan/end.go", "d.computeContext(rollout, targets) == rollout.EndContext", "true"),
 	newMutation("permits-are-not-planned-again", "plan/write.go", "if write == nil || write.Scope != planned.Scope || write.Generation != planned.Generation || write.IsReverse != planned.IsReverse ||\n"+
 		"\t\t!slices.Equal(write.Changes, planned.Changes) || !slices.Equal(write.Sources, planned.Sources) {", "if write == nil {"),
 	newMutation("write-has-its-largest-budget", "plan/usage.go", "slices.ContainsFunc(write.Sources, exceedsBudget)",
 		"!slices.ContainsFunc(write.Sources, func(source Source) bool { return !exceedsBudget(source) })"),
-	newMutation("rollbacks-deliver-halted-values", "plan/write.go", "|| view.hasHeldValue(change))", "|| true)").requireCase("rollback-of-restoring-fix-writes-halted-value"),
+	newMutation("rollbacks-deliver-halted-values", "plan/write.go", "|| view.hasHeldValue(change)", "|| true").requireCase("rollback-of-restoring-fix-writes-halted-value"),
 	newMutation("permits-ignore-halts", "plan/write.go", "if s.isHalted(source) || ", "if ").addEdit("permit/permit.go", "!halt.isCleared && halt.StopsSource(source)", "false"),
 	newMutation("drift-is-overwritten", "plan/desired.go", "return target.SetLeaves(kept...)", "return target.SetLeaves(kept[:0]...)"),
-	newMutation("paths-are-not-locked", "plan/step.go", "if isAhead && ", "if false && isAhead && "),
+	newMutation("paths-are-not-locked", "plan/progress.go", "if isAhead && ", "if false && isAhead && "),
 	newMutation("old-values-are-not-captured", "plan/start.go", "committed.Capture(leaves, votes, given)", "committed.Capture(nil, votes, given)").
 		addEdit("plan/desired.go", "if v.ReconciledPaths.CoversAll(managed) {", "if true {"),
 	newMutation("missed-own-values-are-overwritten", "plan/desired.go", "if v.ReconciledPaths.CoversAll(managed) {", "if true {"),
@@ -57,12 +57,12 @@ var mutations = []mutation{
 	newMutation("permits-need-no-report-of-their-keys", "plan/report.go", "return !keys.Has(key) }", "return false }").requireCase("edit-after-the-request-voids-the-permit"),
 	newMutation("forward-stages-take-hosts-that-are-behind", "plan/step.go", " || len(write.Sources) > 1 && host.presence == PresenceHealthy", "").
 		requireCase("forward-stage-brings-no-missed-rollout-to-a-healthy-host"),
-	newMutation("failed-catch-ups-continue", "plan/stage.go", "if slices.Contains(health.FailedHosts, write.Host) {", "if false {").requireCase("catch-up-through-revert-skips-checks"),
+	newMutation("failed-catch-ups-continue", "plan/catchup.go", "if slices.Contains(health.FailedHosts, write.Host) {", "if false {").requireCase("catch-up-through-revert-skips-checks"),
 	newMutation("unverified-hosts-get-secrets", "plan/desired.go", "if host.Trust != TrustUnverified {", "if true {"),
 	newMutation("controllers-get-secrets", "plan/desired.go", "if view.IsController {", "if false {"),
 	newMutation("controllers-join-stages", "plan/desired.go", "if !host.IsController {\n\t\t\tsummary.connected", "if true {\n\t\t\tsummary.connected"),
-	newMutation("reimaged-hosts-join", "plan/report.go", "host.JoinNumber = previous.JoinNumber", "host.JoinNumber = service.Number + 1"),
-	newMutation("bakes-are-skipped", "plan/stage.go", " || d.Progress.Clock-stage.PhaseStart < bake:", " || bake < 0:"),
+	newMutation("reimaged-hosts-join", "plan/report.go", "host.Own = previous.JoinNumber,", "host.Own = service.Number+1,"),
+	newMutation("bakes-are-skipped", "plan/health.go", "d.Progress.Clock-stage.PhaseStart-bake", "0*bake"),
 	newMutation("bakes-start-before-permits-expire", "gate/gate.go", "case g.state.IsSettled(stage) || ", "case true || "),
 	newMutation("service-limit-is-ignored", "plan/state.go", "MaxServicePercent: p.MaxServicePercent}", "MaxServicePercent: 100 * spec.One}").
 		addEdit("../store/ledger/push_charge.go", "; total > limit {", "; false {"),
@@ -70,10 +70,17 @@ var mutations = []mutation{
 		addEdit("../store/ledger/push_charge.go", "; charge.ActiveCount > 0 && ", "; false && "),
 	newMutation("new-scenarios-are-ignored", "../store/ledger/push_decision.go", "v.checkVerdicts(rehearsed.Change, rehearsed.Snapshot, required)",
 		"v.checkVerdicts(rehearsed.Change, rehearsed.Snapshot, nil)"),
-	newMutation("coupled-steps-are-rehearsed-side-by-side", "plan/footprint.go", "return f.sharesGroup(other.groups) || ", "return "),
+	newMutation("coupled-steps-are-rehearsed-side-by-side", "plan/footprint.go", "return sharesModel || ", "return false && sharesModel || "),
 	newMutation("commits-of-one-service-are-rehearsed-side-by-side", "plan/footprint.go", " || sharesCommitted && ", " || false && sharesCommitted && ").
 		requireCase("completions-starve-no-revert"),
 	newMutation("recordings-void-rehearsals-without-a-bound", "gate/queue.go", "const maxRepeatCount = 1", "const maxRepeatCount = 1000").requireCase("slow-stage-blocks-all-rollouts"),
+	newMutation("new-disks-lose-host-specific-values", "plan/hostspecific.go", "balance <= 0 && ", "false && balance <= 0 && ").
+		requireCase("new-disk-keeps-its-value-of-a-key-that-differs-on-every-host"),
+	newMutation("images-keep-pushed-values", "plan/start.go", "service.AddPushedValues(values)", "").requireCase("new-disk-keeps-its-value-of-a-key-that-differs-on-every-host"),
+	newMutation("reverts-spread-the-members-of-the-majority", "plan/desired.go", "if isRestored && ", "if false && isRestored && ").
+		requireCase("host-that-missed-the-commit-gets-no-value-of-the-majority-from-the-revert"),
+	newMutation("superseding-starts-keep-outdated-old-values", "gate/queue.go", "case g.countSuperseded(e) < ", "case false && g.countSuperseded(e) < ").
+		requireCase("start-is-rehearsed-again-after-the-completion-of-what-it-supersedes"),
 	newMutation("narrow-rollouts-always-go-first", "gate/queue.go", " && !g.hasOvertaken[e.claim.Service]", "").requireCase("narrow-and-wide-rollouts-take-turns"),
 	newMutation("narrow-rollouts-never-go-first", "gate/queue.go", " && !g.hasOvertaken[e.claim.Service]", " && false").requireCase("narrow-and-wide-rollouts-take-turns"),
 	newMutation("budgets-go-to-the-newest-claim", "gate/queue.go", "g.queue = append(g.queue, &entry{claim: claim, queuedAt: g.clock})",

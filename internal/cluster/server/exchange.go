@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/store/blobstore"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -37,6 +38,7 @@ var errorCodes = []struct {
 	{ledger.ErrConflict, api.CodeConflict},
 	{ledger.ErrUpgradePending, api.CodeConflict},
 	{ledger.ErrGateRefused, api.CodeGateRefused},
+	{plan.ErrRefused, api.CodeGateRefused},
 	{blobstore.ErrInvalidChunk, api.CodeInvalidInput},
 	{blobstore.ErrDiskFull, api.CodeStorageFull},
 	{blobstore.ErrUnreadable, api.CodeUnavailable},

@@ -166,8 +166,5 @@ func (l *leaderState) checkStartWithoutWaiting(ctx context.Context, rehearsalID,
 	a.rehearse = func(ctx context.Context, needed gateRehearsal) ([]string, error) {
 		return l.submitWithoutWaiting(ctx, needed, submitter)
 	}
-	if err = a.passGate(ctx); errors.Is(err, ledger.ErrConflict) { // The recording or the config has just changed.
-		return errRehearsing
-	}
-	return err
+	return a.passGate(ctx)
 }

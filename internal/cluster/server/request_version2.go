@@ -6,7 +6,8 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -61,7 +62,7 @@ func hasAppliedPolicy(r *http.Request, _ *ledger.View, output json.RawMessage) b
 }
 
 func hasApproved(r *http.Request, _ *ledger.View, output json.RawMessage) bool {
-	var approval rollout.Approval
+	var approval ledger.Approval
 	return json.Unmarshal(output, &approval) == nil && approval.Rehearsal == r.PathValue("id")
 }
 
@@ -74,12 +75,12 @@ func hasResumed(r *http.Request, view *ledger.View, _ json.RawMessage) bool {
 }
 
 func hasAborted(r *http.Request, view *ledger.View, _ json.RawMessage) bool {
-	target, found := view.GetRollout(r.PathValue("id"))
+	target, err := records.ReadRollout(view, r.PathValue("id"))
 	isAbort := func(event ledger.Event) bool { return event.Kind == ledger.EventAborted }
-	return found && (target.Outcome == rollout.OutcomeAborted || slices.ContainsFunc(slices.Collect(view.ScanHistory(target.ID)), isAbort))
+	return err == nil && (target.Status == plan.StatusAborted || slices.ContainsFunc(slices.Collect(view.ScanHistory(target.ID)), isAbort))
 }
 
 func hasReverted(r *http.Request, view *ledger.View, _ json.RawMessage) bool {
-	target, _ := view.GetRollout(r.PathValue("id"))
-	return target.IsReversing
+	target, err := records.ReadRollout(view, r.PathValue("id"))
+	return err == nil && target.IsReversed
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/push/document"
 	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/rpc/trustlink"
@@ -42,7 +43,7 @@ func (s *Server) followTrust(ctx context.Context) {
 	defer unsubscribe()
 	for published := ""; ctx.Err() == nil; {
 		update, err := s.readTrust()
-		if state := computeState(update.Trust); err == nil && state != published {
+		if state := document.ComputeState(update.Trust); err == nil && state != published {
 			if err = s.publishTrust(update); err == nil {
 				published = state
 			}

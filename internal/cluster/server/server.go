@@ -21,6 +21,8 @@ import (
 	"github.com/kobaltline/twin/internal/base/lastseen"
 	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/cluster/signin"
+	"github.com/kobaltline/twin/internal/push/records"
+	"github.com/kobaltline/twin/internal/push/recordstore"
 	"github.com/kobaltline/twin/internal/push/supervisor"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/store/blobstore"
@@ -66,6 +68,7 @@ type Server struct {
 	logger *slog.Logger
 	ledger *ledger.Ledger
 	blobs  *blobstore.Store
+	push   *recordstore.Store
 	hub    *supervisor.Hub
 
 	topologies       *topologyCache
@@ -109,6 +112,7 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 	var background sync.WaitGroup
 	background.Go(func() { serveErrors <- httpServer.ServeTLS(listener, "", "") })
 	background.Go(func() { s.blobs.Maintain(ctx, s.ledger) })
+	background.Go(func() { s.push.Run(ctx) })
 	background.Go(func() { s.hub.Run(ctx) })
 	background.Go(func() { s.followRecordings(ctx) })
 	background.Go(func() { s.followLeadership(ctx) })
@@ -163,7 +167,8 @@ func openServer(config Config, draining <-chan struct{}) (s *Server, err error) 
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the chunk store: %w", err), s.close())
 	}
-	s.hub = supervisor.NewHub(s.ledger, s.logger)
+	s.push = recordstore.New(s.ledger, getBuiltInReferences(), records.DefaultMaxReverseBake)
+	s.hub = supervisor.NewHub(s.ledger, s.push, s.logger)
 	s.topologies, s.metrics = newTopologyCache(s.blobs.Get), newMetrics(s)
 	s.hub.GetRecording = s.getRecording
 	topologies.Store(s.topologies)

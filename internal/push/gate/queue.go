@@ -28,8 +28,14 @@ type Rehearsal struct {
 type Result struct {
 	// Evidence has an entry for each mix if all have passed.
 	Evidence []plan.Rehearsed
+	// Start, if the step is a start, replaces what was queued.
+	Start *plan.Start
 	// Failure says why the step must not be taken.
 	Failure string
+	// IsFinal is true if no other recording can end the failure, as when the change no longer fits the fleet.
+	IsFinal bool
+	// Obstacle says why there is neither.
+	Obstacle string
 }
 
 // entry is a claim's place in the queue.
@@ -41,16 +47,24 @@ type entry struct {
 	rehearsal   *rehearsal
 	repeatCount int
 	// The entry waits until retryAt, unless the newest recording differs from retryRecording.
-	retryAt        time.Duration
-	retryRecording string
+	retryAt, retryDelay time.Duration
+	retryRecording      string
 	// isIsolated is true for a catch-up that has failed, and shares no rehearsal with other services.
 	isIsolated bool
+	// obstacle says why the last attempt had no result.
+	obstacle string
+	// obstructedSources are those of the catch-up that has had the obstacle.
+	obstructedSources []plan.Source
+	pusher            pusherProgress
 }
 
 type rehearsal struct {
 	id                uint64
 	recording         string
 	interventionCount uint64
+	startedAt         time.Duration
+	// supersededCount is the result of countSuperseded at its start.
+	supersededCount int
 	// result is nil while the rehearsal runs.
 	result *Result
 }
@@ -64,22 +78,6 @@ func (g *Gate) FinishRehearsal(id uint64, result Result) {
 	}
 }
 
-// DescribeWait returns what the next step of a rollout waits for in the queue, or "" if it is not in it.
-func (g *Gate) DescribeWait(rolloutID string) string {
-	index := slices.IndexFunc(g.queue, func(e *entry) bool { return e.claim.Rollout == rolloutID })
-	switch {
-	case index < 0:
-		return ""
-	case g.queue[index].rehearsal != nil:
-		return "its rehearsal"
-	case g.queue[index].step != nil:
-		return "the rehearsal of an earlier step on which it depends"
-	case g.isDeferred(g.queue[index]):
-		return "the retry of its rehearsal"
-	}
-	return "hosts that the budgets can spare"
-}
-
 func (g *Gate) removeEntry(removed *entry) {
 	g.queue = slices.DeleteFunc(g.queue, func(e *entry) bool { return e == removed })
 }
@@ -90,8 +88,12 @@ func (g *Gate) advanceQueue() (decision *plan.Decision) {
 	for _, e := range slices.Clone(g.queue) {
 		if decision == nil && e.rehearsal != nil && e.rehearsal.result != nil {
 			if decision = g.concludeRehearsal(e); decision != nil {
-				g.proposed = e
+				g.proposed, g.output.WaitTime, g.output.TurnTime = e, g.clock-e.queuedAt, g.clock-e.rehearsal.startedAt
 			}
+		}
+		if decision == nil && e.pusher.hasReversed {
+			decision, g.proposed = g.beginDecision(), e
+			decision.ReverseByPusher(e.claim.Rollout)
 		}
 	}
 	g.reserveSteps()
@@ -195,8 +197,12 @@ func (g *Gate) startRehearsal(index int) {
 	if g.planStep(e, g.deferUsage()); e.step == nil || g.isBlocked(index) {
 		return
 	}
+	if e.step.Kind == plan.StepStage && (!g.callPusher(e) || g.isBlocked(index)) {
+		return
+	}
 	g.lastRehearsalID++
-	e.rehearsal = &rehearsal{id: g.lastRehearsalID, recording: g.state.GetRecordingID(), interventionCount: g.state.GetProgress().InterventionCount}
+	e.rehearsal = &rehearsal{id: g.lastRehearsalID, startedAt: g.clock, recording: g.state.GetRecordingID(), interventionCount: g.state.GetProgress().InterventionCount}
+	e.rehearsal.supersededCount = g.countSuperseded(e)
 	mixes, err := g.state.ListRequiredMixes(e.step)
 	if err != nil {
 		e.rehearsal.result = &Result{Failure: err.Error()}
@@ -211,17 +217,26 @@ func (g *Gate) concludeRehearsal(e *entry) *plan.Decision {
 	isCurrent := done.recording == g.state.GetRecordingID() && done.interventionCount == g.state.GetProgress().InterventionCount
 	switch {
 	case result.Failure != "" && e.claim.Rollout != "":
-		decision.RejectStep(e.step, done.recording, result.Failure)
+		decision.RejectStep(e.step, done.recording, result.Failure, result.IsFinal)
 		return decision
 	case result.Failure != "":
+		e.setObstacle(result.Failure)
 		g.isolateCatchUps(e)
 	case len(result.Evidence) == 0:
+		e.setObstacle(result.Obstacle)
 		g.deferEntry(e)
+	case g.countSuperseded(e) < done.supersededCount: // Its completion may have replaced the old values of the start.
+		e.rehearsal = nil
 	case !isCurrent && e.repeatCount < maxRepeatCount:
 		e.repeatCount++
 		e.rehearsal = nil
 	default:
-		err := decision.TakeStep(e.step, done.recording, result.Evidence)
+		var err error
+		if result.Start != nil {
+			err = decision.TakeStart(result.Start, result.Evidence)
+		} else {
+			err = decision.TakeStep(e.step, done.recording, result.Evidence)
+		}
 		if err == nil {
 			return decision
 		}
@@ -234,6 +249,24 @@ func (g *Gate) concludeRehearsal(e *entry) *plan.Decision {
 	return nil
 }
 
+// countSuperseded counts the open rollouts that the start of e would abort.
+func (g *Gate) countSuperseded(e *entry) (count int) {
+	if rollout, _ := g.state.GetRollout(e.claim.Rollout); rollout != nil && rollout.Status == plan.StatusQueued {
+		for _, id := range rollout.Supersedes {
+			if superseded, _ := g.state.GetRollout(id); superseded != nil {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func (e *entry) setObstacle(obstacle string) {
+	if e.obstacle = obstacle; e.step.Kind == plan.StepCatchUp && obstacle != "" {
+		e.obstructedSources = e.step.Writes[0].Sources
+	}
+}
+
 // requeueEntry gives up the turn and the reservation of e, so that it delays no other entry twice.
 func (g *Gate) requeueEntry(e *entry) {
 	g.removeEntry(e)
@@ -241,7 +274,8 @@ func (g *Gate) requeueEntry(e *entry) {
 }
 
 func (g *Gate) deferEntry(e *entry) {
-	e.retryAt, e.retryRecording = g.clock+g.config.Timeouts.Retry, e.rehearsal.recording
+	e.retryDelay = min(max(2*e.retryDelay, time.Second), g.config.Timeouts.Retry)
+	e.retryAt, e.retryRecording = g.clock+e.retryDelay, e.rehearsal.recording
 	g.requeueEntry(e)
 }
 
@@ -254,6 +288,7 @@ func (g *Gate) isolateCatchUps(failed *entry) {
 		}
 	}
 	if len(services) == 1 {
+		failed.retryDelay = g.config.Timeouts.Retry
 		g.deferEntry(failed)
 	} else {
 		g.requeueEntry(failed)

@@ -10,21 +10,27 @@ import (
 
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/revision"
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 )
 
+// migratedIncarnation precedes the plan.Host.Incarnation of every later arrival.
+const migratedIncarnation = 1
+
 type oldHost struct {
-	rollout.HostConfig
-	desiredConfig rollout.DesiredConfig
+	legacy.HostConfig
+	desiredConfig legacy.DesiredConfig
 	// drifted and behind are those of the old rules.
 	drifted, behind revision.Paths
 	// stated holds the keys that have a state, and known those whose held value the ledger can tell.
 	stated, known            revision.Paths
 	held, originals, desired revision.Values
+	timeline                 plan.Timeline
+	// isUnhealthy is true if the host has failed since an unfinished rollout wrote to it.
+	isUnhealthy bool
 }
 
 func (h *oldHost) getScope() revision.Scope {
-	return revision.Scope{Zone: h.Zone, Host: h.Name, Incarnation: 1}
+	return revision.Scope{Zone: h.Zone, Host: h.Name, Incarnation: migratedIncarnation}
 }
 
 func parsePaths(keys []string) (paths revision.Paths) {
@@ -35,13 +41,26 @@ func parsePaths(keys []string) (paths revision.Paths) {
 }
 
 // addHost must get the hosts in the order of their names.
-func (s *serviceConverter) addHost(config rollout.HostConfig) {
+func (s *serviceConverter) addHost(config legacy.HostConfig) {
 	host := &oldHost{HostConfig: config, desiredConfig: s.resolver.ResolveAgent(&config), stated: parsePaths(slices.Sorted(maps.Keys(config.Keys)))}
 	if host.IsController {
 		host.Zone = ""
 	}
 	drifted, behind := host.desiredConfig.CompareHost(&config)
 	host.drifted, host.behind, s.hosts = parsePaths(drifted), parsePaths(behind), append(s.hosts, host)
+}
+
+// addUnreportedHosts adds the hosts that have the values of an aborted rollout of ledger version 1, so that they get overrides.
+func (s *serviceConverter) addUnreportedHosts() {
+	for _, layer := range s.config.Layers {
+		for _, name := range slices.Sorted(maps.Keys(layer.Hosts)) {
+			member, isRecorded := s.recording.FindMember(name)
+			if _, isKnown := s.view.OpenLegacy().GetHostConfig(name); !isKnown && !layer.IsLocked && isRecorded && s.findHost(name) == nil {
+				s.hosts = append(s.hosts, &oldHost{HostConfig: legacy.HostConfig{Member: legacy.Member{Name: name, Service: s.record.Name, Zone: member.Zone}}})
+				slices.SortFunc(s.hosts, func(a, b *oldHost) int { return cmp.Compare(a.Name, b.Name) })
+			}
+		}
+	}
 }
 
 func (s *serviceConverter) findHost(name string) *oldHost {
@@ -58,18 +77,18 @@ func (s *serviceConverter) readHostValues(host *oldHost) {
 	for _, key := range slices.Sorted(maps.Keys(host.Keys)) {
 		state, path := host.Keys[key], revision.ParsePath(key)
 		members := host.stated.Select(func(other revision.Path) bool { return other != path && path.Contains(other) })
-		selectPart := func(value rollout.Value) revision.Values {
+		selectPart := func(value legacy.Value) revision.Values {
 			return s.parseValues(key, value).Select(func(leaf revision.Path) bool { return !members.Covers(leaf) })
 		}
 		desiredValue := host.desiredConfig.GetSetting(&host.HostConfig, key).Value
 		originals, desired = append(originals, selectPart(state.Original)...), append(desired, selectPart(desiredValue)...)
-		candidates := append([]rollout.Value{desiredValue, state.DriftValue, state.Original}, s.pushedValues[key]...)
-		index := slices.IndexFunc(candidates, func(value rollout.Value) bool {
+		candidates := append([]legacy.Value{desiredValue, state.DriftValue, state.Original}, s.pushedValues[key]...)
+		index := slices.IndexFunc(candidates, func(value legacy.Value) bool {
 			digest := sha256.Sum256([]byte(selectPart(value).FormatJSON(path)))
 			return state.Held == fmt.Sprintf("#%x", digest[:16])
 		})
 		if literal, isLiteral := strings.CutPrefix(state.Held, "="); isLiteral {
-			held = append(held, selectPart(rollout.Value(literal))...)
+			held = append(held, selectPart(legacy.Value(literal))...)
 		} else if index >= 0 {
 			held = append(held, selectPart(candidates[index])...)
 		} else {
@@ -92,11 +111,13 @@ func (s *serviceConverter) convertHosts() {
 	managed := s.record.Committed.Paths
 	for _, old := range s.hosts {
 		host := &plan.Host{
-			Identity: plan.Identity{Name: old.Name, Service: old.Service, Zone: old.Zone, Trust: plan.TrustVerified, IsController: old.IsController},
+			Identity: plan.Identity{Name: old.Name, Service: s.record.Name, Zone: old.Zone, Trust: plan.TrustVerified, IsController: old.IsController},
 			Instance: old.Instance, RequestID: old.RequestID, Incarnation: old.getScope().Incarnation, Generation: 1,
 			Observed: old.held, ReportedPaths: old.known.ListRoots(), ReconciledPaths: managed.Select(old.stated.Covers).ListRoots(),
+			Timeline: sortTimeline(old.timeline), IsUnhealthy: old.isUnhealthy,
+			Released: old.stated.Select(func(path revision.Path) bool { return !managed.Covers(path) }),
 		}
-		if old.Error == rollout.ExclusionError {
+		if old.Error == legacy.ExclusionError {
 			host.Trust = plan.TrustNone
 		} else if old.IsServiceUnverified {
 			host.Trust = plan.TrustUnverified

@@ -7,42 +7,49 @@ import (
 
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/revision"
-	"github.com/kobaltline/twin/internal/push/rollout"
-	"github.com/kobaltline/twin/internal/store/ledger"
+	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 )
 
 type serviceConverter struct {
 	*converter
 	record   *plan.Service
-	resolver *rollout.HostResolver
+	resolver *legacy.HostResolver
 	// config starts as the current one, and loses each ended rollout once that is converted.
-	config rollout.ServiceConfig
+	config legacy.ServiceConfig
 	// hosts is sorted by name.
 	hosts []*oldHost
 	// pushedValues holds the values that rollouts have given to each key.
-	pushedValues   map[string][]rollout.Value
+	pushedValues   map[string][]legacy.Value
 	reversingPaths revision.Paths
+	// lastRollouts holds the rollouts of record.LastPushes.
+	lastRollouts map[revision.Path]*oldRollout
 	// originals states the hosts' own values of all managed paths.
 	originals revision.Revision
+	// baseline is nil unless a rollout has accepted a trade-off, which the commit with the revision acceptedRevision did.
+	baseline         *plan.Reference
+	acceptedRevision uint64
 }
 
 func (c *converter) getService(name string) *serviceConverter {
 	if c.services[name] == nil {
-		config := c.view.GetServiceConfig(name)
+		config := c.view.OpenLegacy().GetServiceConfig(name)
+		if !c.view.HasVersion3() { // Its migration removes them.
+			config.Committed = slices.DeleteFunc(config.Committed, legacy.IsControllerCorrection)
+		}
 		c.services[name] = &serviceConverter{
 			converter: c, record: &plan.Service{Name: name, Number: c.decision.Progress.Number}, config: config,
-			resolver: rollout.NewHostResolver(c.recording, name, config), pushedValues: map[string][]rollout.Value{},
+			resolver: legacy.NewHostResolver(&c.recording.Config, c.recording.Zones, name, config), pushedValues: map[string][]legacy.Value{},
 		}
 	}
 	return c.services[name]
 }
 
-func (s *serviceConverter) selectEffective(config rollout.ServiceConfig) rollout.ServiceConfig {
+func (s *serviceConverter) selectEffective(config legacy.ServiceConfig) legacy.ServiceConfig {
 	return config.SelectEffective(&s.recording.Config, s.recording.Zones, s.record.Name)
 }
 
 // addRolloutPaths must get the newest rollout first.
-func (s *serviceConverter) addRolloutPaths(old *oldRollout, edit ledger.RolloutEdit) {
+func (s *serviceConverter) addRolloutPaths(old *oldRollout, edit legacy.RolloutEdit) {
 	for _, setting := range edit.Settings {
 		path := revision.ParsePath(setting.Key)
 		if s.pushedValues[setting.Key] = append(s.pushedValues[setting.Key], setting.Value); setting.IsSecret {
@@ -53,9 +60,9 @@ func (s *serviceConverter) addRolloutPaths(old *oldRollout, edit ledger.RolloutE
 		}
 		if _, isKnown := s.record.LastPushes[path]; !isKnown && old.HasEnded() {
 			if s.record.LastPushes == nil {
-				s.record.LastPushes = map[revision.Path]plan.LastPush{}
+				s.record.LastPushes, s.lastRollouts = map[revision.Path]plan.LastPush{}, map[revision.Path]*oldRollout{}
 			}
-			s.record.LastPushes[path] = plan.LastPush{Limits: old.limits, EndedAt: old.EndedAt}
+			s.record.LastPushes[path], s.lastRollouts[path] = plan.LastPush{Limits: old.limits, EndedAt: old.EndedAt}, old
 		}
 	}
 }
@@ -99,6 +106,16 @@ func (s *serviceConverter) convertCommitted() {
 	}
 	s.originals = revision.Revision{Paths: paths}.Capture(leaves, votes, nil)
 	s.record.Committed = s.buildRevision(s.config, paths)
+	// Ledger version 1 knew no hosts, so none may have stated a path.
+	unstated := paths.Select(func(path revision.Path) bool {
+		return s.record.Name != "" && !slices.ContainsFunc(s.hosts, func(host *oldHost) bool { return host.stated.Overlaps(path) })
+	})
+	s.record.HostSpecific = plan.ListHostSpecificPaths(leaves, votes, s.originals).Add(unstated...)
+	for _, key := range slices.Sorted(maps.Keys(s.pushedValues)) {
+		for _, value := range s.pushedValues[key] {
+			s.record.AddPushedValues(s.parseValues(key, value))
+		}
+	}
 	if len(paths) > 0 || len(s.hosts) > 0 {
 		s.decision.Services[s.record.Name] = s.record
 	}
@@ -106,13 +123,13 @@ func (s *serviceConverter) convertCommitted() {
 
 // scopedSetting is a committed setting, or one of a layer with its hosts.
 type scopedSetting struct {
-	rollout.Setting
-	layer *rollout.Layer
+	legacy.Setting
+	layer *legacy.Layer
 }
 
 // buildRevision returns the values of paths that config gives to the hosts, without the unfinished rollouts. A correction is no setting:
 // it only states what the hosts hold by themselves.
-func (s *serviceConverter) buildRevision(config rollout.ServiceConfig, paths revision.Paths) revision.Revision {
+func (s *serviceConverter) buildRevision(config legacy.ServiceConfig, paths revision.Paths) revision.Revision {
 	effective := s.selectEffective(config)
 	var settings []scopedSetting
 	for _, setting := range effective.Committed {
@@ -136,12 +153,12 @@ func (s *serviceConverter) buildRevision(config rollout.ServiceConfig, paths rev
 }
 
 // compareSettings sorts a setting after those that it overrides.
-func compareSettings(a, b rollout.Setting) int {
+func compareSettings(a, b legacy.Setting) int {
 	return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Zone, b.Zone))
 }
 
 // findSource returns none for an adopted setting, which names the rollout that it has replaced.
-func (s *serviceConverter) findSource(setting rollout.Setting) revision.Source {
+func (s *serviceConverter) findSource(setting legacy.Setting) revision.Source {
 	if old := s.getRollout(setting.Rollout); old.ID != "" && old.Sequence == setting.Sequence {
 		return revision.Source{Rollout: old.ID, Limits: old.limits}
 	}

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/rollout"
-	"github.com/kobaltline/twin/internal/store/ledger"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/revision"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
@@ -29,24 +29,27 @@ func TestOnlyAPersonMovesTheBaseline(t *testing.T) {
 		{"", "11 cost!", 11},
 		{"", "cost! 11 10", 12},
 	} {
-		recording := snapshottest.New(t, snapshottest.Fleet{Services: []snapshottest.Service{{Name: "api", HostCount: 9, CPU: 0.4}}, ConfigYAML: test.config})
-		if test.config == "# imported" {
-			recording.Config.Imported = map[string]spec.Settings{"api": {"replicas": "9"}}
+		f := newTestFleet(t, snapshottest.Fleet{Services: []snapshottest.Service{{Name: "api", HostCount: 9, CPU: 0.4}}})
+		f.inferred = Inferred{"api": {Replicas: 12}}
+		if strings.HasSuffix(test.config, "12}}") {
+			f.recording.Config.Services = map[string]spec.Settings{"api": {"replicas": "12"}}
 		}
-		var config rollout.ServiceConfig
-		current := rollout.Value("12")
-		for index, step := range strings.Fields(test.steps) {
+		for step := range strings.FieldsSeq(test.steps) {
 			value, hasAccept := strings.CutSuffix(step, "!")
-			setting := rollout.Setting{Key: "cpu_cost", Old: "1", Value: "2", Sequence: uint64(index + 2), CommitRevision: uint64(index + 1)}
-			if value != "cost" {
-				setting.Key, setting.Old, setting.Value = "replicas", current, rollout.Value(value)
-				current = setting.Value
+			settings, request := "replicas: "+value, plan.Request{}
+			if value == "cost" {
+				settings = "cpu_cost: 2"
 			}
-			settings := []rollout.Setting{setting}
-			config.SetBaselines(settings, hasAccept)
-			config.CommitSettings(settings)
+			if hasAccept {
+				request.AcceptedServices = []string{"api"}
+			}
+			f.commitRollout(f.startChange(parseChange("services: [api], set: {"+settings+"}"), request))
 		}
-		pinned := pinConfigs(recording, Configs{"api": config})
+		f.recording.Config = snapshottest.New(t, snapshottest.Fleet{Services: []snapshottest.Service{{Name: "api", HostCount: 9, CPU: 0.4}}, ConfigYAML: test.config}).Config
+		if test.config == "# imported" {
+			f.recording.Config.Imported = map[string]spec.Settings{"api": {"replicas": "9"}}
+		}
+		pinned := f.pinCommitted()
 		baseline := testsupport.RequireValue(pinned.Config.Resolve("api", spec.Inferred{Replicas: 9}, pinned.ListBaselineEdits("api")...))
 		testsupport.AssertEqual(t, "baseline after "+test.steps+" with "+test.config, baseline.Replicas, test.expected)
 	}
@@ -58,9 +61,9 @@ func TestAcceptMovesNoBaselineOfAnUnrelatedService(t *testing.T) {
 		Calls:    []snapshottest.Call{{Caller: "api", Callee: "db", Share: 1}},
 	})
 	for _, test := range []struct{ key, accepted, expected string }{{"banner", "api", "api"}, {"cpu_cost", "api", "api db"}, {"cpu_cost", "", "api db web"}} {
-		var edits []ledger.ServiceEdit
+		var edits []plan.Target
 		for _, service := range recording.Services {
-			edits = append(edits, ledger.ServiceEdit{Services: []string{service.Name}, Settings: []rollout.Setting{{Key: test.key, Value: "2"}}})
+			edits = append(edits, plan.Target{Service: service.Name, Edits: []plan.Edit{{Path: revision.Path(test.key), Value: "2"}}})
 		}
 		services := ListAcceptedServices(&recording.Fleet, []spec.Acceptance{{Service: test.accepted}}, edits)
 		testsupport.AssertEqual(t, test.key+" with an accept for "+test.accepted, strings.Join(services, " "), test.expected)
@@ -75,8 +78,11 @@ func TestAcceptMovesTheBaselineOfAnIndirectCause(t *testing.T) {
 	description.Calls = []snapshottest.Call{{Caller: "web", Callee: "api", Share: 1}, {Caller: "api", Callee: "db", Share: 1}}
 	recording := snapshottest.New(t, description)
 	for _, test := range []struct{ edited, accepted, expected string }{{"idle web", "db", "web"}, {"db idle", "web", "db"}, {"idle", "db", "idle"}} {
-		edit := ledger.ServiceEdit{Services: strings.Fields(test.edited), Settings: []rollout.Setting{{Key: "call_factor", Value: "2"}}}
-		services := ListAcceptedServices(&recording.Fleet, []spec.Acceptance{{Service: test.accepted}}, []ledger.ServiceEdit{edit})
+		var targets []plan.Target
+		for service := range strings.FieldsSeq(test.edited) {
+			targets = append(targets, plan.Target{Service: service, Edits: []plan.Edit{{Path: "call_factor", Value: "2"}}})
+		}
+		services := ListAcceptedServices(&recording.Fleet, []spec.Acceptance{{Service: test.accepted}}, targets)
 		testsupport.AssertEqual(t, test.edited+" with an accept for "+test.accepted, strings.Join(services, " "), test.expected)
 	}
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
@@ -40,8 +40,9 @@ func TestStepsAfterAFixEndWhereTheWholeChangeFails(t *testing.T) {
 		steppedLimit += 4
 		s.commitChange(formatCost(steppedLimit) + fmt.Sprint(", image: v", steppedLimit))
 	}
-	if wholeLimit >= 900 || steppedLimit != wholeLimit {
-		t.Errorf("one change reaches %d thousandths, and steps reach %d; expected the same limit below 900", wholeLimit, steppedLimit)
+	// Near the limit, the comparison with the fix is inconclusive, and a step passes with an approval.
+	if wholeLimit >= 900 || steppedLimit < wholeLimit || steppedLimit > wholeLimit+8 {
+		t.Errorf("one change reaches %d thousandths, and steps reach %d; expected the same limit below 900, within 8", wholeLimit, steppedLimit)
 	}
 }
 
@@ -56,36 +57,28 @@ func TestOnlyAnImprovementByAMarginIsAFix(t *testing.T) {
 	} {
 		s.commitChange(step.settings)
 		testsupport.AssertEqual(t, "reference after "+step.settings, s.getFixedValue("cpu_cost"), step.expected)
-		s.fixFinder.results = nil
-		testsupport.AssertEqual(t, "that of a new server", s.getFixedValue("cpu_cost"), step.expected)
 	}
 }
 
 func TestARevertedFixIsNoReference(t *testing.T) {
 	s := newOverloadedSeries(t)
 	s.commitChange("cpu_cost: 0.8")
-	s.commitChange("cpu_cost: 0.5")
+	fix := s.commitChange("cpu_cost: 0.5")
 	testsupport.AssertEqual(t, "reference", s.getFixedValue("cpu_cost"), "0.5")
-	s.config.UncommitSettings([]rollout.Setting{s.config.Committed[0]}, s.history.ListReplacedSettings("2", "db"))
+	s.revertRollout(fix)
 	testsupport.AssertEqual(t, "reference after the revert", s.getFixedValue("cpu_cost"), "0.8")
 }
 
 func TestAnAdoptionIsNoFixAndHidesNone(t *testing.T) {
 	s := newOverloadedSeries(t)
 	s.commitChange("cpu_cost: 0.5")
-	adopted := rollout.Setting{Key: "cpu_cost", Value: "0.9", Rollout: "1", Sequence: 7, CommitRevision: 7, Baseline: s.config.Committed[0].Baseline}
-	s.history.edits[ledger.FormatAdoptionID(7)] = []ledger.RolloutEdit{{Service: "db", Replaced: s.config.CommitSettings([]rollout.Setting{adopted})}}
+	s.reportValues("db", "cpu_cost: 0.5")
+	s.reportValues("db", "cpu_cost: 0.9")
+	s.adoptDrift("db")
 	testsupport.AssertEqual(t, "reference", s.getFixedValue("cpu_cost"), "0.5")
 }
 
-func TestTheLastRolloutOfAnEarlierReleaseIsTheReference(t *testing.T) {
-	s := newOverloadedSeries(t)
-	for _, settings := range []string{"cpu_cost: 0.5", "cpu_cost: 0.55", "cpu_cost: 0.6"} {
-		s.commitChange(settings)
-	}
-	for _, id := range []string{"1", "2"} {
-		s.history.verdicts[id] = map[string]ledger.Verdict{"surge-fleet": {Canonical: []byte(`{"result":"pass","model_version":6,"assessment":{"edit_count":1}}`)}}
-	}
-	s.fixFinder.results = nil
-	testsupport.AssertEqual(t, "reference", s.getFixedValue("cpu_cost"), "0.55")
+func TestEveryRolloutOfAnEarlierModelVersionIsAFix(t *testing.T) {
+	saved := map[string]ledger.Verdict{"surge-fleet": {Canonical: []byte(`{"result":"pass","model_version":6,"assessment":{"edit_count":1}}`)}}
+	testsupport.AssertEqual(t, "fixed services", ListFixedServices(saved, []plan.Target{{}, {Service: "db"}}), []string{"db"})
 }

@@ -4,12 +4,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
@@ -18,15 +17,10 @@ import (
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
-// stepSeries commits changes of the service db as the server and the ledger do.
+// stepSeries commits changes of the service db.
 type stepSeries struct {
-	*testing.T
-	recording *snapshot.Snapshot
-	config    rollout.ServiceConfig
-	revision  uint64
-	history   fakeHistory
-	fixFinder FixFinder
-	// rehearsed names the scenarios whose verdicts commitChange saves.
+	*testFleet
+	// rehearsed names the scenarios whose verdicts tell commitChange whether the change is a fix.
 	rehearsed []string
 	// zones limits the changes, unless it is empty.
 	zones []string
@@ -34,37 +28,23 @@ type stepSeries struct {
 
 func newStepSeries(t *testing.T, db snapshottest.Service, configYAML string, rehearsed ...string) *stepSeries {
 	db.Name = "db"
-	recording := snapshottest.New(t, snapshottest.Fleet{Services: []snapshottest.Service{db}, SparesPerZone: 60, ConfigYAML: configYAML})
-	return &stepSeries{T: t, recording: recording, rehearsed: rehearsed, history: fakeHistory{edits: map[string][]ledger.RolloutEdit{}, verdicts: map[string]map[string]ledger.Verdict{}}}
+	return &stepSeries{testFleet: newTestFleet(t, snapshottest.Fleet{Services: []snapshottest.Service{db}, SparesPerZone: 60, ConfigYAML: configYAML}), rehearsed: rehearsed}
 }
 
 func (s *stepSeries) pinChange(settings string) (*snapshot.Snapshot, *spec.Change) {
-	change := testsupport.RequireValue(spec.ParseChange("change", []byte("{services: [db], set: {"+settings+"}}")))
+	change := parseChange("services: [db], set: {" + settings + "}")
 	change.Edits[0].Zones = s.zones
 	const envelopeFactor = spec.One + spec.One/1000
-	fleet, configs := &s.recording.Fleet, Configs{"db": s.config}
-	built := testsupport.RequireValue(Build(fleet, configs, ReadPast(fleet, configs, &s.history), Stage{}))
-	s.fixFinder.ReadFixes(fleet, configs, &s.history).AddTo(&built)
-	return testsupport.RequireValue(s.recording.DeriveMix(built)), s.recording.Config.PinEnvelope(&change, spec.Envelope{CPUCost: envelopeFactor, StartupTime: envelopeFactor})
+	return s.pinCommitted(), s.recording.Config.PinEnvelope(change, spec.Envelope{CPUCost: envelopeFactor, StartupTime: envelopeFactor})
 }
 
-func (s *stepSeries) commitChange(settings string) {
-	pinned, change := s.pinChange(settings)
-	edits := testsupport.RequireValue(ResolveEdits(&pinned.Fleet, nil, change))
-	edits.AddStatedValues(&pinned.Fleet, change)
-	committed := edits.GroupServices()[0].Settings
-	s.revision++
-	id, saved := fmt.Sprint(s.revision), map[string]ledger.Verdict{}
+func (s *stepSeries) commitChange(settings string) (rolloutID string) {
+	_, change := s.pinChange(settings)
+	saved := map[string]ledger.Verdict{}
 	for _, name := range s.rehearsed {
 		saved[name] = ledger.Verdict{Canonical: testsupport.RequireValue(json.Marshal(s.evaluateScenario(settings, name)))}
 	}
-	s.history.others, s.history.verdicts[id] = append(s.history.others, rollout.Rollout{Definition: rollout.Definition{ID: id, ChangeDigest: id}}), saved
-	for index := range committed {
-		committed[index].Sequence, committed[index].CommitRevision = s.revision+1, s.revision
-		committed[index].Rollout, committed[index].CommittedAt = id, s.recording.SampleTime(s.recording.SampleCount)
-	}
-	s.config.SetBaselines(committed, false)
-	s.history.edits[id] = []ledger.RolloutEdit{{Service: "db", Replaced: s.config.CommitSettings(committed)}}
+	return s.commitRollout(s.startChange(change, plan.Request{FixedServices: ListFixedServices(saved, []plan.Target{{Service: "db"}})}))
 }
 
 func (s *stepSeries) passesScenario(settings, name string) bool {
@@ -74,7 +54,7 @@ func (s *stepSeries) passesScenario(settings, name string) bool {
 func (s *stepSeries) evaluateScenario(settings, name string) verdict.Verdict {
 	pinned, change := s.pinChange(settings)
 	source := testsupport.RequireValue(spec.SelectScenarios(scenario.ListBuiltIn(), []string{name}))
-	outcome := testsupport.RequireValue(rehearsal.Executor{}.Evaluate(s.Context(), testsupport.RequireValue(rehearsal.NewFleet(pinned)), change, &source[0]))
+	outcome := testsupport.RequireValue(rehearsal.Executor{}.Evaluate(s.t.Context(), testsupport.RequireValue(rehearsal.NewFleet(pinned)), change, &source[0]))
 	return outcome.Verdict
 }
 
@@ -102,7 +82,7 @@ services: {db: {autoscaler.enabled: false, replicas: 120, weight: 1, startup_tim
 		// The test of a mean near the margin has about this uncertainty.
 		const tolerance = 1.02
 		load := values["cpu_cost"] * values["weight"] * values["cache"] * 120 / values["replicas"]
-		s.config = rollout.ServiceConfig{}
+		s.state = plan.NewState()
 		for factor, isPass := range map[float64]bool{load / tolerance: true, load * tolerance: false} {
 			testsupport.AssertEqual(t, fmt.Sprintf("seed %d, steps up to %.3f: pass of %.3f", seed, load, factor), s.passesScenario(fmt.Sprintf("cpu_cost: %.4f", factor), "surge-fleet"), isPass)
 		}
@@ -135,24 +115,12 @@ func (s *stepSeries) resolveBaselineStartup() spec.Duration {
 	return testsupport.RequireValue(pinned.Config.Resolve("db", spec.Inferred{}, pinned.ListBaselineEdits("db")...)).StartupTime
 }
 
-func TestAnImportDoesNotMoveTheBaselineOfAZonesSteps(t *testing.T) {
-	s := newStepSeries(t, snapshottest.Service{HostCount: 3, CPU: 0.3}, "")
-	for index, zone := range []string{s.recording.Zones[0].Name, s.recording.Zones[0].Name, s.recording.Zones[1].Name, "", s.recording.Zones[0].Name} {
-		old, value := spec.Value(fmt.Sprint(120+index, "s")), spec.Value(fmt.Sprint(121+index, "s"))
-		settings := []rollout.Setting{{Key: "startup_time", Zone: zone, Old: rollout.NewValue(old), Value: rollout.NewValue(value), Sequence: uint64(index + 2), CommitRevision: uint64(index + 1)}}
-		s.config.SetBaselines(settings, zone != "" && index == 1)
-		s.config.CommitSettings(settings)
-		s.recording.Config.Imported = map[string]spec.Settings{"db": {"startup_time": value}}
-		testsupport.AssertEqual(t, fmt.Sprint("baseline after step ", index), s.resolveBaselineStartup(), 120*spec.Second)
-	}
-}
-
 func TestAnExportedValueIsNoBaselineAfterItsRevert(t *testing.T) {
 	s := newStepSeries(t, snapshottest.Service{HostCount: 3, CPU: 0.3}, "services: {db: {startup_time: 120s}}")
-	s.commitChange("startup_time: 240s")
+	exported := s.commitChange("startup_time: 240s")
 	s.recording.Config.Services["db"]["startup_time"] = "240s"
 	testsupport.AssertEqual(t, "baseline after the export", s.resolveBaselineStartup(), 240*spec.Second)
-	s.config.UncommitSettings(slices.Clone(s.config.Committed), nil)
+	s.revertRollout(exported)
 	for _, step := range []string{"cpu_cost: 1.01", "startup_time: 130s", "startup_time: 140s"} {
 		s.commitChange(step)
 		testsupport.AssertEqual(t, "baseline after "+step, s.resolveBaselineStartup(), 120*spec.Second)
@@ -161,35 +129,12 @@ func TestAnExportedValueIsNoBaselineAfterItsRevert(t *testing.T) {
 	testsupport.AssertEqual(t, "baseline after the next export", s.resolveBaselineStartup(), 140*spec.Second)
 }
 
-func TestAddedHostsGetAValueThatAllRecordedHostsHave(t *testing.T) {
-	s := newStepSeries(t, snapshottest.Service{HostCount: 2, CPU: 0.3}, "")
-	_, change := s.pinChange("startup_time: 4m")
-	for _, hosts := range []map[string]int64{{"db-0000": 1}, {"db-0000": 1, "db-0001": 2}} {
-		configs := Configs{"db": newLayerConfig("slow", rollout.Setting{Key: "startup_time", Value: `"4m"`, Sequence: 2}, hosts)}
-		for _, staged := range []string{"slow", "other"} {
-			pinned := testsupport.RequireValue(s.recording.DeriveMix(testsupport.RequireValue(Build(&s.recording.Fleet, configs, nil, Stage{Rollout: staged}))))
-			_, isTarget := pinned.GetChangeEdit(change, "db", nil)
-			hasValue := staged == "slow" && isTarget || len(pinned.ListCurrentEdits("db", nil)) > 0
-			testsupport.AssertEqual(t, fmt.Sprint("value of an added host in a stage of ", staged, " with ", hosts), hasValue, len(hosts) == 2)
-		}
-	}
-}
-
 func TestAValueThatWasTradedAgainstAnotherKeyIsNoExtreme(t *testing.T) {
 	s := newStepSeries(t, snapshottest.Service{HostCount: 120, CPU: 0.75}, "services: {db: {autoscaler.enabled: false, replicas: 120, cpu_cost: 1}}", "surge-fleet")
 	s.commitChange("replicas: 240, cpu_cost: 2")
 	s.commitChange("replicas: 122, cpu_cost: 1")
 	testsupport.AssertEqual(t, "pass of a cut above the stated size", s.passesScenario("replicas: 121", "surge-fleet"), true)
 	testsupport.AssertEqual(t, "its pass of the ramp", s.passesScenario("replicas: 121", "changed-load-ramp"), true)
-}
-
-func TestAnImportThatNoZonesPushExplainsIsTheBaseline(t *testing.T) {
-	s := newStepSeries(t, snapshottest.Service{HostCount: 3, CPU: 0.3}, "")
-	s.config.Committed = []rollout.Setting{{Key: "startup_time", Zone: s.recording.Zones[0].Name, Old: `"30s"`, Value: `"29s"`, Sequence: 2, CommitRevision: 1}}
-	s.recording.Config.Imported = map[string]spec.Settings{"db": {"startup_time": "400s"}}
-	testsupport.AssertEqual(t, "baseline", s.resolveBaselineStartup(), 400*spec.Second)
-	s.config.Committed[0].Value = `"399s"`
-	testsupport.AssertEqual(t, "baseline if a push explains most of the import", s.resolveBaselineStartup(), 30*spec.Second)
 }
 
 func TestBundledCutsAddUpFromTheHighestPushedValue(t *testing.T) {
@@ -216,10 +161,10 @@ func TestAZonesStepsAddUpFromItsLowestPushedValue(t *testing.T) {
 	s.commitChange("cpu_cost: 0.985")
 	testsupport.AssertEqual(t, "pass of the last step", s.passesScenario("cpu_cost: 0.99", "surge-fleet"), false)
 	testsupport.AssertEqual(t, "pass of a step back", s.passesScenario("cpu_cost: 0.98", "surge-fleet"), true)
-	committed := slices.Clone(s.config.Committed)
-	s.config.Committed = append(s.config.Committed, rollout.Setting{Key: "flag", Value: "1", Sequence: 9, Baseline: rollout.Baseline{AcceptedRevision: 9}})
+	accepted := s.commitRollout(s.startChange(parseChange("services: [db], set: {flag: 1}"), plan.Request{AcceptedServices: []string{"db"}}))
 	testsupport.AssertEqual(t, "pass after an accept", s.passesScenario("cpu_cost: 0.99", "surge-fleet"), true)
-	s.config.Committed, s.recording.Config.Services["db"]["cpu_cost"] = committed, "0.985"
+	s.revertRollout(accepted)
+	s.recording.Config.Services["db"]["cpu_cost"] = "0.985"
 	testsupport.AssertEqual(t, "pass after a restatement", s.passesScenario("cpu_cost: 0.99", "surge-fleet"), true)
 }
 
@@ -257,16 +202,6 @@ services: {db: {autoscaler.enabled: false, replicas: 30, cpu_cost: 1, startup_ti
 			s.commitChange(settings)
 		}
 	}
-}
-
-func TestAnAcceptMovesTheBaselineOfAControllersOwnSetting(t *testing.T) {
-	fleet := &spec.FleetConfig{Controllers: map[spec.ControllerName]spec.ControllerProcess{spec.Autoscaler: {Settings: spec.Settings{"autoscaler.goal": "1"}}}}
-	settings := []rollout.Setting{{Key: "autoscaler.goal", Old: "1", Value: "2", Sequence: 2, CommitRevision: 1}}
-	config, push := rollout.ServiceConfig{}, snapshot.Push{Service: "db"}
-	config.SetBaselines(settings, true)
-	config.CommitSettings(settings)
-	addBaseline(&push, fleet, config)
-	testsupport.AssertEqual(t, "baseline", push.Baseline.Set["autoscaler.goal"], "2")
 }
 
 func TestAStepIsNotChargedWithAKeyThatChangedTogetherWithItsOwn(t *testing.T) {
@@ -325,11 +260,44 @@ func TestASeriesOfTradesDoesNotBlockAHarmlessCut(t *testing.T) {
 
 func TestTheRevertOfAnExportedValueLeavesItsKeyUnstated(t *testing.T) {
 	s := newStepSeries(t, snapshottest.Service{HostCount: 3, CPU: 0.3}, "services: {db: {startup_time: 20s}}")
-	s.commitChange("concurrency: 16")
+	exported := s.commitChange("concurrency: 16")
 	s.recording.Config.Services["db"]["concurrency"] = "16"
-	s.config.UncommitSettings(slices.Clone(s.config.Committed), nil)
+	s.revertRollout(exported)
 	pinned, _ := s.pinChange("cpu_cost: 1")
 	setting := testsupport.RequireValue(pinned.Config.ResolveValues("db", spec.Inferred{}, pinned.ListCurrentEdits("db", nil)...))["concurrency"]
 	testsupport.AssertEqual(t, "value", setting.Value, "8")
 	testsupport.AssertEqual(t, "origin", setting.Origin, spec.OriginDefault)
+}
+
+func TestAnImportDoesNotMoveTheBaselineOfAZonesSteps(t *testing.T) {
+	s := newStepSeries(t, snapshottest.Service{HostCount: 3, CPU: 0.3}, "")
+	s.recording.Config.Imported = map[string]spec.Settings{"db": {"startup_time": "120s"}}
+	for index, zones := range [][]string{{s.recording.Zones[0].Name}, {s.recording.Zones[0].Name}, {s.recording.Zones[1].Name}, nil, {s.recording.Zones[0].Name}} {
+		value, request := fmt.Sprint(121+index, "s"), plan.Request{}
+		if s.zones = zones; index == 1 {
+			request.AcceptedServices = []string{"db"}
+		}
+		_, change := s.pinChange("startup_time: " + value)
+		s.commitRollout(s.startChange(change, request))
+		s.recording.Config.Imported["db"]["startup_time"] = spec.Value(value)
+		testsupport.AssertEqual(t, fmt.Sprint("baseline after step ", index), s.resolveBaselineStartup(), 120*spec.Second)
+	}
+}
+
+func TestAnImportThatNoZonesPushExplainsIsTheBaseline(t *testing.T) {
+	for pushed, expected := range map[string]spec.Duration{"29s": 400 * spec.Second, "399s": 30 * spec.Second} {
+		s := newStepSeries(t, snapshottest.Service{HostCount: 3, CPU: 0.3}, "")
+		s.zones, s.recording.Config.Imported = []string{s.recording.Zones[0].Name}, map[string]spec.Settings{"db": {"startup_time": "30s"}}
+		s.commitChange("startup_time: " + pushed)
+		s.recording.Config.Imported["db"]["startup_time"] = "400s"
+		testsupport.AssertEqual(t, "baseline after a push of "+pushed, s.resolveBaselineStartup(), expected)
+	}
+}
+
+func TestAnAcceptMovesTheBaselineOfAControllersOwnSetting(t *testing.T) {
+	f := newSmallFleet(t)
+	f.commitChange("services: all, controllers: {autoscaler: {executable: ./autoscaler, settings: {autoscaler.goal: 1}}}")
+	f.commitRollout(f.startChange(parseChange("services: [api], set: {autoscaler.goal: 2}"), plan.Request{AcceptedServices: []string{"api"}}))
+	f.commitChange("services: [api], set: {autoscaler.goal: 3}")
+	testsupport.AssertEqual(t, "baseline", f.pinCommitted().ListBaselineEdits("api")[0].Set["autoscaler.goal"], "2")
 }

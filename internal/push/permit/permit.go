@@ -2,9 +2,9 @@
 package permit
 
 import (
+	"cmp"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -17,9 +17,7 @@ import (
 // Request is an agent's request, with what the server knows of its sender.
 type Request struct {
 	*twinv1.PermitRequest
-	Zone   string
-	Trust  plan.Trust
-	DiskID string
+	Identity plan.Identity
 	// PathHalts are those that the answering server and the relay hold.
 	PathHalts []*twinv1.Halt
 }
@@ -42,10 +40,12 @@ func AnswerRequest(mirror *records.Mirror, view *ledger.View, request Request, w
 	if request.GetInstance() == "" {
 		return grant, nil
 	}
-	answer := mirror.State.AnswerReport(newReport(request))
+	report := newReport(request)
+	report.Time = wallTime
+	answer := mirror.State.AnswerReport(report)
 	reply.Keys, reply.SecretKeys, reply.Challenge, reply.Behind = listKeys(answer.Keys), listKeys(answer.Secrets), answer.Challenge, answer.IsBehind
 	if answer.Write != nil {
-		reply.Permit = newPermit(mirror.State, &answer, halts, wallTime)
+		reply.Permit = newPermit(mirror.State, view, &answer, halts, wallTime)
 	}
 	if answer.Host != nil {
 		report, err := mirror.EncodeAnswer(&answer)
@@ -87,16 +87,19 @@ func (g *Grant) resolveHalts(view *ledger.View, request Request) (halts []heldHa
 
 func newReport(request Request) *plan.Report {
 	report := &plan.Report{
-		Identity: plan.Identity{Name: request.GetHost(), Service: request.GetService(), Trust: request.Trust, IsController: request.GetController()},
-		Instance: request.GetInstance(), RequestID: request.GetId(), Challenge: request.GetChallenge(), DiskID: request.DiskID,
-		Values: map[revision.Path]string{}, Error: request.GetError(), IsUnavailable: request.GetUnavailable(),
-	}
-	if !report.IsController {
-		report.Zone = request.Zone
+		Identity: request.Identity, Instance: request.GetInstance(), RequestID: request.GetId(), Challenge: request.GetChallenge(), DiskID: request.GetDiskId(),
+		Values: map[revision.Path]string{}, Replaced: map[revision.Path]string{},
+		Error: request.GetError(), IsUnavailable: request.GetUnavailable(), IsUnhealthy: request.GetUnhealthy(),
 	}
 	for _, key := range slices.Sorted(maps.Keys(request.GetHeld())) {
 		held := request.GetHeld()[key]
 		report.Values[revision.Path(key)], report.HasWritten = held.GetValue(), report.HasWritten || held.Written != nil
+		if held.Written != nil && held.GetWritten() == held.GetValue() {
+			report.Replaced[revision.Path(key)] = held.GetOriginal()
+			if writtenAt := time.UnixMilli(held.GetWrittenUnixMs()); held.GetWrittenUnixMs() != 0 && writtenAt.After(report.WrittenAt) {
+				report.WrittenAt = writtenAt
+			}
+		}
 		if held.GetSecret() {
 			report.Secrets = append(report.Secrets, revision.Path(key))
 		}
@@ -112,7 +115,7 @@ func listKeys(paths revision.Paths) (keys []string) {
 }
 
 // newPermit returns nil if one of halts stops a source of the write.
-func newPermit(state *plan.State, answer *plan.Answer, halts []heldHalt, wallTime time.Time) *twinv1.Permit {
+func newPermit(state *plan.State, view *ledger.View, answer *plan.Answer, halts []heldHalt, wallTime time.Time) *twinv1.Permit {
 	permit := &twinv1.Permit{Values: map[string]string{}, IssuedUnixMs: wallTime.UnixMilli()}
 	for _, path := range slices.Sorted(maps.Keys(answer.Values)) {
 		permit.Values[string(path)] = answer.Values[path]
@@ -124,14 +127,19 @@ func newPermit(state *plan.State, answer *plan.Answer, halts []heldHalt, wallTim
 			permit.Orders[pointer] = &twinv1.NameList{Names: answer.Layout.Orders[pointer]}
 		}
 	}
-	// The stage's number only has to differ from that of the rollout's other stages.
-	number, _ := strconv.ParseUint(answer.Stage, 16, 64)
+	listed := cmp.Or(state.GetStage(answer.Stage), &plan.Stage{})
+	owner := cmp.Or(listed.Rollout, answer.Write.GetFirstRollout())
 	for _, source := range answer.Write.Sources {
 		rollout, _ := state.GetRollout(source.Rollout)
+		index, isNumbered := listed.Indexes[source.Rollout]
+		// Rollout.StageCount omits the catch-ups that have preceded a revert.
+		if (!isNumbered || source.IsReverse) && source.Rollout != "" && answer.Stage != "" {
+			index = records.FindStageIndex(view, source.Rollout, answer.Stage)
+		}
 		// A value without a rollout is an earlier one of the hosts, so the agent restores its spelling.
 		stage := &twinv1.PermitStage{
-			Rollout: source.Rollout, Stage: uint32(number), Reverse: source.IsReverse || source.Rollout == "",
-			CatchUp: answer.Stage == "" || rollout == nil || rollout.Status == plan.StatusRevertQueued,
+			Rollout: source.Rollout, Stage: uint32(index), Reverse: source.IsReverse || source.Rollout == "",
+			CatchUp: answer.Stage == "" || rollout == nil || rollout.Status == plan.StatusRevertQueued, Merged: owner != "" && owner != source.Rollout,
 		}
 		for _, halt := range halts {
 			if !halt.isCleared && halt.StopsSource(source) {

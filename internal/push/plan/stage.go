@@ -1,12 +1,11 @@
 package plan
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-
-	"github.com/kobaltline/twin/internal/push/revision"
 )
 
 // ErrOutdated means that a step is no longer the one that was rehearsed.
@@ -22,6 +21,11 @@ func (d *Decision) TakeStep(step *Step, recordingID string, evidence []Rehearsed
 	if rollout != nil && rollout.Failure != nil && len(rollout.Failure.Recordings) == 1 {
 		d.editRollout(rollout.ID).Failure = &RehearsalFailure{rollout.Failure.Message, []string{rollout.Failure.Recordings[0], recordingID}}
 		return nil
+	}
+	if step.Kind == StepStage || step.Kind == StepCommit {
+		if err := d.concludeLastStage(rollout, step); err != nil {
+			return err
+		}
 	}
 	d.Evidence = evidence
 	switch step.Kind {
@@ -46,36 +50,51 @@ func (d *Decision) TakeStep(step *Step, recordingID string, evidence []Rehearsed
 	if len(builder.writes) == 0 {
 		return ErrOutdated
 	}
-	d.startStage(builder)
+	if d.startStage(builder); rollout != nil {
+		d.Rollouts[rollout.ID].PusherState = step.PusherState
+	}
 	return nil
 }
 
 // RejectStep records that a step has failed its rehearsal on a recording, or cannot be taken. A start and a revert are refused.
-// A stage or a commit must then pass on two other recordings, and a second failure halts the rollout.
-func (d *Decision) RejectStep(step *Step, recordingID, message string) {
+// A stage or a commit must then pass on two other recordings, and a second or a final failure halts the rollout.
+func (d *Decision) RejectStep(step *Step, recordingID, message string, isFinal bool) {
 	switch rollout := d.state.rollouts[step.Rollout]; {
 	case rollout == nil:
 	case rollout.Status != StatusForward:
 		d.refuseRequest(rollout, message)
-	case rollout.Failure == nil:
+	case rollout.Failure == nil && !isFinal:
 		d.editRollout(rollout.ID).Failure = &RehearsalFailure{Message: message, Recordings: []string{recordingID}}
 	default:
-		halted := d.editRollout(rollout.ID)
-		halted.Failure, halted.Reason = nil, "the rehearsal has failed on a second recording: "+message
-		d.GateHalts = append(d.GateHalts, Halt{ID: fmt.Sprintf("gate-%.32s-%d", rollout.ID, d.Progress.Number), Rollout: rollout.ID})
+		if !isFinal {
+			message = "has failed on a second recording: " + message
+		} else {
+			message = "cannot be rehearsed: " + message
+		}
+		halted, cause := d.editRollout(rollout.ID), fmt.Sprintf("stage %d %s", rollout.StageCount, message)
+		halted.Failure, halted.WaitingFor = nil, WaitingForOperator+cause
+		d.GateHalts = append(d.GateHalts, Halt{ID: fmt.Sprintf("gate-%.32s-%d", rollout.ID, d.Progress.Number), Rollout: rollout.ID, Cause: cause})
 	}
 }
 
 // StartRollback starts a stage of the writes that need no verdict, if one fits, and reports whether it did. Hosts that are down go first.
 func (d *Decision) StartRollback() bool {
-	var candidates []*Write
+	// The services take turns, because each can spare only some of its hosts in every stage.
+	var rounds [][]*Write
 	for _, service := range d.state.listUnsettledServices() {
+		roundIndex := 0
 		for _, write := range service.summary.pending {
-			if write.IsReverse {
-				candidates = append(candidates, write)
+			if !write.IsReverse {
+				continue
 			}
+			if roundIndex == len(rounds) {
+				rounds = append(rounds, nil)
+			}
+			rounds[roundIndex] = append(rounds[roundIndex], write)
+			roundIndex++
 		}
 	}
+	candidates := slices.Concat(rounds...)
 	if len(candidates) == 0 {
 		return false
 	}
@@ -86,15 +105,35 @@ func (d *Decision) StartRollback() bool {
 		return false
 	}
 	builder.tryEqualWrites(candidates)
-	d.YieldedStages = yielded
+	isRolledBack := map[string]bool{}
+	for _, write := range builder.writes {
+		isRolledBack[write.Host] = true
+	}
+	for _, stage := range d.state.ListStages() {
+		isPreempted := slices.ContainsFunc(stage.Writes, func(write Write) bool { return isRolledBack[write.Host] })
+		if isPreempted && !slices.Contains(yielded, stage) {
+			yielded = append(yielded, stage)
+		}
+	}
+	for _, stage := range yielded {
+		if stage.YieldedAt.IsZero() && !stage.IsReleased {
+			next := *stage
+			next.YieldedAt = d.WallTime
+			d.Stages = append(d.Stages, &next)
+		}
+	}
 	d.startStage(builder)
 	return true
 }
 
+// FormatStageID returns the ID of the stage that the decision with the given number starts. IDs sort as their numbers do.
+func FormatStageID(number uint64) string { return fmt.Sprintf("%016x", number) }
+
 func (d *Decision) startStage(builder *stageBuilder) {
 	stage := &Stage{
-		ID: fmt.Sprintf("%016x", d.Progress.Number), IsReverse: builder.writes[0].IsReverse, Writes: builder.writes, Bake: builder.computeBake(),
-		Evidence: d.Evidence, Phase: PhaseApplying, PhaseStart: d.Progress.Clock,
+		ID: FormatStageID(d.Progress.Number), IsReverse: builder.writes[0].IsReverse, Writes: builder.writes, Bake: builder.computeBake(),
+		Evidence: d.Evidence, Phase: PhaseApplying, StartClock: d.Progress.Clock, PhaseStart: d.Progress.Clock, StartedAt: d.WallTime,
+		Budget: d.state.policy.MaxStageHosts, Indexes: map[string]int{},
 	}
 	d.Stages, d.Charge = append(d.Stages, stage), &Charge{Stage: stage, ActiveCount: builder.charged}
 	for _, name := range slices.Sorted(maps.Keys(builder.chargedByService)) {
@@ -107,140 +146,19 @@ func (d *Decision) startStage(builder *stageBuilder) {
 			}
 		}
 	}
+	for _, source := range d.Sources {
+		stage.Budget = min(stage.Budget, builder.getLimits(source).Budget)
+		if running := d.state.rollouts[source.Rollout]; running != nil && running.Status.isRunning() && (builder.rollout == nil || builder.rollout == running) {
+			stage.Indexes[running.ID], d.editRollout(running.ID).StageCount = running.StageCount, running.StageCount+1
+			d.Rollouts[running.ID].WaitingFor = ""
+		}
+	}
 	if builder.rollout == nil {
 		return
 	}
 	stage.Rollout = builder.rollout.ID
 	rollout := d.editRollout(stage.Rollout)
 	rollout.Limits, rollout.MaxBudget, rollout.Failure = builder.limits, max(rollout.MaxBudget, builder.limits.Budget), nil
-}
-
-// Judgement is what the health checks say of a forward stage or a catch-up.
-type Judgement int
-
-// Judgements.
-const (
-	// JudgementPending keeps the stage open, also beyond its bake.
-	JudgementPending Judgement = iota
-	// JudgementPassed lets the rollout take the next step of its plan, and JudgementInconclusive repeats the current one.
-	JudgementPassed
-	JudgementInconclusive
-	// JudgementFailed reverses the rollout, or stops the catch-up.
-	JudgementFailed
-)
-
-// Health is a judgement, with the hosts that have failed.
-type Health struct {
-	Judgement   Judgement
-	Reason      string
-	FailedHosts []string
-}
-
-// HasApplied reports whether the host of a stage's write has reported its values.
-func (s *State) HasApplied(write *Write) bool {
-	host := s.hosts[write.Host]
-	return host != nil && host.GetScope() == write.Scope &&
-		!slices.ContainsFunc(write.Changes, func(change revision.Change) bool { return host.Observed.GetValue(change.Path) != change.To })
-}
-
-// IsSettled reports whether no host of a stage can still hold one of its permits.
-func (s *State) IsSettled(stage *Stage) bool {
-	for index := range stage.Writes {
-		if !s.isSettled(&stage.Writes[index]) {
-			return false
-		}
-	}
-	return true
-}
-
-// HasPermits reports whether a stage can still permit a write. A halt, a revert or a later committed config may have ended all its assignments.
-func (s *State) HasPermits(stage *Stage) bool {
-	for index, write := range stage.Writes {
-		if !s.isSettled(&stage.Writes[index]) && (s.hosts[write.Host].IsUnreadable || s.replanWrite(s.getView(s.hosts[write.Host]), stage.Rollout, &stage.Writes[index]) != nil) {
-			return true
-		}
-	}
-	return false
-}
-
-// IsJudged reports whether the health of a stage can still decide anything.
-func (s *State) IsJudged(stage *Stage) bool {
-	rollout := s.rollouts[stage.Rollout]
-	return !stage.IsReverse && !stage.HasFailed && (stage.Rollout == "" || rollout != nil && rollout.Status == StatusForward)
-}
-
-// SetPhase moves a stage to a later phase.
-func (d *Decision) SetPhase(stage *Stage, phase Phase) {
-	next := *stage
-	next.Phase, next.PhaseStart = phase, d.Progress.Clock
-	d.Stages = append(d.Stages, &next)
-}
-
-// JudgeStage acts on the health of a stage, which is ignored unless State.IsJudged is true. It reports whether that changed the stage.
-// The stage of a rollout that has left the forward direction keeps its share only for the policy's min_bake.
-func (d *Decision) JudgeStage(stage *Stage, health Health) bool {
-	isJudged, bake := d.state.IsJudged(stage), stage.Bake
-	if !isJudged && stage.Rollout != "" {
-		bake = min(bake, d.state.policy.MinBake)
-	}
-	switch {
-	case isJudged && health.Judgement == JudgementFailed:
-		d.failStage(stage, health)
-		return true
-	case isJudged && health.Judgement == JudgementPending || stage.Phase != PhaseBaking || d.Progress.Clock-stage.PhaseStart < bake:
-		return false
-	case isJudged && health.Judgement == JudgementPassed && stage.Rollout != "":
-		d.editRollout(stage.Rollout).PassedStageCount++
-	}
-	d.ClosedStages = append(d.ClosedStages, stage)
-	return true
-}
-
-func (d *Decision) failStage(stage *Stage, health Health) {
-	failed := *stage
-	failed.HasFailed = true
-	if d.Stages = append(d.Stages, &failed); stage.Rollout != "" {
-		d.reverseRollout(stage.Rollout, "", health.Reason)
-		return
-	}
-	for _, write := range stage.Writes {
-		if slices.Contains(health.FailedHosts, write.Host) {
-			service := d.editService(write.Service)
-			service.Failures = append(slices.Clip(service.Failures), write)
-		}
-	}
-}
-
-// EndRecoveredFailures continues the catch-ups whose failed hosts are healthy with the values that the next hosts would get.
-// A host's own overrides do not count. Its presence alone is no evidence, because that can precede the report of other values.
-// A rollout that a fix has wholly replaced stays stopped, because the revert of that fix would bring it back.
-func (d *Decision) EndRecoveredFailures() {
-	for _, service := range d.state.listUnsettledServices() {
-		d.releaseFailedSources(service.Name, func(failure *Write, source Source) bool {
-			host := d.state.hosts[failure.Host]
-			if host == nil || !host.HasRecovered || host.presence != PresenceHealthy || host.service != service {
-				return false
-			}
-			committed := service.Committed.SelectConfig(revision.Scope{Zone: host.Zone})
-			isLacking := func(change revision.Change) bool {
-				return host.Observed.GetValue(change.Path) != committed.GetValue(change.Path) && service.Committed.Paths.Covers(change.Path)
-			}
-			return !slices.ContainsFunc(failure.Changes, isLacking) && (source.Rollout == "" || len(listOwnedPaths(committed, source.Rollout)) > 0)
-		})
-	}
-}
-
-// releaseFailedSources removes sources from a service's failures, and then the failures that have none left.
-func (d *Decision) releaseFailedSources(name string, isReleased func(failure *Write, source Source) bool) {
-	var failures []Write
-	isChanged := false
-	for _, failure := range d.getService(name).Failures {
-		remaining := slices.DeleteFunc(slices.Clone(failure.Sources), func(source Source) bool { return isReleased(&failure, source) })
-		if isChanged, failure.Sources = isChanged || len(remaining) < len(failure.Sources), remaining; len(remaining) > 0 {
-			failures = append(failures, failure)
-		}
-	}
-	if isChanged {
-		d.editService(name).Failures = failures
-	}
+	rollout.TargetHostCount = d.state.countTargetHosts(builder.rollout)
+	rollout.StagedAt, rollout.FirstStagePosition = d.WallTime, cmp.Or(rollout.FirstStagePosition, d.state.position)
 }

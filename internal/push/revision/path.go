@@ -69,9 +69,12 @@ func (p Paths) CoversAll(paths Paths) bool {
 }
 
 // Overlaps reports whether an element overlaps path.
-func (p Paths) Overlaps(path Path) bool {
+func (p Paths) Overlaps(path Path) bool { return p.hasMember(path) || p.Covers(path) }
+
+// hasMember reports whether path contains an element other than itself.
+func (p Paths) hasMember(path Path) bool {
 	index, _ := slices.BinarySearch(p, path+".")
-	return index < len(p) && path.Contains(p[index]) || p.Covers(path)
+	return index < len(p) && path.Contains(p[index])
 }
 
 // OverlapsAny reports whether an element overlaps one of paths.
@@ -79,6 +82,14 @@ func (p Paths) OverlapsAny(paths Paths) bool { return slices.ContainsFunc(paths,
 
 // Select returns the elements for which isSelected is true.
 func (p Paths) Select(isSelected func(Path) bool) Paths { return selectElements(p, isSelected) }
+
+// ListNames returns the elements as strings.
+func (p Paths) ListNames() (names []string) {
+	for _, path := range p {
+		names = append(names, string(path))
+	}
+	return names
+}
 
 // ListRoots returns the elements that no other element contains.
 func (p Paths) ListRoots() Paths {

@@ -15,10 +15,24 @@ import (
 // Value is canonical JSON text. The empty value is an absent one.
 type Value string
 
+// NewValue converts a value of a change or of fleet.yaml. The empty one stays empty.
+func NewValue(value spec.Value) Value {
+	if value == "" {
+		return ""
+	}
+	encoded, _ := value.MarshalJSON() // Valid JSON and strings always encode.
+	return Value(encoded)
+}
+
 // Decode returns the value as changes and fleet.yaml have it.
 func (v Value) Decode() (value spec.Value) {
 	_ = value.UnmarshalJSON([]byte(v)) // Every Value is valid JSON or empty.
 	return value
+}
+
+// EqualValues reports whether two values of key mean the same, as 240s and 4m do for a built-in key.
+func EqualValues(key string, a, b Value) bool {
+	return a == b || a != "" && b != "" && spec.EqualValues(key, a.Decode(), b.Decode())
 }
 
 // Leaf is a scalar, a list or an empty mapping at a path.

@@ -4,19 +4,20 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/wakeup"
-	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
+	"github.com/kobaltline/twin/internal/store/ledger/schema"
 )
 
 const haltRetryInterval = 250 * time.Millisecond
 
 // HoldHalt broadcasts a valid halt at once and refuses the permits that it stops. Run
 // proposes it until it commits. It reports whether the halt is new to this server.
-func (h *Hub) HoldHalt(halt rollout.HaltRecord) (isNew bool) {
+func (h *Hub) HoldHalt(halt ledger.HaltRecord) (isNew bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if isNew = h.broadcastNotice(&twinv1.HaltNotice{Halt: halt.GetHalt()}); isNew {
@@ -33,10 +34,10 @@ func (h *Hub) holdReportedHalts(halts []*twinv1.Halt) {
 		isCommitted := false
 		err := h.ledger.ReadLocal(func(view *ledger.View) error {
 			_, isCommitted = view.GetHalt(halt.GetId())
-			return rollout.ValidateHalt(halt)
+			return schema.ValidateHalt(halt)
 		})
 		if err == nil && !isCommitted {
-			h.HoldHalt(rollout.NewRecoveredHalt(halt))
+			h.HoldHalt(schema.NewRecoveredHalt(halt))
 		}
 	}
 }
@@ -59,9 +60,12 @@ func (h *Hub) ListHalts() []*twinv1.Halt {
 	return h.halts.ListHalts()
 }
 
-// Run exchanges halts with the ledger until ctx ends.
+// Run exchanges halts with the ledger, and gives the store the hosts' presences, until ctx ends.
 func (h *Hub) Run(ctx context.Context) {
+	var following sync.WaitGroup
+	defer following.Wait()
 	defer close(h.stopped)
+	following.Go(func() { h.followConnections(ctx) })
 	changed, unsubscribe := h.ledger.Subscribe(ledger.TableHalts)
 	defer unsubscribe()
 	for {
@@ -84,8 +88,8 @@ func (h *Hub) Run(ctx context.Context) {
 
 // followLedger holds and clears halts as the local replica has them, and returns the held
 // halts that it lacks. The replica may lag: a resume that it shows is committed all the same.
-func (h *Hub) followLedger() []rollout.HaltRecord {
-	var committed []rollout.HaltRecord
+func (h *Hub) followLedger() []ledger.HaltRecord {
+	var committed []ledger.HaltRecord
 	err := h.ledger.ReadLocal(func(view *ledger.View) error {
 		committed = view.ListHalts()
 		for _, held := range h.ListHalts() {

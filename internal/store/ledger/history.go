@@ -2,57 +2,18 @@ package ledger
 
 import (
 	"iter"
-	"slices"
-	"time"
 
-	"github.com/kobaltline/twin/internal/push/rollout"
+	"github.com/kobaltline/twin/internal/store/ledger/legacy"
+	"github.com/kobaltline/twin/internal/store/ledger/schema"
 )
 
 // Tables of the history. Both sort newer events first, the index within each rollout.
 const (
-	TableHistory      Table = 'I'
-	tableHistoryIndex Table = 'G'
+	TableHistory      Table = schema.TableHistory
+	tableHistoryIndex Table = schema.TableHistoryIndex
 )
 
 const eventCounter = "events"
-
-// EventKind is the type of an Event. The values are part of the API.
-type EventKind string
-
-// Event kinds.
-const (
-	EventApproved  EventKind = "approved"
-	EventStarted   EventKind = "started"
-	EventHalted    EventKind = "halted"
-	EventResumed   EventKind = "resumed"
-	EventReversed  EventKind = "reverted"
-	EventAborted   EventKind = "aborted"
-	EventCompleted EventKind = "completed"
-	// EventRevertFinished follows EventReversed once the last reverse stage has ended.
-	EventRevertFinished EventKind = "revert_finished"
-	EventPolicyChanged  EventKind = "policy_changed"
-	EventAdopted        EventKind = "adopted"
-	// EventControllersReplaced is a recording whose executables differ from the previous one's.
-	EventControllersReplaced EventKind = "controllers_replaced"
-)
-
-var endEventKinds = map[rollout.Outcome]EventKind{
-	rollout.OutcomeComplete: EventCompleted, rollout.OutcomeReverted: EventRevertFinished, rollout.OutcomeAborted: EventAborted,
-}
-
-// Event is one entry of the history.
-type Event struct {
-	// Sequence counts from 1.
-	Sequence uint64    `json:"sequence"`
-	Time     time.Time `json:"time"`
-	Kind     EventKind `json:"kind"`
-	// Actor is empty if twin acted by itself.
-	Actor     string `json:"actor,omitempty"`
-	Rollout   string `json:"rollout,omitempty"`
-	Rehearsal string `json:"rehearsal,omitempty"`
-	Halt      string `json:"halt,omitempty"`
-	Detail    string `json:"detail,omitempty"`
-}
 
 // recordEvent does nothing before the upgrade to version2, because older replicas keep no history.
 func (tx *transaction) recordEvent(event Event) {
@@ -68,7 +29,11 @@ func (tx *transaction) recordEvent(event Event) {
 	if event.Rollout != "" {
 		tx.putRecord(tableHistoryIndex, event.Rollout+keySeparator+key, event)
 	} else if event.Kind == EventHalted || event.Kind == EventResumed {
-		for id := range scanRecords[string](tx.View, tableOpenRolloutIndex, "") {
+		table := legacy.TableOpenRolloutIndex
+		if tx.HasPushRecords() {
+			table = tableUnfinishedRollouts
+		}
+		for id := range tx.reader.Scan(table, "") {
 			tx.putRecord(tableHistoryIndex, id+keySeparator+key, event)
 		}
 	}
@@ -102,37 +67,4 @@ func (v *View) ScanHistory(rolloutID string) iter.Seq[Event] {
 		return scanRecords[Event](v, TableHistory, "")
 	}
 	return scanRecords[Event](v, tableHistoryIndex, rolloutID+keySeparator)
-}
-
-// ListRevertedRollouts returns the rollouts that are reverting, and those whose revert ended after since.
-func (v *View) ListRevertedRollouts(since time.Time) []rollout.Rollout {
-	rollouts := slices.DeleteFunc(v.ListOpenRollouts(), func(r rollout.Rollout) bool { return !r.IsReversing || r.HasEnded() })
-	aborted := slices.DeleteFunc(v.listRolloutsWithEvent(EventAborted, since), func(r rollout.Rollout) bool {
-		return !r.IsReversing || r.Outcome != rollout.OutcomeAborted
-	})
-	return slices.Concat(rollouts, v.listRolloutsWithEvent(EventRevertFinished, since), aborted)
-}
-
-// ListCompletedRollouts returns the rollouts that completed at or after since, unless their revert has begun.
-func (v *View) ListCompletedRollouts(since time.Time) []rollout.Rollout {
-	return slices.DeleteFunc(v.listRolloutsWithEvent(EventCompleted, since), func(r rollout.Rollout) bool { return r.IsReversing })
-}
-
-// ListAbortedRollouts is ListCompletedRollouts for those that were aborted or superseded.
-func (v *View) ListAbortedRollouts(since time.Time) []rollout.Rollout {
-	return slices.DeleteFunc(v.listRolloutsWithEvent(EventAborted, since), func(r rollout.Rollout) bool { return r.IsReversing })
-}
-
-func (v *View) listRolloutsWithEvent(kind EventKind, since time.Time) (rollouts []rollout.Rollout) {
-	for event := range v.ScanHistory("") {
-		if event.Kind != kind {
-			continue
-		}
-		if event.Time.Before(since) {
-			break
-		}
-		r, _ := v.GetRollout(event.Rollout)
-		rollouts = append(rollouts, r)
-	}
-	return rollouts
 }

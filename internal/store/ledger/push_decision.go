@@ -24,6 +24,8 @@ var recordListDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), z
 type Decision struct {
 	Expected []RecordVersion `json:"expected"`
 	Records  RecordList      `json:"records"`
+	// IsStaged only stores Records as a part of the first decision, which follows and makes them count.
+	IsStaged bool `json:"staged,omitempty"`
 	// Evidence is nil if the decision needs no verdict.
 	Evidence *Evidence `json:"evidence,omitempty"`
 	// Directions holds those in which no halt may be in force.
@@ -32,9 +34,16 @@ type Decision struct {
 	ReleasedStages []string `json:"released_stages,omitempty"`
 	// Charge is nil unless the decision starts a stage.
 	Charge *Charge `json:"charge,omitempty"`
-	// OpenedRollouts can be halted from now on. ClosedRollouts no longer can, and their halts are cleared.
+	// OpenedRollouts can be halted from now on. The halts of ClosedRollouts are cleared, and only those that are also opened can get new ones.
 	OpenedRollouts []string `json:"opened_rollouts,omitempty"`
 	ClosedRollouts []string `json:"closed_rollouts,omitempty"`
+	// UnfinishedRollouts keep their snapshots, and have the fleet-wide halts in their history, until they are among EndedRollouts.
+	UnfinishedRollouts []UnfinishedRollout `json:"unfinished_rollouts,omitempty"`
+	EndedRollouts      []string            `json:"ended_rollouts,omitempty"`
+	// NeededControllers holds the digests of executables that outlast their snapshots from now on.
+	NeededControllers []string `json:"needed_controllers,omitempty"`
+	// ConsumedApprovals holds the keys of the approvals that no further start may use.
+	ConsumedApprovals []string `json:"consumed_approvals,omitempty"`
 	// OverriddenHalts no longer stop the reverse direction of their Rollout. GateHalts are new.
 	OverriddenHalts []HaltReference `json:"overridden_halts,omitempty"`
 	GateHalts       []HaltReference `json:"gate_halts,omitempty"`
@@ -68,6 +77,22 @@ type Direction struct {
 type HaltReference struct {
 	Halt    string `json:"halt"`
 	Rollout string `json:"rollout"`
+	// Cause is the detail of a new halt's event.
+	Cause string `json:"cause,omitempty"`
+}
+
+// SplitFirst divides the ledger's first decision into staged ones with about maxBytes of records each, and a last one that makes all count.
+// The last one has the first record, and expects only the first version.
+func (d Decision) SplitFirst(maxBytes int) (parts []Decision) {
+	remaining, byteCount := d.Records[1:], 0
+	for end := 0; end < len(remaining); end++ {
+		if byteCount += len(remaining[end].Data); byteCount > maxBytes {
+			parts = append(parts, Decision{Records: remaining[:end+1], IsStaged: true})
+			remaining, byteCount, end = remaining[end+1:], 0, -1
+		}
+	}
+	d.Records, d.Expected = slices.Concat(d.Records[:1], remaining), d.Expected[:1]
+	return append(parts, d)
 }
 
 // MarshalJSON encodes the list as compressed JSON.
@@ -110,6 +135,13 @@ func applyCommitDecision(tx *transaction, decision Decision) (none struct{}, err
 	if err := cmp.Or(checkRecordKeys(decision.Records), tx.checkDirections(decision.Directions), tx.checkEvidence(&decision)); err != nil {
 		return none, err
 	}
+	if decision.IsStaged {
+		if tx.HasPushRecords() {
+			return none, newRefusal(ErrConflict, "records can be staged only before the first decision")
+		}
+		tx.putPushRecords(1, decision.Records)
+		return none, nil
+	}
 	for _, stage := range decision.ReleasedStages {
 		tx.releaseCharge(stage)
 	}
@@ -122,7 +154,7 @@ func applyCommitDecision(tx *transaction, decision Decision) (none struct{}, err
 	for _, event := range decision.Events {
 		tx.recordEvent(event)
 	}
-	return none, tx.updateHalts(&decision)
+	return none, cmp.Or(tx.updateRollouts(&decision), tx.updateHalts(&decision))
 }
 
 func (v *View) checkDirections(directions []Direction) error {
@@ -145,7 +177,7 @@ func (v *View) checkEvidence(decision *Decision) error {
 	if evidence == nil || len(evidence.Rehearsed) == 0 {
 		return newRefusal(ErrNeedsVerdicts, "the decision names no rehearsal")
 	}
-	_, required, err := v.decodePolicy(evidence.BuiltIn)
+	required, err := v.listRequiredScenarios(evidence.BuiltIn)
 	if evidence.NeedsRollback {
 		required = append(required, evidence.BuiltIn.Rollback)
 	}
@@ -160,19 +192,19 @@ func (v *View) checkEvidence(decision *Decision) error {
 
 func (v *View) isHaltable(rolloutID string) bool {
 	_, found := v.reader.Get(tableHaltableRollouts, rolloutID)
-	return found
+	return found || !v.HasPushRecords() && v.OpenLegacy().IsHaltable(rolloutID)
 }
 
 func (tx *transaction) updateHalts(decision *Decision) error {
-	for _, id := range decision.OpenedRollouts {
-		tx.putRecord(tableHaltableRollouts, id, id)
-	}
 	for _, id := range decision.ClosedRollouts {
 		if err := checkIdentifiers("rollout ID", id); err != nil {
 			return err
 		}
 		tx.batch.Delete(tableHaltableRollouts, id)
 		tx.clearOwnHalts(id)
+	}
+	for _, id := range decision.OpenedRollouts {
+		tx.putRecord(tableHaltableRollouts, id, id)
 	}
 	for _, reference := range decision.OverriddenHalts {
 		if halt, found := tx.GetHalt(reference.Halt); found && !slices.Contains(halt.RevertedRollouts, reference.Rollout) {
@@ -183,7 +215,7 @@ func (tx *transaction) updateHalts(decision *Decision) error {
 	for _, reference := range decision.GateHalts {
 		halt, _ := tx.GetHalt(reference.Halt)
 		halt.ID, halt.Rollout, halt.CreatedBy = reference.Halt, reference.Rollout, gateActor
-		if _, err := applyHalt(tx, halt); err != nil {
+		if _, err := tx.recordHalt(halt, reference.Cause); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 )
 
 // requestIDSeparator joins the two parts of FormatRequestID.
@@ -14,9 +16,10 @@ const requestIDSeparator = "#"
 
 // replanRefusals tell the proposer to plan the command again, so they are not the outcome of its request.
 var replanRefusals = map[string][]error{
-	"add_snapshot":   {errStaleEpoch},
-	"adopt_config":   {ErrConflict},
-	"revert_rollout": {ErrRevertNeedsVerdicts},
+	"add_snapshot":    {errStaleEpoch},
+	"adopt_config":    {ErrConflict},
+	"commit_decision": {ErrConflict},
+	"revert_rollout":  {legacy.ErrRevertNeedsVerdicts},
 }
 
 // FormatRequestID returns the ID of a request that is identified by requestDigest. Before version3,
@@ -111,8 +114,8 @@ func (v *View) FindDeletedSnapshot(requestID string) (deleted Snapshot, found bo
 	return deleteSnapshotCommand.findOutcome(v, requestID)
 }
 
-// FindRevert returns the outcome of RevertRollout for requestID.
-func (v *View) FindRevert(requestID string) (found bool, err error) {
-	_, found, err = revertRolloutCommand.findOutcome(v, requestID)
+// FindDecision returns the outcome of CommitDecision for requestID, unless that was a conflict.
+func (v *View) FindDecision(requestID string) (found bool, err error) {
+	_, found, err = commitDecisionCommand.findOutcome(v, requestID)
 	return found, err
 }

@@ -46,11 +46,12 @@ func (c *Checker) CheckWrite(w Write) {
 		c.checkBudgets(&record, changed)
 	}
 	for _, leaf := range changed {
-		if host.written[leaf] == "" && (host.file[leaf] == "" || c.isOwnValue[pathValue{host.Service, leaf, host.file[leaf]}] || slices.Contains(host.foreignLeaves, leaf)) {
+		if host.written[leaf] == "" && (!c.wasPushedTo(host.Service, leaf, host.file[leaf]) || host.file[leaf] == "" || slices.Contains(host.foreignLeaves, leaf)) {
 			host.overwritten[leaf+"="+host.file[leaf]] = leaf
 		}
 		host.written[leaf], host.hasHeld[pathValue{leaf: leaf, value: w.File[leaf]}] = w.File[leaf], true
 		host.wasWritten[pathValue{leaf: leaf, value: w.File[leaf]}] = true
+		host.wasReplaced[pathValue{leaf: leaf, value: host.file[leaf]}] = true
 		delete(host.editTimes, leaf)
 	}
 	host.file = w.File
@@ -84,6 +85,11 @@ func (c *Checker) checkRehearsed(host *Host, changed []string, file Document, st
 			if !isCovered(leaf, config.Paths) {
 				return isPushed && host.written[leaf] == file[leaf] || isPushed && slices.Contains(changed, leaf)
 			}
+			// A disk can have the value of another service's change, which this service takes for the host's own if it has none.
+			isKept := !slices.Contains(changed, leaf) && (host.written[leaf] == "" || host.hasLostData) || host.overwritten[leaf+"="+file[leaf]] != ""
+			if isKept && config.Document[leaf] == "" && !c.wasPushedTo(host.Service, leaf, file[leaf]) {
+				return false
+			}
 			isOwn := !isPushed && (!slices.Contains(changed, leaf) && host.written[leaf] == "" || host.overwritten[leaf+"="+file[leaf]] != "")
 			return !isOwn || c.isPushedOnly(host.Service, leaf, config.Document[leaf])
 		})
@@ -100,7 +106,8 @@ func (c *Checker) checkReplacedValues(w Write, changed []string) {
 		if host.file[leaf] == EmptyMapping && !isCovered(leaf, c.managed[host.Service]) {
 			continue // The mapping has got its first member.
 		}
-		isLeftover := w.File[leaf] == "" && host.wasWritten[pathValue{leaf: leaf, value: host.file[leaf]}] && len(host.memberships) > 0
+		isRestored := w.File[leaf] == "" || host.wasReplaced[pathValue{leaf: leaf, value: w.File[leaf]}]
+		isLeftover := isRestored && host.wasWritten[pathValue{leaf: leaf, value: host.file[leaf]}] && len(host.memberships) > 0
 		if !isCovered(leaf, c.managed[host.Service]) && !isLeftover && !c.wasJustReleased(host.Service, leaf) {
 			c.Failf("scope: %s got a write of %s, which twin does not manage", host.Name, leaf)
 		}
