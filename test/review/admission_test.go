@@ -3,6 +3,7 @@ package review
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -101,4 +102,21 @@ func TestAnotherTeamsReviewDoesNotHideTheOwners(t *testing.T) {
 		c.Expect(1, fmt.Sprintf("TWIN_TOKEN=$(twin token create --name bot-%d --team data) twin review HEAD^ HEAD", index), "## REFUSED")
 	}
 	c.requireAdmission(before, after, true)
+}
+
+func TestAnAdmissionUsesUpItsApproval(t *testing.T) {
+	c := startWebhookCluster(t)
+	c.Write("twin-review.yaml", "change: {accept: [{service: web, check: churn, up_to: 5}]}")
+	before, after := version{1, 1000}, version{2, 1000}
+	id := c.reviewVersions(1, before, after)
+	c.Run("twin approve --reason test " + id)
+	readRemainingTime := func() time.Duration {
+		admission := testsupport.RequireValue(client.Call[api.Admission](t.Context(), c.gate, http.MethodGet, "/v1/rehearsals/"+id+"/admission", nil))
+		return time.Until(admission.Approval.ExpiresAt).Round(5 * time.Minute)
+	}
+	c.requireAdmission(before, after, true)
+	testsupport.AssertEqual(t, "the approval's time after a dry run", readRemainingTime(), 24*time.Hour)
+	c.requireAdmission(before, after, false)
+	testsupport.AssertEqual(t, "the approval's time after an admission", readRemainingTime(), 15*time.Minute)
+	c.requireAdmission(before, after, false)
 }

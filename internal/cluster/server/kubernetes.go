@@ -39,10 +39,7 @@ func (l *leaderState) admitObject(r *http.Request) (api.ObjectDecision, error) {
 	}
 	var refusal api.ObjectDecision
 	for _, candidate := range candidates {
-		decision, err := l.judgeReview(r, candidate, candidate.findBinding(edit.Object.GetKey(), coversEdit), request.Readers)
-		if decision.Allowed {
-			err = l.saveAdmission(r, request, &edit, candidate)
-		}
+		decision, err := l.judgeReview(r, request, &edit, candidate, candidate.findBinding(edit.Object.GetKey(), coversEdit))
 		if err != nil || decision.Allowed || decision.RetryAfterSeconds > 0 {
 			return decision, err
 		}
@@ -100,20 +97,20 @@ func (l *leaderState) listReviews(key string, matches func(*manifest.Binding) bo
 	return reviews, err
 }
 
-func (l *leaderState) judgeReview(r *http.Request, review *boundRehearsal, binding *manifest.Binding, readers []string) (api.ObjectDecision, error) {
+// judgeReview decides on edit by one review that has it, and records an admission.
+func (l *leaderState) judgeReview(
+	r *http.Request, request api.ObjectAdmissionRequest, edit *manifest.ObjectEdit, review *boundRehearsal, binding *manifest.Binding,
+) (api.ObjectDecision, error) {
 	decision := api.ObjectDecision{Rehearsal: review.id}
-	for _, reader := range readers {
+	for _, reader := range request.Readers {
 		if !binding.CoversReader(reader) {
 			decision.Reason = fmt.Sprintf("%.300s reads this ConfigMap, and rehearsal %s lacks that workload. Review the edit together with its manifest", reader, review.id)
 			return decision, nil
 		}
 	}
-	err := l.checkOwners(r.Context(), review)
+	approvalKey, err := l.checkReview(r.Context(), review, getCaller(r).Name)
 	if err == nil {
-		err = l.checkStartWithoutWaiting(r.Context(), review.id, getCaller(r).Name)
-	}
-	if err == nil {
-		err = l.checkWithAdmittedEdits(r.Context(), review, getCaller(r).Name)
+		err = l.saveAdmission(r, request, edit, review.id, approvalKey)
 	}
 	switch {
 	case err == nil:
@@ -157,14 +154,21 @@ func (l *leaderState) submitWithoutWaiting(ctx context.Context, needed gateRehea
 	return ids, err
 }
 
-// checkStartWithoutWaiting is the dry run of a start. If that needs further verdicts, it submits their rehearsal and returns errRehearsing.
-func (l *leaderState) checkStartWithoutWaiting(ctx context.Context, rehearsalID, submitter string) error {
-	a, err := l.newStartAttempt(ctx, api.RolloutRequest{Rehearsal: rehearsalID, DryRun: true})
+// checkReview is the dry run of a review's start, and returns the key of its approval. If that needs further verdicts, it submits
+// their rehearsal and returns errRehearsing.
+func (l *leaderState) checkReview(ctx context.Context, review *boundRehearsal, submitter string) (approvalKey string, err error) {
+	if err := l.checkOwners(ctx, review); err != nil {
+		return "", err
+	}
+	a, err := l.newStartAttempt(ctx, api.RolloutRequest{Rehearsal: review.id, DryRun: true})
 	if err != nil {
-		return err
+		return "", err
 	}
 	a.rehearse = func(ctx context.Context, needed gateRehearsal) ([]string, error) {
 		return l.submitWithoutWaiting(ctx, needed, submitter)
 	}
-	return a.passGate(ctx)
+	if err := a.passGate(ctx); err != nil {
+		return "", err
+	}
+	return a.details.ApprovalKey, l.checkWithAdmittedEdits(ctx, review, submitter)
 }

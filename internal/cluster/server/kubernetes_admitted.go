@@ -17,13 +17,17 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
+// admittedApprovalLifetime is how long an approval outlasts the first admission that has used it. It cannot end at once,
+// because a review's objects arrive one by one, and the API server asks again if a write conflicts.
+const admittedApprovalLifetime = 15 * time.Minute
+
 // saveAdmission records an admitted edit, unless the request is a dry run.
-func (l *leaderState) saveAdmission(r *http.Request, request api.ObjectAdmissionRequest, edit *manifest.ObjectEdit, review *boundRehearsal) error {
+func (l *leaderState) saveAdmission(r *http.Request, request api.ObjectAdmissionRequest, edit *manifest.ObjectEdit, rehearsalID, approvalKey string) error {
 	if request.DryRun {
 		return nil
 	}
 	admission := ledger.ObjectAdmission{
-		Rehearsal: review.id, Actor: getCaller(r).Name,
+		Rehearsal: rehearsalID, Actor: getCaller(r).Name, ApprovalKey: approvalKey, ApprovalExpiry: time.Now().Add(admittedApprovalLifetime).UTC(),
 		Detail: fmt.Sprintf("%.1000s in namespace %.100s, by %.200s", edit, edit.Object.Namespace, cmp.Or(request.User, "an unknown user")),
 	}
 	return l.callLedger(r.Context(), func(ctx context.Context) error { return l.ledger.SaveAdmission(ctx, getRequestID(r), admission) })
