@@ -10,6 +10,8 @@ type HaltRequest struct {
 	Rollout string `json:"rollout,omitempty"`
 	// All halts every rollout and blocks new ones.
 	All bool `json:"all,omitempty"`
+	// Reason is optional. No reason may prevent a halt, so a server shortens it to one line of 200 characters.
+	Reason string `json:"reason,omitempty"`
 }
 
 // Halt is an order to stop pushing.

@@ -65,6 +65,9 @@ func (h *HaltProgress) buildWarning() Warning {
 	}
 	message := fmt.Sprintf("%d of %d agents have confirmed halt %s%s (clear it with `twin rollout resume %s`)",
 		h.ConfirmedCount, h.AgentCount, h.ID, suffix, cmp.Or(h.Rollout, "--all"))
+	if h.Reason != "" {
+		message += ": " + h.Reason
+	}
 	return Warning{Kind: "halted", Message: message, Detail: fmt.Sprintf("Halt of %s %s", scope, author)}
 }
 

@@ -38,12 +38,17 @@ func newHaltCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&request.All, "all", false, "halt every rollout, and block new ones until twin rollout resume --all")
 	command.Flags().StringVar(&request.ID, "id", "", "ID of the halt, which acts only once (default: random)")
+	command.Flags().StringVar(&request.Reason, "reason", "", "why, for the history and for whoever resumes; the first 200 characters are kept")
 	return command
 }
 
 func formatHalt(halt api.Halt) string {
+	text := fmt.Sprintf("halt %s (clear it with `twin rollout resume %s`)", halt.ID, halt.Rollout)
 	if halt.All {
-		return fmt.Sprintf("halt %s of all rollouts (clear it with `twin rollout resume --all`)", halt.ID)
+		text = fmt.Sprintf("halt %s of all rollouts (clear it with `twin rollout resume --all`)", halt.ID)
 	}
-	return fmt.Sprintf("halt %s (clear it with `twin rollout resume %s`)", halt.ID, halt.Rollout)
+	if halt.Reason != "" {
+		text += ": " + halt.Reason
+	}
+	return text
 }

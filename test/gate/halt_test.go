@@ -22,6 +22,18 @@ func TestHaltIDThatARevertOverrodeIsRefused(t *testing.T) {
 	}
 }
 
+func TestHaltShowsItsReason(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	id, _ := c.pushCanary("set: {mode: fast}")
+	const expected = "errors in [2J zone 1"
+	assertContains(t, c.runCommand("halt", id, "--reason", " errors\r\nin \x1b[2J zone 1\n"), expected)
+	for _, arguments := range [][]string{{"history"}, {"status"}, {"rollout", "show", id}} {
+		assertContains(t, c.runCommand(arguments...), expected)
+	}
+	halt := testsupport.RequireValue(c.Client.SendHalt(t.Context(), api.HaltRequest{All: true, Reason: strings.Repeat("é", 100_000)}))
+	testsupport.AssertEqual(t, "a long reason", halt.Reason, strings.Repeat("é", 200))
+}
+
 func TestConfirmationsOfManyHaltsAreKept(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	for index := range 70 {

@@ -61,7 +61,7 @@ func TestHaltWithoutAMajoritySurvivesInTheAgentsAlone(t *testing.T) {
 	servers := c.listServers()
 	servers[0].Kill()
 	servers[1].Kill()
-	request := api.HaltRequest{ID: "uncommitted", Rollout: id}
+	request := api.HaltRequest{ID: "uncommitted", Rollout: id, Reason: "errors in zone 1"}
 	if _, err := client.CallServer[api.Halt](t.Context(), c.Client, servers[2].Address, http.MethodPost, "/v1/halts", request); !api.HasCode(err, api.CodeUnavailable) {
 		t.Fatalf("halt without a majority: %v", err)
 	}
@@ -74,6 +74,10 @@ func TestHaltWithoutAMajoritySurvivesInTheAgentsAlone(t *testing.T) {
 	c.restartProcesses(c.Processes...)
 	c.waitForStatus(id, api.RolloutHalted)
 	c.assertStopped(id, haltedAt)
+	c.waitUntil("the halt is committed with its reason", func() bool {
+		halt, _ := client.Call[api.HaltProgress](t.Context(), c.Client, http.MethodGet, "/v1/halts/uncommitted", nil)
+		return halt.Committed && halt.Reason == request.Reason
+	})
 }
 
 func TestHaltResumeHaltThroughALaggingServer(t *testing.T) {

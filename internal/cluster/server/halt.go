@@ -28,7 +28,7 @@ func (s *Server) createHalt(r *http.Request) (api.Halt, error) {
 	if err != nil {
 		return api.Halt{}, err
 	}
-	halt := ledger.HaltRecord{ID: request.ID, Rollout: request.Rollout, CreatedBy: getCaller(r).Name}
+	halt := ledger.HaltRecord{ID: request.ID, Rollout: request.Rollout, CreatedBy: getCaller(r).Name, Reason: schema.NormalizeHaltReason(request.Reason)}
 	if err := schema.ValidateHalt(halt.GetHalt()); err != nil {
 		return api.Halt{}, api.Errorf(api.CodeInvalidInput, "%v", err)
 	}
@@ -110,7 +110,8 @@ func (s *Server) collectHalts(ctx context.Context) (halts []api.Halt) {
 
 func (s *Server) listHeldHalts() (halts []api.Halt) {
 	for _, held := range s.hub.ListHalts() {
-		if halt := s.describeHalt(api.HaltRequest{ID: held.GetId(), Rollout: held.GetRollout(), All: held.GetRollout() == ""}); !halt.Cleared {
+		request := api.HaltRequest{ID: held.GetId(), Rollout: held.GetRollout(), All: held.GetRollout() == "", Reason: held.GetReason()}
+		if halt := s.describeHalt(request); !halt.Cleared {
 			halts = append(halts, halt)
 		}
 	}

@@ -39,7 +39,7 @@ func ComputeState(values ...any) string {
 // ConvertHalt returns the document of a committed halt.
 func ConvertHalt(record ledger.HaltRecord) api.Halt {
 	return api.Halt{
-		HaltRequest: api.HaltRequest{ID: record.ID, Rollout: record.Rollout, All: record.Rollout == ""},
+		HaltRequest: api.HaltRequest{ID: record.ID, Rollout: record.Rollout, All: record.Rollout == "", Reason: record.Reason},
 		Committed:   true, Cleared: record.IsCleared, Overridden: len(record.RevertedRollouts) > 0,
 		CreatedBy: record.CreatedBy, CreatedAt: record.CreatedAt,
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/kobaltline/twin/internal/store/ledger/schema"
@@ -15,6 +16,14 @@ var (
 // after a resume. The halt of a rollout that can issue no permit is recorded as cleared, so
 // that those who hold it can drop it.
 func (l *Ledger) SaveHalt(ctx context.Context, halt HaltRecord) (HaltRecord, error) {
+	hasVersion4 := false
+	_ = l.ReadUnrecovered(func(view *View) error { // The proposal reports a closed replica.
+		hasVersion4 = view.HasVersion4()
+		return nil
+	})
+	if !hasVersion4 { // A replica of an earlier release would not store it.
+		halt.Reason = ""
+	}
 	return haltCommand.executeIdempotent(ctx, l, halt)
 }
 
@@ -29,11 +38,11 @@ func (tx *transaction) recordHalt(input HaltRecord, cause string) (HaltRecord, e
 	if saved, found := tx.GetHalt(input.ID); found {
 		return saved, nil
 	}
-	halt := HaltRecord{ID: input.ID, Rollout: input.Rollout, CreatedBy: input.CreatedBy, CreatedAt: tx.now}
+	halt := HaltRecord{ID: input.ID, Rollout: input.Rollout, CreatedBy: input.CreatedBy, CreatedAt: tx.now, Reason: input.Reason}
 	halt.IsCleared = halt.Rollout != "" && !tx.isHaltable(halt.Rollout)
 	tx.putHalt(halt)
 	if !halt.IsCleared {
-		tx.recordEvent(Event{Kind: EventHalted, Actor: halt.CreatedBy, Rollout: halt.Rollout, Halt: halt.ID, Detail: cause})
+		tx.recordEvent(Event{Kind: EventHalted, Actor: halt.CreatedBy, Rollout: halt.Rollout, Halt: halt.ID, Detail: cmp.Or(cause, halt.Reason)})
 	}
 	return halt, nil
 }

@@ -30,6 +30,15 @@ func ValidateHalt(halt *twinv1.Halt) error {
 	return nil
 }
 
+// maxHaltReasonRuneCount keeps the notice that every agent gets within one packet.
+const maxHaltReasonRuneCount = 200
+
+// NormalizeHaltReason returns the start of reason as one line without control characters.
+func NormalizeHaltReason(reason string) string {
+	words := strings.FieldsFunc(reason, func(character rune) bool { return unicode.IsSpace(character) || unicode.IsControl(character) })
+	return fmt.Sprintf("%.*s", maxHaltReasonRuneCount, strings.Join(words, " "))
+}
+
 // HaltRecord is the ledger's record of one halt. It is never deleted, so a delayed copy of
 // a cleared halt changes nothing.
 type HaltRecord struct {
@@ -38,6 +47,7 @@ type HaltRecord struct {
 	Rollout   string    `json:"rollout,omitempty"`
 	CreatedBy string    `json:"created_by"`
 	CreatedAt time.Time `json:"created_at"`
+	Reason    string    `json:"reason,omitempty"`
 	IsCleared bool      `json:"cleared,omitempty"`
 	// RevertedRollouts holds the rollouts whose reverse direction a revert has exempted.
 	RevertedRollouts []string `json:"reverted_rollouts,omitempty"`
@@ -45,14 +55,14 @@ type HaltRecord struct {
 
 // GetHalt returns the record's wire form.
 func (h *HaltRecord) GetHalt() *twinv1.Halt {
-	return &twinv1.Halt{Id: h.ID, Rollout: h.Rollout, CreatedBy: h.CreatedBy}
+	return &twinv1.Halt{Id: h.ID, Rollout: h.Rollout, CreatedBy: h.CreatedBy, Reason: h.Reason}
 }
 
-// NewRecoveredHalt returns the record of a halt that no server had committed. Its author is not authenticated.
+// NewRecoveredHalt returns the record of a halt that no server had committed. Its author and reason are not authenticated.
 func NewRecoveredHalt(halt *twinv1.Halt) HaltRecord {
 	const suffix = " (as a relay or an agent reports)"
 	author := fmt.Sprintf("%.80s%s", cmp.Or(strings.TrimSuffix(halt.GetCreatedBy(), suffix), "unknown"), suffix)
-	return HaltRecord{ID: halt.GetId(), Rollout: halt.GetRollout(), CreatedBy: author}
+	return HaltRecord{ID: halt.GetId(), Rollout: halt.GetRollout(), CreatedBy: author, Reason: NormalizeHaltReason(halt.GetReason())}
 }
 
 // GateActor is the author of the halts that follow failed rehearsals.
