@@ -39,3 +39,20 @@ in a header. A script has only the key, another port only the cookie, and a forg
 ## Tests that were replaced
 
 `TestEveryRouteEnforcesItsRole` became `TestEveryRouteEnforcesItsRoleAndItsTeam`. It adds an importer, an owner and a stranger, and uses a real rehearsal and rollout, so cancel routes now expect only the operator.
+
+## A flood by one team
+
+Twelve tokens of one team submitted five times the capacity, on a fleet of 60 hosts and one worker. Another team rehearsed 12 changes in sequence, alternately with and without the flood.
+The machine had a load average of 75 to 130, so the worker did not get all its cores, and the two rows differ in more than the rule.
+
+| Rule | Worker's cores | Median wait under the flood, over that without, in three rounds |
+|---|---|---|
+| Equal shares | 2 | 1.83, 2.68, 1.98 |
+| The tasks of a submitter with over eight rehearsals count three times | 4 | 2.10, 1.90, 1.43 |
+
+Equal shares cannot keep the ratio at 2: the other team gets half of the cores, and first waits for running tasks. In the scheduler's simulation of 8 cores, a rehearsal of 6 s took 12.9 s with them,
+and takes under 12 s with the weight. A submitter without a running task still goes first, so nobody starves, and the weight gains nothing on 2 cores.
+
+## A halt's reason
+
+It travels in the halt's notice, because a halt without a majority may survive only in the agents. A reason that is too long or has several lines is shortened, not refused: no text may prevent a halt.
