@@ -169,7 +169,6 @@ Tests that pinned a deleted mechanism, for review:
 | Test | Change |
 |---|---|
 | The planner's tests in `push/rollout` | Ported to `test/stagesim`. Dropped: proposals and `NeedsVerdicts`, `IsBlocked`, merged catch-ups, yielding, shared zones, the gate halt's cause, a stage's kept hosts and a stricter policy. Their equivalents in `test/pushsim` and `test/gate` were not compared one by one. |
-| `test/stagesim`: the rollback of hosts that are down | 6 and 1 hosts instead of 3, 3 and 1, because down hosts take no share of their service |
 | `test/stagesim`: a catch-up that fails requests; frequent leader changes | Needs a resume; other expected times |
 | `test/pushsim`: `fleet-yaml-spreads-adopted-value`, `reimage-restarts-failed-catch-up`, the checker's leftovers | Another order of hosts; only the reimaged host is retried; a leftover may return to a value that a write replaced |
 | `push/supervisor`: drift of a lost recording | Replaced, because no drift is deferred |
@@ -207,6 +206,7 @@ People's rehearsals omit the overrides of single hosts. Steps of opaque keys alo
 | A rollout's catch-ups and rollbacks overlapped within its budget. | One at a time, except for hosts that are down | `history/audit` |
 | A host counted in the stages of several rollouts' documents. | A shared stage counts under its first rollout, and a preempted one is released. | `history/audit` |
 | A host that was applying a value at its abort lost it in a catch-up. | It keeps what it ends up with (`Host.Kept`). | `history/audit` |
+| Stages of hosts that are down could exceed `max_service_percent`. | They stay within it, as in 5bbaea3b. | `history/audit` |
 | An aborted repetition of a change took over the first rollout's hosts. | They stay the first one's. | `history/audit` |
 | After a restore, the adoption of one canary's lost value made it the default. | Hosts that have not reported it count against a majority. | The property test of `test/gate` |
 

@@ -238,7 +238,7 @@ func TestRevertNeedsNoPusherOrRecordingAndRestoresDownHostsFirst(t *testing.T) {
 	f.revertRollout()
 	f.Pusher, f.Limits, f.Recording = failingPusher{}, nil, &rollout.Recording{}
 	f.replaceLeader()
-	f.expectRun(100, "854s stage 6, 865s stage 1, 866s finish", "")
+	f.expectRun(100, "854s stage 3, 865s stage 3, 876s stage 1, 877s finish", "")
 }
 
 func TestFailingPusherDelaysOnlyTheNextStage(t *testing.T) {
