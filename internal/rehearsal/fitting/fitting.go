@@ -168,12 +168,27 @@ func (f *fitter) narrowEnvelopes(start candidate, probes []int) candidate {
 	for objections := f.listObjections(current, probes); len(objections) > 0; objections = f.listObjections(current, probes) {
 		current = f.bisectEnvelopes(current, objections, probes)
 	}
+	current = f.restoreUninvolved(current, start, probes)
 	// Usually only one of the two factors causes the harm.
 	onlyCPU, onlyStartup := current, current
 	onlyCPU.startupSteps, onlyStartup.cpuSteps = start.startupSteps, start.cpuSteps
 	for _, wider := range []candidate{onlyCPU, onlyStartup} {
 		if len(f.listObjections(wider, probes)) == 0 {
 			return wider
+		}
+	}
+	return current
+}
+
+// restoreUninvolved gives each service its envelope of start again, if probes then have no objection. Harm to one service's callers
+// implicates all of them, and harm to a target may come from the envelope of its callee.
+func (f *fitter) restoreUninvolved(current, start candidate, probes []int) candidate {
+	if len(f.services) > maxSeparateCount {
+		return current
+	}
+	for index := range f.services {
+		if restored := current.copySteps(start, index); len(f.listObjections(restored, probes)) == 0 {
+			current = restored
 		}
 	}
 	return current

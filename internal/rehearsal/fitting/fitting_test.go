@@ -134,6 +134,19 @@ func TestFitAddsNoVerdictsUnlessItCanHelp(t *testing.T) {
 	testsupport.AssertEqual(t, "verdicts of a harmful setting", verdictCount, len(modes))
 }
 
+func TestHarmToACallerNarrowsOnlyTheServiceThatCausesIt(t *testing.T) {
+	for _, caller := range []string{"s3", "s0"} {
+		fitted, _ := fitFields(t, newFleet(t, 4), "services: [s0, s1, s2], set: {image: v2}", judgeFunc(func(change *spec.Change, _ int) []string {
+			if change.GetEnvelope("s1").CPUCost > 105*percent {
+				return []string{"s1", caller}
+			}
+			return nil
+		}).buildVerdict)
+		testsupport.AssertEqual(t, "common envelope with the caller "+caller, fitted.Envelope, newEnvelope(1200, 1250))
+		testsupport.AssertEqual(t, "own envelopes with the caller "+caller, fitted.ServiceEnvelopes, map[string]spec.Envelope{"s1": newEnvelope(1040, 1250)})
+	}
+}
+
 func TestFitGivesManyServicesOneEnvelope(t *testing.T) {
 	limits := map[string]spec.Envelope{"s7": newEnvelope(1050, 2000)}
 	fitted, _ := fitFields(t, newFleet(t, maxSeparateCount+1), "services: all, set: {flag: true}", newLimits(limits, spec.One).buildVerdict)

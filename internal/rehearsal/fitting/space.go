@@ -89,6 +89,13 @@ func (c candidate) addSteps(stepCounts []int) candidate {
 	return c
 }
 
+// copySteps gives the service with the given index its envelope of source.
+func (c candidate) copySteps(source candidate, index int) candidate {
+	c.cpuSteps, c.startupSteps = slices.Clone(c.cpuSteps), slices.Clone(c.startupSteps)
+	c.cpuSteps[index], c.startupSteps[index] = source.cpuSteps[index], source.startupSteps[index]
+	return c
+}
+
 // countRemainingSteps returns after how many steps both factors of the service with the given index are at the last one.
 func (s *space) countRemainingSteps(current candidate, index int) int {
 	return lastEnvelopeStep - min(current.cpuSteps[index], current.startupSteps[index])
