@@ -3,6 +3,7 @@ package explain
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -29,6 +30,11 @@ func TestAVerdictWithoutAnExactPairIsReplayedAndExplainedExactly(t *testing.T) {
 	playback := testsupport.RequireValue(subject.BuildPlayback(t.Context(), rehearsal.Executor{}, ""))
 	if !slices.ContainsFunc(playback.AffectedServices, func(s AffectedService) bool { return s.Service == "s1" && s.CandidateErrorRate > spec.One/2 }) {
 		t.Errorf("the affected services %+v lack the caller", playback.AffectedServices)
+	}
+	var text strings.Builder
+	testsupport.RequireValue(subject.Explain(t.Context(), subject.NewLocalAnalyzer(rehearsal.Executor{}))).WriteText(&text)
+	if !strings.Contains(text.String(), "(one exact pair)\n  s1: ") {
+		t.Errorf("the explanation lacks the caller s1:\n%s", &text)
 	}
 	for _, options := range []ReplayOptions{{}, {Control: true}, {RepeatsPairs: true}} {
 		replay := testsupport.RequireValue(subject.Replay(t.Context(), options))

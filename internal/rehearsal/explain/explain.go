@@ -113,11 +113,22 @@ func (s *Subject) Explain(ctx context.Context, analyzer Analyzer) (*Explanation,
 			explanation.NecessaryControllers = append(explanation.NecessaryControllers, ablation.Frozen[0])
 		}
 	}
-	explanation.FirstDivergence = playback.FirstDivergence
+	explanation.OtherServices, explanation.FirstDivergence = s.listOtherServices(playback), playback.FirstDivergence
 	for _, action := range playback.Timeline {
 		explanation.Timeline = append(explanation.Timeline, action.Event)
 	}
 	return explanation, nil
+}
+
+// listOtherServices returns Explanation.OtherServices.
+func (s *Subject) listOtherServices(playback *Playback) []AffectedService {
+	if !s.Verdict.HasNote(verdict.NoteTargetsOnly) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(playback.AffectedServices), func(affected AffectedService) bool {
+		return affected.CandidateErrorRate <= affected.ControlErrorRate ||
+			slices.ContainsFunc(s.Verdict.Violations, func(violation verdict.Violation) bool { return violation.Service == affected.Service })
+	})
 }
 
 // EvaluateAblation judges the scenario with the controllers in ablation.Frozen frozen, and fills in the other fields.

@@ -11,6 +11,9 @@ import (
 type Explanation struct {
 	verdict.Verdict
 	Definition spec.Scenario `json:"definition"`
+	// OtherServices is for a verdict with the note verdict.NoteTargetsOnly. It has those of Playback.AffectedServices
+	// that fail more requests, and have no violation.
+	OtherServices []AffectedService `json:"other_services,omitempty"`
 	// FirstDivergence is nil if no service behaves differently with the change.
 	FirstDivergence *Divergence `json:"first_divergence"`
 	// Timeline is one occurrence of the first interaction, or else the controller

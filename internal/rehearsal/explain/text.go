@@ -46,6 +46,7 @@ func (e *Explanation) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "%s %s (change %s). %s\n", strings.ToUpper(string(e.Result)), e.Scenario,
 		cmp.Or(e.Definition.Mode, spec.ModeDeployed), e.Definition.Description)
 	writeList(output, fmt.Sprintf("Worse with the change (paired runs: %d)", e.Replicates), e.Violations, e.ViolationCount, report.FormatViolation)
+	writeList(output, "Other services that fail more requests (one exact pair)", e.OtherServices, len(e.OtherServices), formatAffectedService)
 	if first := e.FirstDivergence; first == nil {
 		fmt.Fprintln(output, "\nThe change alters no controller action, host transition or error count.")
 	} else {
@@ -64,6 +65,10 @@ func (e *Explanation) WriteText(output io.Writer) {
 		fmt.Fprintf(output, "\nNote: %s\n", note.Message)
 	}
 	fmt.Fprintf(output, "\nReplay: %s\n", e.ReplayCommand)
+}
+
+func formatAffectedService(affected AffectedService) string {
+	return fmt.Sprintf("%s: %.2f%% (control %.2f%%)", affected.Service, 100*affected.CandidateErrorRate.Float64(), 100*affected.ControlErrorRate.Float64())
 }
 
 func (e *Explanation) writeAblations(output io.Writer) {
