@@ -110,5 +110,5 @@ func formatPair(pair verdict.PairSummary) string {
 	if pair.Check != "" {
 		worst = strings.TrimSpace(fmt.Sprintf("score %.2f for %s %s", pair.Score.Float64(), pair.Check, pair.Service))
 	}
-	return fmt.Sprintf("%s, replicate %d: %s, %s", pair.Kind, pair.Replicate, scope, worst)
+	return fmt.Sprintf("%s, replicate %d: %s, %s", strings.TrimSpace(pair.Kind+" "+pair.Variant), pair.Replicate, scope, worst)
 }

@@ -1,6 +1,8 @@
 package rehearsal
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -41,5 +43,38 @@ func TestAServiceThatScalesToZeroCanGetANewVersion(t *testing.T) {
 		_, outcomes, err := Executor{}.FitAndRehearse(t.Context(), fleet, fleet.Snapshot.Config.StartFit(&change, spec.NewDefaultPolicy().Envelope), scenarios, nil)
 		testsupport.RequireNoError(t, err)
 		testsupport.AssertEqual(t, "results with {"+fields+"}", [2]verdict.Result{outcomes[0].Verdict.Result, outcomes[1].Verdict.Result}, [2]verdict.Result{expected, expected})
+	}
+}
+
+func TestTheRemedyForALackOfHeadroomStartsFromTheChangedSize(t *testing.T) {
+	fleet := testsupport.RequireValue(NewFleet(snapshottest.New(t, snapshottest.Fleet{
+		Services:   []snapshottest.Service{{Name: "web", HostCount: 20, CPU: 0.7}},
+		ConfigYAML: "defaults: {autoscaler.enabled: false, replicas: 20}", SparesPerZone: 5,
+	})))
+	change := testsupport.RequireValue(spec.ParseChange("change", []byte("{services: [web], set: {image: v2, replicas: 26}}")))
+	narrow := fleet.Snapshot.Config.StartFit(&change, spec.Envelope{CPUCost: spec.One, StartupTime: 2 * spec.One})
+	outcome := testsupport.RequireValue(Executor{}.Evaluate(t.Context(), fleet, narrow, &spec.Scenario{Name: "steady-state"}))
+	unverified := verdict.Assess([]verdict.Verdict{outcome.Verdict}).Unverified
+	if !slices.ContainsFunc(unverified, func(key verdict.UnverifiedKey) bool {
+		return strings.Contains(key.Reason, "raise replicas from 26 to 28")
+	}) {
+		t.Errorf("the unverified keys are %+v: expected a remedy that raises replicas from 26 to 28", unverified)
+	}
+}
+
+func TestThePairsOfAVerdictNameTheirEnvelopes(t *testing.T) {
+	fleet := testsupport.RequireValue(NewFleet(snapshottest.New(t, snapshottest.Fleet{
+		Services: []snapshottest.Service{{Name: "web", HostCount: 80, CPU: 0.85}}, ConfigYAML: "defaults: {autoscaler.enabled: false}",
+	})))
+	change := testsupport.RequireValue(spec.ParseChange("change",
+		[]byte("{services: [web], set: {image: v2, drain_time: 4m}, envelope: {cpu_cost: 1.2, startup_time: 1.2}}")))
+	variants := map[string]bool{}
+	for _, pair := range testsupport.RequireValue(Executor{}.Evaluate(t.Context(), fleet, &change, &spec.Scenario{Name: "steady-state"})).Pairs {
+		variants[pair.Variant] = true
+	}
+	for _, expected := range []string{"", "without the envelope", "with the envelope {cpu_cost: 1.1, startup_time: 1.1}"} {
+		if !variants[expected] {
+			t.Errorf("the pairs have the variants %v: expected %q among them", variants, expected)
+		}
 	}
 }

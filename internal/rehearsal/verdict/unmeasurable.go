@@ -53,7 +53,7 @@ func (e *Evaluation) describeUnmeasurable(group *scenario.Effect, hostCount int)
 	}
 	var remedies []string
 	if lacksCPU && change.IsFitted(spec.FittedCPUCost) {
-		remedies = append(remedies, describeCPUHeadroom(group.Before, divide(int64(narrowest.CPUCost), int64(envelope.CPUCost))))
+		remedies = append(remedies, describeCPUHeadroom(group.After, divide(int64(narrowest.CPUCost), int64(envelope.CPUCost))))
 	}
 	if lacksStartup && change.IsFitted(spec.FittedStartupTime) {
 		remedies = append(remedies, "tolerate a slower start, with a longer repair.startup_grace, restart_overlaps or more hosts")
