@@ -61,6 +61,7 @@ func registerImportFlags(flags *pflag.FlagSet, options *promimport.Options) {
 	addString(&options.Preset, "preset", "node-exporter or kubernetes: also import memory, calls, service metrics and, for Kubernetes, settings")
 	addString(&options.ManifestPath, "manifests", "file or directory of Kubernetes manifests, for probe and restart settings")
 	flags.BoolVar(&options.QualifiesNames, "qualify-names", false, "call every Kubernetes service NAME.NAMESPACE")
+	flags.BoolVar(&options.ImportsMachines, "machines", false, "import the Kubernetes nodes as shared machines, instead of their room as spares")
 	addString(&options.HTTPConfigFile, "http-config", "file in Prometheus's http_config format: basic_auth, oauth2, tls_config, http_headers")
 	addString(&options.BearerTokenFile, "bearer-token-file", "file that holds a bearer token")
 	addString(&options.Selector, "selector", `label matchers that replace $selector in the queries, such as env="prod"`)

@@ -194,13 +194,15 @@ func (c *LogComparison) AffectsPlatform(services []int) bool {
 	}
 	candidateGrants, candidatePushes := sumUse(c.candidate)
 	controlGrants, controlPushes := sumUse(c.control)
-	return isMaterial(candidateGrants, controlGrants, spec.One, spareMargin*spec.Ratio(c.prepared.CountSpares()), relativeMargin) ||
+	return isMaterial(candidateGrants, controlGrants, spec.One, spareMargin*spec.Ratio(c.prepared.countSpares(spec.One)), relativeMargin) ||
 		isMaterial(candidatePushes, controlPushes, spec.One, pushMargin, relativeMargin)
 }
 
-// HasShortage reports whether the platform denies a request of one of services in either run.
+// HasShortage reports whether the platform denies or queues a request of one of services in either run.
 func (c *LogComparison) HasShortage(services []int) bool {
-	isDenial := func(e event) bool { return e.kind == messageDenial || e.kind == messagePushTimeout }
+	isDenial := func(e event) bool {
+		return e.kind == messageDenial || e.kind == messagePending || e.kind == messagePushTimeout
+	}
 	return slices.ContainsFunc(services, func(service int) bool {
 		return slices.ContainsFunc(c.candidate.services[service].streams[topicReplies], isDenial) ||
 			slices.ContainsFunc(c.control.services[service].streams[topicReplies], isDenial)

@@ -1,6 +1,8 @@
 package model
 
 import (
+	"slices"
+
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/sim"
@@ -29,7 +31,7 @@ type recordedPool struct {
 	// machines is indexed by position.
 	machines       []snapshot.Host
 	instanceCounts []int32
-	// machineSize is the most common capacity, which a launched machine has.
+	// machineSize is the median capacity, which a launched machine has.
 	machineSize, maxMachineSize spec.Ratio
 	capacity, placedRequests    spec.Ratio
 }
@@ -72,20 +74,15 @@ func (p *Prepared) buildPoolLayout() *poolLayout {
 
 // addMachines returns the position of each machine in its pool.
 func (l *poolLayout) addMachines(machines []snapshot.Host) (positions []int) {
-	type poolSize struct {
-		zone     int
-		capacity spec.Ratio
-	}
-	counts := map[poolSize]int{}
+	capacities := make([][]spec.Ratio, len(l.pools))
 	for _, machine := range machines {
 		pool := &l.pools[machine.Zone]
-		positions = append(positions, len(pool.machines))
-		pool.machines, pool.instanceCounts = append(pool.machines, machine), append(pool.instanceCounts, 0)
-		pool.capacity, pool.maxMachineSize = pool.capacity+machine.Capacity, max(pool.maxMachineSize, machine.Capacity)
-		size := poolSize{machine.Zone, machine.Capacity}
-		if counts[size]++; counts[size] > counts[poolSize{machine.Zone, pool.machineSize}] {
-			pool.machineSize = machine.Capacity
-		}
+		positions, capacities[machine.Zone] = append(positions, len(pool.machines)), append(capacities[machine.Zone], machine.Capacity)
+		pool.machines, pool.instanceCounts, pool.capacity = append(pool.machines, machine), append(pool.instanceCounts, 0), pool.capacity+machine.Capacity
+	}
+	for zone, sizes := range capacities {
+		slices.Sort(sizes)
+		l.pools[zone].machineSize, l.pools[zone].maxMachineSize = sizes[len(sizes)/2], sizes[len(sizes)-1]
 	}
 	return positions
 }
@@ -93,12 +90,16 @@ func (l *poolLayout) addMachines(machines []snapshot.Host) (positions []int) {
 // CountSpares returns the fleet's spares. With shared machines, that is the count of average instances that fit into
 // the free capacity at the pools' largest size.
 func (p *Prepared) CountSpares() int {
+	if settings := &p.baseParameters[0].configs[0].Platform.NodeAutoscaler; settings.Enabled {
+		return p.countSpares(settings.MaxGrowth)
+	}
+	return p.countSpares(spec.One)
+}
+
+// countSpares is CountSpares for pools of growth times their recorded machines.
+func (p *Prepared) countSpares(growth spec.Ratio) int {
 	if p.poolLayout == nil {
 		return len(p.Snapshot.Spares)
-	}
-	growth := spec.One
-	if settings := &p.baseParameters[0].configs[0].Platform.NodeAutoscaler; settings.Enabled {
-		growth = settings.MaxGrowth
 	}
 	var free spec.Ratio
 	for index := range p.poolLayout.pools {

@@ -56,7 +56,7 @@ type situation struct {
 }
 
 // checkSituations imports each situation from one real Prometheus, and compares the text that describe returns.
-func checkSituations(t *testing.T, situations map[string]situation, describe func(*snapshot.Snapshot) string) {
+func checkSituations(t *testing.T, situations map[string]situation, describe func(*snapshot.Snapshot) string, editOptions ...func(*Options)) {
 	url := startPrometheusWith(t, func(minute int) map[string]float64 {
 		values := map[string]float64{}
 		for name, current := range situations {
@@ -68,6 +68,9 @@ func checkSituations(t *testing.T, situations map[string]situation, describe fun
 		t.Run(name, func(t *testing.T) {
 			result, err := runImport(t, url, func(o *Options) {
 				o.Preset, o.Selector = PresetKubernetes, fmt.Sprintf("cluster=%q", name)
+				for _, edit := range editOptions {
+					edit(o)
+				}
 				if current.manifest != "" {
 					o.ManifestPath = writeTestFile(t, t.TempDir(), "manifest.yaml", current.manifest)
 				}

@@ -130,6 +130,8 @@ type workload struct {
 	desiredCount int64
 	// scalingDoubt, unless it is empty, says why autoscaler may not be what scales the workload.
 	scalingDoubt string
+	// disruptionBudget is empty unless it is known.
+	disruptionBudget spec.Value
 	// These are nil if --manifests lacks them.
 	manifest         *manifest.Workload
 	statedAutoscaler *autoscalingv2.HorizontalPodAutoscalerSpec
@@ -349,6 +351,9 @@ func (r *recording) fetchKubernetes(ctx context.Context) (err error) {
 	}
 	if err == nil {
 		r.fleet, err = r.hosts.resolveTopology()
+	}
+	if err == nil && r.server.options.ImportsMachines {
+		err = c.fetchDisruptionBudgets(ctx)
 	}
 	if err != nil {
 		return err

@@ -27,7 +27,7 @@ func (r *recording) addClusterSettings(c *cluster) (err error) {
 		err = setMeasurement(r.defaults, "platform.provision_time", provisionSeconds)
 	}
 	scheduler := newScheduler(c, r.fleet)
-	spares := scheduler.addSpares(r.fleet)
+	addRoomSettings := r.addRoom(scheduler)
 	r.server.warnAboutNames("priority classes that --manifests lacks, whose pods count as priority 0 but are never preempted", c.unknownClasses)
 	for _, source := range c.listWorkloads() {
 		if _, isRecorded := r.fleet.FindService(source.service); !isRecorded {
@@ -42,6 +42,29 @@ func (r *recording) addClusterSettings(c *cluster) (err error) {
 			r.addWarnedService("services whose probe settings are unknown (see --manifests)", source.service)
 		}
 		r.addPodSettings(c, source, settings)
+		addRoomSettings(source, settings)
+		err = cmp.Or(err, r.addStartSettings(source, settings, provisionSeconds), r.addAutoscalerSettings(source, settings))
+		r.settings.addSettings(source.service, settings)
+	}
+	return err
+}
+
+// addRoom adds the room on the nodes to the fleet, as machines or as spares. The result imports a workload's part of it.
+func (r *recording) addRoom(scheduler *scheduler) (addSettings func(*workload, spec.Settings)) {
+	if r.server.options.ImportsMachines {
+		// Nothing shows the limits of a node autoscaler, and capacity that does not exist would hide an overload.
+		r.defaults["node_autoscaler.enabled"] = "false"
+		free := scheduler.addMachines(r.fleet)
+		return func(source *workload, settings spec.Settings) {
+			service, _ := r.fleet.FindService(source.service)
+			scheduler.addPlacementSettings(source, settings, int(free/r.fleet.Services[service].Request))
+			if source.disruptionBudget != "" {
+				settings["disruption_budget"] = source.disruptionBudget
+			}
+		}
+	}
+	spares := scheduler.addSpares(r.fleet)
+	return func(source *workload, settings spec.Settings) {
 		podSize := spares.getPodSize(source)
 		if podSize > 1 {
 			settings[spec.SparesPerPodKey] = spec.EncodeValue(int64(podSize))
@@ -50,10 +73,7 @@ func (r *recording) addClusterSettings(c *cluster) (err error) {
 		if scheduler.lacksSpares(source, spares.countPods(podSize)) {
 			r.addWarnedService("services that have more room on the nodes than the spares give them (see --spare-percent)", source.service)
 		}
-		err = cmp.Or(err, r.addStartSettings(source, settings, provisionSeconds), r.addAutoscalerSettings(source, settings))
-		r.settings.addSettings(source.service, settings)
 	}
-	return err
 }
 
 func (w *workload) addManifestSettings(settings spec.Settings) {

@@ -187,18 +187,27 @@ func (s *scheduler) listToleratedTaints(w *workload) map[taint]bool {
 	return isTolerated
 }
 
-// countMeanPods returns, by zone, how many further pods of the mean request the nodes could hold. Any service can take a
-// spare, so a node counts only if all tolerate its taints, except the cluster's own and those whose nodes are all gone.
-func (s *scheduler) countMeanPods(zoneCount int) []int {
-	takers, total, podCount := s.listSpareTakers(), resources{}, int64(0)
+// newTaintFilter returns whether some service may not tolerate a taint. Any service can take the room on a node, so all
+// count, except the cluster's own and those whose nodes are all gone.
+func (s *scheduler) newTaintFilter() (isUntolerated func(taint) bool) {
 	var tolerations []map[taint]bool
-	for _, source := range takers {
-		total.addResources(s.demands[source].request, int64(len(source.pods)))
-		podCount += int64(len(source.pods))
+	for _, source := range s.listSpareTakers() {
 		hasKnownNode := slices.ContainsFunc(source.pods, func(member *pod) bool { return s.findOrAddNode(member.node).acceptsPods() })
 		if source.id.kind != "DaemonSet" && source.id.Namespace != "kube-system" && hasKnownNode {
 			tolerations = append(tolerations, s.listToleratedTaints(source))
 		}
+	}
+	return func(current taint) bool {
+		return len(tolerations) == 0 || slices.ContainsFunc(tolerations, func(isTolerated map[taint]bool) bool { return !isTolerated[current] })
+	}
+}
+
+// countMeanPods returns, by zone, how many further pods of the mean request the nodes without an untolerated taint could hold.
+func (s *scheduler) countMeanPods(zoneCount int) []int {
+	takers, total, podCount := s.listSpareTakers(), resources{}, int64(0)
+	for _, source := range takers {
+		total.addResources(s.demands[source].request, int64(len(source.pods)))
+		podCount += int64(len(source.pods))
 	}
 	maps.DeleteFunc(total, func(name model.LabelValue, _ int64) bool {
 		return !isBasicResource(name) && slices.ContainsFunc(takers, func(w *workload) bool { return s.demands[w].request[name] == 0 })
@@ -208,9 +217,7 @@ func (s *scheduler) countMeanPods(zoneCount int) []int {
 		return spareCounts
 	}
 	var untoleratedKeys []string
-	isUntolerated := func(current taint) bool {
-		return len(tolerations) == 0 || slices.ContainsFunc(tolerations, func(isTolerated map[taint]bool) bool { return !isTolerated[current] })
-	}
+	isUntolerated := s.newTaintFilter()
 	for _, candidate := range s.usableNodes {
 		if index := slices.IndexFunc(candidate.taints, isUntolerated); index >= 0 {
 			untoleratedKeys = append(untoleratedKeys, string(candidate.taints[index].key))

@@ -4,6 +4,8 @@ package promimport
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -33,6 +35,10 @@ type Options struct {
 	ManifestPath string
 	// QualifiesNames calls every Kubernetes service name.namespace, not only those whose name is ambiguous.
 	QualifiesNames bool
+	// ImportsMachines makes the Kubernetes nodes shared machines instead of spares, which adds drains, disruption budgets and a
+	// node autoscaler to rehearsals. It is off because a pool cannot keep workloads on nodes of their own; turn it on if they
+	// share most nodes. See journal/shared-machines.md.
+	ImportsMachines bool
 
 	URL             string
 	HTTPConfigFile  string // Prometheus's http_config format: authentication, TLS, headers, proxy
@@ -125,7 +131,7 @@ func Import(ctx context.Context, options Options) (Result, error) {
 
 // warnAboutOmissions names the effects that rehearsals on fleet cannot show.
 func warnAboutOmissions(server *server, fleet *snapshot.Fleet) {
-	if len(fleet.Spares) == 0 {
+	if len(fleet.Spares) == 0 && !fleet.HasMachines() {
 		server.addWarning("the fleet has no spares, so rehearsals cannot grow it or replace a lost host; see --spare-percent")
 	}
 	if len(fleet.Calls) == 0 && len(fleet.Services) > 1 {
@@ -144,6 +150,13 @@ func (o *Options) validate() (snapshot.Window, error) {
 	}
 	if o.SparePercent < 0 || o.SparePercent > maxSparePercent {
 		return snapshot.Window{}, spec.Errorf("", 0, "--spare-percent (%d) must be between 0 and %d", o.SparePercent, maxSparePercent)
+	}
+	if o.ImportsMachines && (o.Preset != PresetKubernetes || o.SparePercent > 0) {
+		return snapshot.Window{}, spec.Errorf("", 0, "--machines requires --preset %s, and excludes --spare-percent; state node_autoscaler.enabled in fleet.yaml for further nodes", PresetKubernetes)
+	}
+	machinesPath := filepath.Join(o.OutputDirectory, snapshot.MachinesFileName)
+	if _, err := os.Stat(machinesPath); err == nil && !o.ImportsMachines && !o.KeepHosts {
+		return snapshot.Window{}, spec.Errorf(machinesPath, 0, "the import would replace the hosts of these machines; pass --machines or --keep-hosts, or delete the file")
 	}
 	if !model.UTF8Validation.IsValidLabelName(o.HostLabel) {
 		return snapshot.Window{}, spec.Errorf("", 0, "--host-label %q is not a label name", o.HostLabel)

@@ -6,12 +6,12 @@ import "github.com/kobaltline/twin/internal/model"
 func (h *history) addPoolAction(activity model.Activity) {
 	node := h.addNode(activity)
 	node.Kind, h.hasPoolActions = Consolidation+Kind(activity.Kind-model.RecordConsolidation), true
-	switch {
-	case node.Kind == BlockedDrain:
+	switch node.Kind {
+	case BlockedDrain:
 		node.addCause(h.blockedDrain)
 		h.blockedDrain = node
 		return
-	case node.Kind == Pending:
+	case Pending:
 		for _, slot := range activity.Slots {
 			node.addCause(h.getHost(slot).writer)
 		}

@@ -81,10 +81,11 @@ func Check(ctx context.Context, options CheckOptions) ([]CheckResult, error) {
 	}
 	// A wrong codec can cause any fault, and a wrong role a crash or an error.
 	// So a fault counts if it is in the codec that another role works with.
+	// That omits the node autoscaler, whose inputs a program of an earlier SDK takes for an empty batch.
 	implemented := slices.IndexFunc(results, func(result CheckResult) bool { return result.Status != CheckSkipped })
 	for index, result := range results {
 		_, isRequired := options.RequiredRoles[result.Role]
-		if result.Status == CheckSkipped && (isRequired || implemented < 0 ||
+		if result.Status == CheckSkipped && (isRequired || implemented < 0 || result.Role != controller.RoleNodeAutoscaler &&
 			result.Codec == results[implemented].Codec && (result.Fault.Kind == FaultHang || result.Fault.Kind == FaultProtocol)) {
 			results[index].Status = CheckFailed
 		}

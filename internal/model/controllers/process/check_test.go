@@ -1,7 +1,9 @@
 package process
 
 import (
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -60,6 +62,29 @@ func TestCheckReportsFaultyRoleBesidePassingRoles(t *testing.T) {
 	results, err := Check(t.Context(), CheckOptions{controllertest.GetCommand(t, controllertest.PrintsGarbage), allRoles, allCodecs, nil, DefaultTimeout, nil})
 	if err != nil || len(results) != 3 || results[0].Status != CheckFailed || results[1].Status != CheckPassed {
 		t.Errorf("Check returned %+v, %v", results, err)
+	}
+}
+
+func TestCheckSkipsTheNodeAutoscalerOfAProgramThatIgnoresUnknownInputs(t *testing.T) {
+	t.Parallel()
+	const script = `#!/usr/bin/env python3
+import json, sys
+for line in sys.stdin:
+    batch = json.loads(line)
+    print(json.dumps({"id": batch["id"], "decisions": [{} for _ in batch.get("repair", [])]}), flush=True)`
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("python3 is not installed")
+	}
+	path := filepath.Join(t.TempDir(), "repair.py")
+	if err := os.WriteFile(path, []byte(script), 0o755); err != nil {
+		t.Fatal(err)
+	}
+	roles := []controller.Role{controller.RoleRepair, controller.RoleNodeAutoscaler}
+	for _, required := range []map[controller.Role][]wire.Codec{nil, {controller.RoleNodeAutoscaler: allCodecs[:1]}} {
+		results, err := Check(t.Context(), CheckOptions{[]string{path}, roles, allCodecs[:1], nil, DefaultTimeout, required})
+		if err != nil || results[0].Status != CheckPassed || (results[1].Status == CheckSkipped) != (required == nil) {
+			t.Errorf("Check with the required roles %v returned %+v, %v", required, results, err)
+		}
 	}
 }
 

@@ -90,7 +90,7 @@ const CHECK_DESCRIPTIONS: Record<string, string> = {
   failed_requests: "failed requests",
   error_spike: "errors in one of the 3 worst 5-minute periods",
   recovery: "errors in the last 30 minutes",
-  churn: "restarts and reimages by repair, at equal host counts",
+  churn: "restarts and reimages by repair, and blocked drains, at equal host counts",
   oscillation: "reversals of scaling direction",
   cost: "host time, used or requested",
   rollout: "end of the staged push",

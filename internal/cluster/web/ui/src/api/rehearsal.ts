@@ -147,6 +147,7 @@ export interface Playback {
   timeline: Action[];
   affected_services: { service: string; control_error_rate: number; candidate_error_rate: number }[];
   affected_service_count: number;
+  has_machines?: boolean;
 }
 
 export interface ServiceHistory {

@@ -5,14 +5,16 @@ import { Badge } from "../components/feedback";
 import { Panel } from "../components/layout";
 import { type Column, Table } from "../components/Table";
 import { formatViolation } from "../format";
-import { CONTROLLERS } from "../controllers";
-
-const FROZEN_SETS = [...CONTROLLERS.map((controller) => [controller]), CONTROLLERS];
+import { listControllers } from "../controllers";
 
 type Row = Resource<Ablation> & { frozen: string[] };
 
 const COLUMNS: Column<Row>[] = [
-  { title: "Frozen", renderCell: ({ frozen }) => (frozen.length > 1 ? <b>all three</b> : <b class={frozen[0]}>{frozen[0]}</b>) },
+  {
+    title: "Frozen",
+    renderCell: ({ frozen }) =>
+      frozen.length > 1 ? <b>{frozen.length > 3 ? "all four" : "all three"}</b> : <b class={frozen[0]}>{frozen[0]}</b>,
+  },
   { title: "Verdict", renderCell: ({ data, error }) => <Badge status={data?.result ?? (error ? "no verdict" : "running")} /> },
   { title: "Original failure", renderCell: ({ data }) => data && (data.removes_failure ? "gone" : "remains") },
   {
@@ -32,9 +34,16 @@ function summarizeAblations(rows: Row[]): string {
     : "In this scenario, the change does harm even without any controller.";
 }
 
-export function AblationTable({ rehearsalId, scenarioName }: { rehearsalId: string; scenarioName: string }) {
-  // FROZEN_SETS is constant, so the order of the hooks is too.
-  const rows = FROZEN_SETS.map((frozen) => ({
+interface AblationTableProps {
+  rehearsalId: string;
+  scenarioName: string;
+  /** The count of hooks depends on it, so it must not change for one `key`. */
+  hasMachines?: boolean;
+}
+
+export function AblationTable({ rehearsalId, scenarioName, hasMachines }: AblationTableProps) {
+  const controllers = listControllers(hasMachines);
+  const rows = [...controllers.map((controller) => [controller]), controllers].map((frozen) => ({
     frozen,
     ...useResource<Ablation>(encodeUrl`/v1/rehearsals/${rehearsalId}/ablation?scenario=${scenarioName}&frozen=${frozen.join()}`),
   }));

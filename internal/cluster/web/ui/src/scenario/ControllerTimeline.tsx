@@ -2,7 +2,7 @@ import { useMemo } from "preact/hooks";
 import type { Action } from "../api/rehearsal";
 import { Panel } from "../components/layout";
 import { formatCount, formatVirtualMinute, formatVirtualTime, parseDuration } from "../format";
-import { CONTROLLERS, splitActionKind } from "../controllers";
+import { listControllers, splitActionKind } from "../controllers";
 import type { PlaybackViewProps } from "./MetricCharts";
 
 const AXIS_INTERVAL_COUNT = 6;
@@ -28,30 +28,33 @@ function renderTracks({ playback, faults }: Omit<PlaybackViewProps, "time">) {
       </div>
     </div>
   ));
-  const controllerTracks = CONTROLLERS.map((controller) => {
-    const listActions = (run: (typeof RUNS)[number]) =>
-      playback[run].actions.filter(({ kind }) => splitActionKind(kind).controller === controller);
-    const maxHostCount = Math.max(1, ...RUNS.flatMap(listActions).map(({ hosts }) => hosts));
-    const renderMark = (action: Action) => (
-      <i
-        title={describeAction(action)}
-        style={{ left: getOffset(parseDuration(action.time)), height: `${35 + (65 * action.hosts) / maxHostCount}%` }}
-      />
-    );
-    return (
-      <div class={`track-group ${controller}`}>
-        <b>{controller}</b>
-        {RUNS.map((run) => (
-          <>
-            <span>{run}</span>
-            <div class="track" data-run={run}>
-              {listActions(run).map(renderMark)}
-            </div>
-          </>
-        ))}
-      </div>
-    );
-  });
+  // The platform evicts instances for repair and maintenance, and keeps them pending.
+  const controllerTracks = [...listControllers(playback.has_machines), ...(playback.has_machines ? ["platform"] : [])].map(
+    (controller) => {
+      const listActions = (run: (typeof RUNS)[number]) =>
+        playback[run].actions.filter(({ kind }) => splitActionKind(kind).controller === controller);
+      const maxHostCount = Math.max(1, ...RUNS.flatMap(listActions).map(({ hosts }) => hosts));
+      const renderMark = (action: Action) => (
+        <i
+          title={describeAction(action)}
+          style={{ left: getOffset(parseDuration(action.time)), height: `${35 + (65 * action.hosts) / maxHostCount}%` }}
+        />
+      );
+      return (
+        <div class={`track-group ${controller}`}>
+          <b>{controller.replace("_", " ")}</b>
+          {RUNS.map((run) => (
+            <>
+              <span>{run}</span>
+              <div class="track" data-run={run}>
+                {listActions(run).map(renderMark)}
+              </div>
+            </>
+          ))}
+        </div>
+      );
+    },
+  );
   return (
     <>
       {faultTracks}

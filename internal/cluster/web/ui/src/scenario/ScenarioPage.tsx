@@ -72,7 +72,14 @@ function VerdictDetails({ rehearsalId, scenario, change, verdict, service }: Ver
       ))}
       <div class="columns">
         {verdict.interactions.length > 0 && <Interactions interactions={verdict.interactions} />}
-        {verdict.result === "fail" && playback && <AblationTable rehearsalId={rehearsalId} scenarioName={scenario.name} />}
+        {verdict.result === "fail" && playback && (
+          <AblationTable
+            key={playback.has_machines}
+            rehearsalId={rehearsalId}
+            scenarioName={scenario.name}
+            hasMachines={playback.has_machines}
+          />
+        )}
         {playback && <CausalChain playback={playback} />}
         <Violations verdict={verdict} {...links} />
         {playback && <AffectedServices playback={playback} {...links} />}
