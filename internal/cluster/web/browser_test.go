@@ -94,6 +94,8 @@ func (b browserTab) enterText(selector, text string) *rod.Element {
 }
 
 func (b browserTab) loadURL(url string) {
+	// A navigation before the load event would replace the page's entry in the history.
+	b.waitUntil(`() => document.readyState === "complete"`)
 	waitForNavigation := b.Timeout(waitTimeout).WaitEvent(&proto.PageDomContentEventFired{})
 	// A new query makes the browser load the page again, also if only the fragment differs.
 	b.MustEval(`(address) => { const url = new URL(address); url.search = Math.random(); setTimeout(() => location.assign(url)); }`, url)
