@@ -84,6 +84,14 @@ func TestHaltButtonShowsWhichAgentsHaveConfirmed(t *testing.T) {
 	}`)
 }
 
+func TestHaltPanelShowsItsReason(t *testing.T) {
+	c := startConsole(t, generateSmallFleet(t), localcluster.Options{ServerCount: 1, WorkerCount: 1})
+	clustertest.RunJSON[api.Halt](t, c.cluster, 0, "halt", "--all", "--reason", markupName)
+	c.clickText("Rollouts")
+	c.waitForText("main p", "Reason: "+markupName)
+	c.waitForText("[aria-label=History]", markupName)
+}
+
 func TestRolloutPageDistinguishesUnknownFromUnsetOldValues(t *testing.T) {
 	rollout := api.Rollout{
 		RolloutSummary: api.RolloutSummary{ID: "p1", Status: api.RolloutComplete, StartedAt: time.Now(), Halts: []api.Halt{}},

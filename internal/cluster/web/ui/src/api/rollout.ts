@@ -85,6 +85,7 @@ export interface Halt {
   committed: boolean;
   cleared: boolean;
   overridden?: boolean;
+  reason?: string;
   created_by?: string;
   created_at?: string;
   agent_count: number;

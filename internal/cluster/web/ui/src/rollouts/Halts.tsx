@@ -33,6 +33,7 @@ function ResumeButton({ halt, rollouts }: { halt: Halt; rollouts: RolloutSummary
       body={{ halts: [halt.id] }}
     >
       <p>This clears the halt by {halt.created_by}. Hosts change again unless another halt stops them.</p>
+      {halt.reason && <p>Its reason: {halt.reason}</p>}
       {rollout?.direction === "reverse" && <p>What continues is the rollback of {formatChangeName(rollout)}.</p>}
       {rollout?.waiting_for && (
         <p>
@@ -58,6 +59,7 @@ function HaltPanel({ halt, rollouts, isInitiallyOpen }: { halt: Halt; rollouts: 
       title={halt.rollout ? `Halt of rollout ${formatDigest(halt.rollout)}` : "Halt of all rollouts"}
       detail={halt.created_at && `by ${halt.created_by} on ${formatTimestamp(halt.created_at)}`}
     >
+      {halt.reason && <p>Reason: {halt.reason}</p>}
       {exemptNames.length > 0 && (
         <Notice severity="warning">
           This halt does not stop the rollback of {exemptNames.join(", ")}: those hosts are changing. A new halt would stop it.
