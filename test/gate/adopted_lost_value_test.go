@@ -7,7 +7,7 @@ import (
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
-func TestStageIsRehearsedWithoutAnAdoptedValueOnTheHostThatLacksIt(t *testing.T) {
+func TestStageIsRehearsedWithoutACapturedDefaultOnTheHostThatLacksIt(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	backupPath := c.Directory.Join("backup.zip")
 	c.runCommand("backup", "create", backupPath)
@@ -16,12 +16,12 @@ func TestStageIsRehearsedWithoutAnAdoptedValueOnTheHostThatLacksIt(t *testing.T)
 	c.restoreBackup(backupPath)
 	c.waitUntil("the lost values are drift", func() bool { return c.getStatus().DriftCount == 2 })
 	c.runCommand("rollout", "resume", "--all")
-	rehearsalID := c.rehearseChange("services: [api]", "set: {second_load: 22}", canaryPlan).ID
+	// This start captures the lost value as the default, which is then the old value of the next change.
+	rehearsalID := c.rehearseChange("services: [api]", "set: {second_load: 15}", canaryPlan).ID
 	c.runCommand("approve", "--reason=test", rehearsalID)
-	id := c.startRollout(rehearsalID)
-	c.waitUntil("the canary is updated", func() bool { return c.getRollout(id).UpdatedHostCount == 1 })
+	c.revertRollout(c.startRollout(rehearsalID))
+	id, canary := c.pushCanary("set: {second_load: 22}")
 	pushed := c.getRollout(id)
-	canary := pushed.Stages[0].Hosts[0]
 	candidate := (&randomRun{testCluster: c}).readCandidate(pushed, pushed.Stages[0].Snapshot)
 	for _, host := range listHosts("api") {
 		if host != canary {

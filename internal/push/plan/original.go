@@ -43,7 +43,9 @@ func (service *Service) addOriginals(edits []Edit) {
 	originals := service.editOriginals()
 	for _, edit := range edits {
 		original, isKnown := originals[edit.Path]
-		if !isKnown || !service.isPushed(edit.Path) {
+		// The old value can be a captured default, which a host without the key does not have.
+		isCaptured := isKnown && original.Value == "" && service.Committed.SelectConfig(revision.Scope{}).GetValue(edit.Path) == revision.Value(edit.Old)
+		if !isKnown || !service.isPushed(edit.Path) && !isCaptured {
 			original.Value, original.IsUnknown = revision.Value(edit.Old), edit.IsSecret
 		}
 		if original.Key = ""; edit.Key != string(edit.Path) {
