@@ -54,6 +54,21 @@ No transcript changed, and the tests of the incidents and of the testbed's agree
 ## Totals
 
 On fleet seed 41, which was not tuned on, nine pairs on the development machine gave 0.65 to 0.76, with a median of 0.68 for AVX2 and 0.75 for AVX-512.
+These are three alternating runs on an otherwise idle machine with 32 virtual cores and AVX2, with that seed. Its own roofline was not computed.
+
+| | Before | After | Ratio of the medians |
+|---|---|---|---|
+| `busy`, the mean run with 32 at once, core-ms | 623, 615, 681 | 447, 440, 418 | 0.71 |
+| `calm`, the same | 282, 281, 295 | 225, 190, 188 | 0.67 |
+| `busy`, `no-fault` alone and on small pages, ms | 316, 274, 224 | 180, 148, 116 | 0.54 |
+| `surge-fleet`, the same | 643, 634, 759 | 751, 498, 626 | **0.97** |
+| `slow-provisioning-surge`, the same | 607, 637, 813 | 585, 502, 651 | **0.92** |
+
+The heaviest runs gain little or nothing; three of them together took 0.86 to 1.19 times as long on the development machine. Most of their services are above the bounds, and then have
+one pass over their hosts for the loss and another for the delay.
+
+Huge pages alone, in `scripts/bench-burst` with seed 31 on a fresh worker, which pays for touching them: 1,260, 965 and 1,068 core-seconds without them, and 928, 910 and 1,038 with them.
+The ranges overlap. The machine's peak anonymous memory was 23.1 to 24.0 GiB without them, and 23.9 to 24.6 with them. The verdicts of those bursts were not replayed.
 
 ## Tried and rejected
 
