@@ -30,7 +30,7 @@ func (b *Block) PrefetchServe(sample *Sample, isNewSample bool, loadLanes, healt
 	}
 	state := unsafe.Slice((*byte)(unsafe.Pointer(&b.State)), unsafe.Offsetof(b.accumulatedTicks))
 	if b.lossyLanes|b.failingLanes == 0 {
-		state = state[unsafe.Offsetof(b.hostInputs)+unsafe.Offsetof(b.hostInputs.meanWeight):]
+		state = state[unsafe.Offsetof(State{}.meanWeight):]
 	}
 	vec.Prefetch(state)
 	if hasLoss {
