@@ -97,7 +97,7 @@ go test ./test/pushsim -run '^$' -bench TwoHundred -benchtime 1x               #
 | Seeds from 200,000 and 300,000 that no rule was fitted to, of 60 operations each | 9,000, with no fault of the rules. Seed 201623 showed one of the checker, and 301939 one of the simulator; both are fixed. |
 | The 5,000 seeds before those | Three faults of the rules, so expect more. The goal of 20,000 clean seeds is open. |
 | Past bugs | The 43, and `revert-with-omission-meets-missed-revert`, which is open in the old code |
-| Removed rules | All 31 fail: 22 within 600 seeds, and 9 only in a named case |
+| Removed rules | All 35 fail: 21 within 300 seeds, and 14 in a named case |
 
 The benchmark has 40,000 hosts, 3,000 services and 200 rollouts, of which 20 are fleet-wide, for a simulated hour with instant rehearsals. These are from one run, on three cores of a saturated machine:
 
@@ -161,7 +161,7 @@ Running real processes and the old suites changed these rules of the draft:
 | A rollback needed a free share for the hosts that it preempts. | It takes over their stage's share. `Stage.YieldedAt` records a yield, so that `released_at` is true. | The planner's tests; the harness's `budget` check |
 | A moved host lost the keys that its previous service had pushed, and an excluded one kept them. | Both get the agent's saved originals. | `test/gate` |
 | A permit that a halt overtook stayed in the host's record until its next poll, and delayed the end of a revert. | Such a host is invited. | `test/gate` |
-| A rollback filled its stage service by service, so the last services began late. | The services take turns. | 40,000 stand-in hosts |
+| A rollback filled its stage service by service, so the last services began late. | The services take turns: 7 reverse stages instead of 9. | 40,000 stand-in hosts |
 | A capture could give a host both a scalar and another host's member of it. A mapping with the names `org.example` and `org.example.sql` was written by the shorter one. Either reloaded the host forever. | The member displaces the scalar, and such a mapping is written whole. If only `org.example` is managed, a host that lacks the longer name stays behind. | Seed 501568, and a named case |
 
 Tests that pinned a deleted mechanism, for review:

@@ -45,7 +45,7 @@ var mutations = []mutation{
 	newMutation("permits-are-not-planned-again", "plan/write.go", "if write == nil || write.Scope != planned.Scope || write.Generation != planned.Generation || write.IsReverse != planned.IsReverse ||\n"+
 		"\t\t!slices.Equal(write.Changes, planned.Changes) || !slices.Equal(write.Sources, planned.Sources) {", "if write == nil {"),
 	newMutation("write-has-its-largest-budget", "plan/usage.go", "slices.ContainsFunc(write.Sources, exceedsBudget)",
-		"!slices.ContainsFunc(write.Sources, func(source Source) bool { return !exceedsBudget(source) })"),
+		"!slices.ContainsFunc(write.Sources, func(source Source) bool { return !exceedsBudget(source) })").requireCase("catch-up-uses-other-rollouts-budget"),
 	newMutation("rollbacks-deliver-halted-values", "plan/write.go", "|| view.hasHeldValue(change)", "|| true").requireCase("rollback-of-restoring-fix-writes-halted-value"),
 	newMutation("permits-ignore-halts", "plan/write.go", "if s.isHalted(source) || ", "if ").addEdit("permit/permit.go", "!halt.isCleared && halt.StopsSource(source)", "false"),
 	newMutation("drift-is-overwritten", "plan/desired.go", "return target.SetLeaves(kept...)", "return target.SetLeaves(kept[:0]...)"),
