@@ -82,12 +82,13 @@ func (c *checker) hasLostState(host string, after, before time.Time) bool {
 type activeStage struct {
 	startTime, endTime time.Time
 	hosts              []string
+	isReverse          bool
 }
 
 func (c *checker) listActiveStages() (stages []activeStage) {
 	for _, pushed := range c.rollouts {
 		for index, stage := range pushed.Stages {
-			active := activeStage{startTime: stage.StartedAt, hosts: stage.Hosts}
+			active := activeStage{startTime: stage.StartedAt, hosts: stage.Hosts, isReverse: stage.Direction == api.DirectionReverse}
 			later := pushed.Stages[index+1:]
 			// These are the times of proposals. A stage that was proposed just before a release may follow it in the log.
 			switch {
@@ -113,14 +114,15 @@ func (c *checker) listActiveStages() (stages []activeStage) {
 func (c *checker) checkActiveHosts() {
 	stages := c.listActiveStages()
 	for _, started := range stages {
-		var hosts []string
+		hostsByIsReverse := map[bool][]string{}
 		for _, other := range stages {
 			if !other.startTime.After(started.startTime) && other.endTime.After(started.startTime) {
-				hosts = append(hosts, other.hosts...)
+				hostsByIsReverse[other.isReverse] = append(hostsByIsReverse[other.isReverse], other.hosts...)
 			}
 		}
-		slices.Sort(hosts)
-		hostCount := len(slices.Compact(hosts))
+		reverseHosts := hostsByIsReverse[true]
+		forwardHosts := slices.DeleteFunc(hostsByIsReverse[false], func(host string) bool { return slices.Contains(reverseHosts, host) })
+		hostCount := len(forwardHosts) + len(reverseHosts)
 		c.countIf(hostCount > len(started.hosts), "rollout stages that overlap another rollout")
 		if limit := c.getLimits().MaxActiveHosts; hostCount > limit {
 			c.addViolation(history.CheckBudget, "at %s the current stages have %d hosts; max_active_hosts is %d", history.FormatTime(started.startTime), hostCount, limit)
