@@ -122,14 +122,16 @@ func writeConfig(output io.Writer, config api.Config) {
 	}
 	for _, override := range config.Overrides {
 		scope := "all hosts"
-		if len(override.Hosts) > 0 {
+		if len(override.Hosts) == 1 {
+			scope = override.Hosts[0]
+		} else if len(override.Hosts) > 1 {
 			scope = english.Plural(len(override.Hosts), "host", "")
 		}
 		if override.Zone != "" {
 			scope += " in " + override.Zone
 		}
 		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n",
-			override.Service, override.Key, api.FormatValue(override.Value), scope, cmp.Or(override.Rollout, "(adopted)"))
+			override.Service, override.Key, api.FormatValue(override.Value), scope, cmp.Or(override.Rollout, "(found on hosts)"))
 	}
 	writeHostDifferences(output, config.HostDifferences, max(len(config.Drift), len(config.Behind)))
 }

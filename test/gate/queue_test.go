@@ -65,3 +65,11 @@ func TestQueueWithoutALockStartsAtOnce(t *testing.T) {
 		t.Errorf("rollout start printed %q; expected a start", output)
 	}
 }
+
+func TestRevertWithdrawsAQueuedStart(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	c.pushHaltedCanary("set: {threads: 20}")
+	queued := c.queueChange("set: {threads: 24}")
+	c.runCommand("rollout", "revert", queued)
+	testsupport.AssertEqual(t, "status", c.getRollout(queued).Status, api.RolloutAborted)
+}

@@ -33,3 +33,27 @@ func TestReleasedKeyIsNeitherWrittenNorCompared(t *testing.T) {
 		t.Errorf("the history lacks the release:\n%s", history)
 	}
 }
+
+func TestConfigShowsCapturedDefaultsAndRemovals(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	hosts := listHosts("api")
+	c.writeHostConfig(hosts[0], `{"color": "blue", "db_password": "shared-secret"}`)
+	for _, host := range hosts[1:] {
+		c.writeHostConfig(host, `{"color": "green", "db_password": "shared-secret"}`)
+	}
+	c.revertRollout(c.completeChange("set: {color: red, db_password: pushed-secret}"))
+	removal := c.completeChange("unset: [banner]")
+	output := strings.Join(strings.Fields(c.runCommand("config", "show", "api")), " ")
+	for _, row := range []string{
+		`api color "green" all hosts (found on hosts)`, `api color "blue" ` + hosts[0] + " (found on hosts)",
+		`api db_password "(secret)" all hosts`, "api banner " + api.FormatValue(nil) + " all hosts " + removal,
+	} {
+		if !strings.Contains(output, row) {
+			t.Errorf("config show lacks the row %q: %s", row, output)
+		}
+	}
+	c.runCommand("config", "release", "api", "color")
+	if output := c.runCommand("config", "show", "api"); strings.Contains(output, "color") || strings.Contains(output, "shared-secret") {
+		t.Errorf("config show has a released key or a secret value:\n%s", output)
+	}
+}

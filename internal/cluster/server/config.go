@@ -57,7 +57,7 @@ func (l *leaderState) getConfig(r *http.Request) (api.Config, error) {
 			}
 		}
 		for _, service := range slices.Sorted(maps.Keys(config.Services)) {
-			config.Overrides = append(config.Overrides, reader.ListOverrides(service)...)
+			config.Overrides = append(config.Overrides, reader.ListOverrides(service, config.Services[service])...)
 			reader.CompareHosts(service, &config.HostDifferences)
 		}
 		return nil

@@ -188,7 +188,8 @@ func (s *Server) revertRollout(r *http.Request, intervention ledger.Intervention
 		return err
 	}
 	record, err := s.waitForRollout(ctx, id, func(_ *ledger.View, record *plan.Rollout) bool { return record.Status != plan.StatusRevertQueued })
-	if err == nil && record.Refusal != "" {
+	// StatusRefused is that of a queued start which the revert has withdrawn.
+	if err == nil && record.Refusal != "" && record.Status != plan.StatusRefused {
 		return api.Errorf(api.CodeGateRefused, "%s", record.Refusal)
 	}
 	return err

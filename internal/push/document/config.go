@@ -72,8 +72,9 @@ func (r *Reader) CompareHosts(service string, differences *api.HostDifferences) 
 	}
 }
 
-// ListOverrides returns the desired values of a service that only one zone or only some hosts have, or that the model cannot read.
-func (r *Reader) ListOverrides(service string) (overrides []api.ConfigOverride) {
+// ListOverrides returns the desired values of a service that only one zone or only some hosts have, and the defaults that
+// described omits: captured values, removals, and values that the model cannot read.
+func (r *Reader) ListOverrides(service string, described map[string]api.ConfigValue) (overrides []api.ConfigOverride) {
 	type identity struct {
 		revision.Leaf
 		zone, rollout string
@@ -98,7 +99,11 @@ func (r *Reader) ListOverrides(service string) (overrides []api.ConfigOverride) 
 	}
 	committed := r.Mirror.State.GetService(service).Committed
 	for _, setting := range committed.SelectConfig(revision.Scope{}) {
-		if key := string(setting.Path); spec.IsBuiltInKey(key) && setting.Value != "" && !r.Recording.Config.AcceptsValue(key, setting.Value.Decode()) {
+		key, isPushed := string(setting.Path), setting.Source.Rollout != ""
+		_, isDescribed := described[key]
+		isUnreadable := spec.IsBuiltInKey(key) && setting.Value != "" && !r.Recording.Config.AcceptsValue(key, setting.Value.Decode())
+		isCaptured, isRemoved := !isPushed && setting.Value != "", isPushed && setting.Value == ""
+		if isUnreadable || !isDescribed && (isCaptured || isRemoved) {
 			addOverride(setting.Leaf, setting.Source.Rollout, "", "")
 		}
 	}
