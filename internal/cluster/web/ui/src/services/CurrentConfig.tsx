@@ -25,9 +25,9 @@ function renderOrigin({ origin }: { origin: string }) {
   );
 }
 
-function renderOverrideOrigin({ rollout, hosts }: { rollout?: string; hosts?: string[] }) {
+function renderOverrideOrigin({ rollout }: { rollout?: string }) {
   if (rollout) return <a href={getRolloutUrl(rollout)}>rollout {rollout}</a>;
-  return hosts ? "adopted" : "committed for the zone";
+  return "found on hosts";
 }
 
 export function CurrentConfig({ config, service }: { config: Config; service: string }) {
@@ -40,14 +40,14 @@ export function CurrentConfig({ config, service }: { config: Config; service: st
     <>
       <HostDifferenceNotices differences={config} />
       {config.overrides && (
-        <Panel title="Values on only some hosts">
+        <Panel title="Further values of managed keys">
           <Table
             rows={config.overrides}
             emptyText=""
             columns={[
               { title: "Key", renderCell: (row) => row.key },
               { title: "Value", renderCell: (row) => <code class="value">{formatValue(row.value)}</code> },
-              { title: "Where", renderCell: (row) => (row.hosts ? formatNames(row.hosts) : row.zone) },
+              { title: "Where", renderCell: (row) => (row.hosts ? formatNames(row.hosts) : (row.zone ?? "all hosts")) },
               { title: "Origin", renderCell: renderOverrideOrigin },
             ]}
           />
