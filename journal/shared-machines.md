@@ -46,6 +46,25 @@ In that test the pools took 7% of the CPU time, or 0.6 s of a run, a quarter of 
 
 A local rehearsal of `safe.yaml` on the `busy` reference fleet, controls included, took 86 core-seconds on 3,400 machines and 62 without. These are single runs at a load average above 100.
 
+## Against kube-scheduler and Karpenter
+
+One run of Kubernetes 1.34.3, Karpenter 1.14.1 with its KWOK provider, and KWOK 0.8.0 with its fast stages, in a network namespace with only loopback. The NodePool had one zone and one type,
+with 15.9 allocatable cores. Twelve Deployments of 24 pods requested 0.5, 1 and 1.5 cores in turn, which filled 19 nodes. With `nodeRegistrationDelay: 60s`, all were scaled to 36 pods,
+and back to 24 once none was pending. Then `consolidateAfter` went from `Never` to `0s`, under the default budget of 10%. The pods and nodes were listed every second.
+`TestPoolFollowsKarpenter` is the model's side, with `platform.launch_time: 60s` and `node_autoscaler.min_utilization: 1`. Nothing was tuned afterwards.
+
+| Measure | Real | Model | Error |
+|---|---|---|---|
+| Instances that waited | 133 | 132 | -1% |
+| Pending instance-seconds | 8,306 | 7,910 | -5% |
+| Machines at the peak; at the end | 28; 19 | 28; 19 | None |
+| Steps of the consolidation | 25, 22, 19 | 25, 22, 19 | None |
+| Time from its first step to its last | 51 s | 20 minutes | The model removes a batch every ten minutes. |
+| Its evictions | 44 | 0 | **The model misses all of them.** |
+
+The model's scale-down removes the latest instances, which empties the latest machines. The real one left a third of the surge's count on the nodes that Karpenter removed.
+So the model understates the evictions that follow a surge, and how closely they follow each other.
+
 ## Other decisions
 
 - **A blocked drain counts as `churn`.** Its harm is that maintenance stops, which no request shows. A check of its own would read better, but adds a subject to every service of every
@@ -62,4 +81,4 @@ A local rehearsal of `safe.yaml` on the `busy` reference fleet, controls include
 - A pass executes the whole platform once its service makes another request, even one without a charge. Answering those from the log would save up to 0.6 s a pass at the large size.
 - Launches that fail by chance, a machine's lifetime, a check of machine-hours, and a change of a service's request.
 - `twin review` does not turn a PodDisruptionBudget or a NodePool into these keys, and `twin scan` has no probe for machines.
-- The comparison with kube-scheduler and Karpenter on KWOK.
+- A scale-down that picks its instances as a ReplicaSet does. The comparison above lacks faults, drains under budgets, and a pool with rounded charges.
