@@ -114,6 +114,9 @@ func newCertificateRevokeCommand() *cobra.Command {
 			return client.Call[api.Revocation](ctx, cluster, http.MethodPost, "/v1/revocations", request)
 		}, func(output io.Writer, revoked api.Revocation) {
 			fmt.Fprintf(output, "Revoked the certificates of %q that were issued until %s.\n", revoked.Serial+revoked.Name+revoked.Host, revoked.Time.Format(time.RFC3339))
+			if revoked.Name != "" {
+				fmt.Fprintln(output, "twin cannot know whether any certificate has that name, because the authority issues them offline. Check its spelling.")
+			}
 		}),
 	}
 	command.Flags().StringVar(&request.Serial, "serial", "", "a certificate's hexadecimal serial number")

@@ -9,10 +9,12 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/rpc/trustlink"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 // prepareMachine returns the flags of an agent whose image has only the authority's certificate, and a token.
@@ -56,6 +58,7 @@ func TestANewHostEnrollsRenewsAndIsRevoked(t *testing.T) {
 	c.assertAgentExit(4, "is enrolled with another key", "api-new", "api", c.prepareMachine(token)...)
 	c.assertAgentExit(4, "is connected", "api-0000", "api", c.prepareMachine(token)...)
 	c.assertAgentExit(4, `in service "web"`, "web-0000", "api", c.prepareMachine(token)...)
+	c.assertAgentExit(4, "only if the latest recording lists it", "api-new/other", "api", c.prepareMachine(token)...)
 	c.assertAgentExit(4, `the token is for service "api"`, "web-new", "web", c.prepareMachine(token)...)
 	c.assertAgentExit(4, "needs a valid token", "api-other", "api", c.prepareMachine(strings.TrimSpace(token)+"A")...)
 	c.assertAgentExit(2, "--controller needs", "api-new", "api", machine[0], machine[1], "--controller")
@@ -81,6 +84,20 @@ func TestANewHostEnrollsRenewsAndIsRevoked(t *testing.T) {
 	assertContains(t, c.runCommand("history"), "for the service api", "certificate_revoked")
 }
 
+func TestARecordedNameWithASlashEnrollsInItsService(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	const host = "machine/api"
+	testsupport.RequireValue(c.Client.UploadSnapshot(c.Context(), snapshottest.New(c, snapshottest.Fleet{
+		End: c.recordingEnd.Add(time.Minute),
+		Services: []snapshottest.Service{
+			{Name: "api", HostCount: 1, CPU: 0.1, EditSlot: func(_ int, slot *snapshot.Slot) { slot.Name = host }}, {Name: "web", HostCount: 1, CPU: 0.1},
+		},
+	})))
+	c.assertAgentExit(4, `in service "api"`, host, "web", c.prepareMachine(c.runCommand("certificate", "token", "--service", "web"))...)
+	c.startAgent(host, "api", c.prepareMachine(c.runCommand("certificate", "token", "--service", "api"))...)
+	c.waitForAgentCount(1)
+}
+
 func TestARevokedWorkerOrRelayLosesItsConnectionsUntilItsRenewal(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	clustertest.RunJSON[api.ErrorDocument](t, c.Cluster, api.CodeConflict.ExitCode(), "certificate", "revoke", c.Directory.CredentialsPath(pki.RoleServer))
@@ -89,7 +106,7 @@ func TestARevokedWorkerOrRelayLosesItsConnectionsUntilItsRenewal(t *testing.T) {
 		pki.RoleRelay:  func(status api.Status) bool { return status.AgentCount > 0 },
 	} {
 		c.waitUntil("the process is connected", func() bool { return isConnected(c.getStatus()) })
-		c.runCommand("certificate", "revoke", "--name", string(role))
+		assertContains(t, c.runCommand("certificate", "revoke", "--name", string(role)), "cannot know whether any certificate has that name")
 		c.waitUntil("the revoked process is disconnected", func() bool { return !isConnected(c.getStatus()) })
 		time.Sleep(2 * time.Second)
 		testsupport.AssertEqual(t, "connection of the revoked "+string(role), isConnected(c.getStatus()), false)

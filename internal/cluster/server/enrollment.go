@@ -169,24 +169,41 @@ func checkEnrollmentToken(view *ledger.View, request trustlink.EnrollmentRequest
 	return nil
 }
 
-// checkNameIsFree protects the hosts whose certificates are the offline authority's.
+// checkNameIsFree protects the hosts whose certificates are the offline authority's, and the names MACHINE/NAME of other machines.
 func (s *Server) checkNameIsFree(ctx context.Context, recordingID, host, service string) error {
 	if s.hub.Presence.Connected().HasMember(host) || s.hub.Presence.GetControllers().HasMember(host) {
 		return api.Errorf(api.CodeForbidden, "an agent with the name %q is connected", host)
 	}
+	services, err := s.listRecordedServices(ctx, recordingID, host)
+	if err != nil {
+		return err
+	}
+	for _, recorded := range services {
+		if recorded != service {
+			return api.Errorf(api.CodeForbidden, "the latest recording lists host %q in service %q", host, recorded)
+		}
+	}
+	if len(services) == 0 && strings.Contains(host, "/") {
+		return api.Errorf(api.CodeForbidden, "host %q has a slash, so it can enroll only if the latest recording lists it in service %q", host, service)
+	}
+	return nil
+}
+
+// listRecordedServices returns those that have host in the last sample of a recording. An empty recordingID has none.
+func (s *Server) listRecordedServices(ctx context.Context, recordingID, host string) (services []string, err error) {
 	if recordingID == "" {
-		return nil
+		return nil, nil
 	}
 	topology, err := s.topologies.getTopology(ctx, recordingID)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for index := range topology.Services {
 		recorded := &topology.Services[index]
 		slot, found := slices.BinarySearchFunc(recorded.Slots, host, func(slot snapshot.Slot, name string) int { return strings.Compare(slot.Name, name) })
-		if found && recorded.Name != service && recorded.Slots[slot].LastSample == topology.SampleCount-1 {
-			return api.Errorf(api.CodeForbidden, "the latest recording lists host %q in service %q", host, recorded.Name)
+		if found && recorded.Slots[slot].LastSample == topology.SampleCount-1 {
+			services = append(services, recorded.Name)
 		}
 	}
-	return nil
+	return services, nil
 }
