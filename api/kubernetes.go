@@ -23,6 +23,8 @@ type ObjectAdmissionRequest struct {
 	// User is the Kubernetes user, for the history. With DryRun, an admission is not recorded.
 	User   string `json:"user,omitempty"`
 	DryRun bool   `json:"dry_run,omitempty"`
+	// Rehearsal, with DryRun and without objects, asks only whether that review passes on top of the admitted edits that no recording has.
+	Rehearsal string `json:"rehearsal,omitempty"`
 }
 
 // StepRequest asks whether a progressive-delivery controller may raise the share of a workload's new version.

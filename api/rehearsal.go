@@ -95,6 +95,8 @@ type RehearsalSummary struct {
 	PullRequest string `json:"pull_request,omitempty"`
 	// NeedsApproval is true for a pass whose change has an unverified key or an `accept`, whether or not it has been approved.
 	NeedsApproval bool `json:"needs_approval,omitempty"`
+	// HasManifests is true for a review of Kubernetes objects, whose update has no live stages.
+	HasManifests bool `json:"has_manifests,omitempty"`
 	// Error says why the status is StatusIncomplete.
 	Error *Error `json:"error,omitempty"`
 }

@@ -94,6 +94,17 @@ in five reviews. Each passed on the same recording and was admitted. As one revi
 | Refuse a second modelled edit of a service until the next recording | A rollback would wait for up to 15 minutes. |
 | Put admissions into the committed config | A review's second object would then find its own old values changed, and a write that fails after its admission would stay in the config. |
 | Rehearse on top of all admissions | Any edit of capacity would give every other team's apply a new snapshot with cold controls, and kubectl repeats a request for only 20 s. |
-| Rehearse on top of the admissions of the review's own services (chosen) | The change must pass with and without them, so an admission whose write failed opens nothing. Two services' edits within one import interval are not rehearsed together. |
+| Rehearse on top of the admissions of the review's own services (chosen first) | The change must pass with and without them, so an admission whose write failed opens nothing. Two services' edits within one import interval are not rehearsed together. |
 
 The history is the only record: the leader reads it back to the end of the recording. The first three options were not built.
+
+The last option now also takes the admissions of direct and indirect callers and callees. It [omits the other callers of a callee](bugs/admitted-edits-of-sibling-callers-add-up.md).
+Only an edit with a modelled key changes another review's snapshot, so new images make nobody wait. A steady stream of modelled edits of related services can still outdate a review's verdicts repeatedly.
+
+Two simultaneous requests each passed without the other. The leader now commits modelled admissions under one mutex, and first reads the history again: if that gives other edits than
+were rehearsed, the answer is 429. The mutex is never held during a rehearsal. A condition in the ledger's command would also cover a commit that succeeds after its timeout, and was not built.
+
+## The version of a step
+
+A step compared only the fields that its review edits, which are none for a review of a ConfigMap. It now compares the pods' whole spec, and fails closed on a field that the manifest lacks.
+Comparing only the stated fields would let an added container or argument advance. Comparing all of the pods' metadata would refuse every step after one `kubectl rollout restart`.

@@ -115,13 +115,13 @@ func writeNextStep(ctx context.Context, output io.Writer, cluster *client.Client
 	case result.Status == api.StatusFail:
 		fmt.Fprintf(output, "\nNext: twin explain %[1]s\nFor passing alternatives: twin suggest %[1]s\n", result.ID)
 	case result.Status == api.StatusPass && len(result.MissingRequired) == 0:
-		fmt.Fprintf(output, "\n%s\n", describeAdmission(ctx, cluster, result.ID))
+		fmt.Fprintf(output, "\n%s\n", describeAdmission(ctx, cluster, result.ID, result.HasManifests))
 	}
 }
 
 // describeAdmission returns what the gate needs to start a passed rehearsal. The verdicts alone do not determine
 // that: halts, locked keys, drift, approvals and the recording's age count too.
-func describeAdmission(ctx context.Context, cluster *client.Client, id string) string {
+func describeAdmission(ctx context.Context, cluster *client.Client, id string, hasManifests bool) string {
 	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
 	admission, err := cluster.GetAdmission(ctx, id)
@@ -133,6 +133,8 @@ func describeAdmission(ctx context.Context, cluster *client.Client, id string) s
 		return fmt.Sprintf("A rollout needs an approval by someone other than its author:\n  %s\nNext, by them: twin approve %s --reason TEXT", report.JoinLines(lines), id)
 	case admission.Ownership != nil && admission.Ownership.StartRefusal != "" && admission.Refusal == "":
 		return admission.Ownership.StartRefusal
+	case admission.Refusal == "" && hasManifests:
+		return "Next: apply the reviewed manifests. A Kubernetes workload has no agents, so it needs no rollout."
 	case admission.Refusal == "":
 		return "Next: twin rollout start " + id
 	}

@@ -19,8 +19,11 @@ import (
 // reviewSuggestTimeLimit bounds the search for alternatives, for which the author of a pull request waits.
 const reviewSuggestTimeLimit = 30 * time.Second
 
+const admissionPollInterval = 500 * time.Millisecond
+
 // setRehearsal closes the gate of review, and reports whether the rehearsal has passed.
 func setRehearsal(review *api.Review, result api.Rehearsal) (hasPassed bool) {
+	result.HasManifests = review.HasManifests
 	review.Open, review.Rehearsal, review.Gate = false, &result, "Closed: the rehearsal has no answer."
 	if result.Status == api.StatusFail {
 		review.Gate = "Closed: the change fails its rehearsal."
@@ -86,8 +89,11 @@ func (r *clusterReviewer) judgeRequest(command *cobra.Command, request api.Rehea
 func (r *clusterReviewer) askGate(ctx context.Context, id string, review *api.Review) error {
 	_, refusal := r.cluster.StartRollout(ctx, api.RolloutRequest{Rehearsal: id, DryRun: true})
 	if refusal == nil {
-		review.Open, review.Gate = true, "Open: the gate would start this change now."
-		return nil
+		decision, err := r.waitForAdmission(ctx, id, review.HasManifests)
+		if review.Open, review.Gate = decision.Allowed, "Open: the gate would start this change now."; !review.Open {
+			review.Gate = "Closed: " + decision.Reason
+		}
+		return err
 	} else if !api.HasCode(refusal, api.CodeGateRefused) && !api.HasCode(refusal, api.CodeForbidden) {
 		return refusal
 	}
@@ -98,6 +104,24 @@ func (r *clusterReviewer) askGate(ctx context.Context, id string, review *api.Re
 		review.Gate += fmt.Sprintf(". It waits for %s: twin approve %s --reason TEXT", strings.Join(ownership.AwaitedTeams, ", "), id)
 	}
 	return err
+}
+
+// waitForAdmission returns the webhook's decision on rehearsal id on top of the admitted edits that no recording has.
+func (r *clusterReviewer) waitForAdmission(ctx context.Context, id string, hasManifests bool) (api.ObjectDecision, error) {
+	if !hasManifests {
+		return api.ObjectDecision{Allowed: true}, nil
+	}
+	for {
+		decision, err := r.cluster.AdmitObject(ctx, api.ObjectAdmissionRequest{Rehearsal: id, DryRun: true})
+		if err != nil || decision.RetryAfterSeconds == 0 {
+			return decision, err
+		}
+		select {
+		case <-ctx.Done():
+			return decision, context.Cause(ctx)
+		case <-time.After(admissionPollInterval):
+		}
+	}
 }
 
 // localReviewer reads the fleet only if something differs.

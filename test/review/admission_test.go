@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,15 +17,16 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/reviewtest"
 )
 
-// version is a version of the Deployment web.
+// version is a version of a Deployment.
 type version struct{ image, cpuMillicores int }
 
-func (v version) formatJSON() string {
-	return fmt.Sprintf(`{"apiVersion": "apps/v1", "kind": "Deployment", "metadata": {"name": "web", "namespace": "shop"}, "spec": {"replicas": 8,
-		"template": {"spec": {"containers": [{"name": "web", "image": "web:%d", "resources": {"limits": {"cpu": "%dm"}}}]}}}}`, v.image, v.cpuMillicores)
+func (v version) formatJSON(service string) string {
+	return fmt.Sprintf(`{"apiVersion": "apps/v1", "kind": "Deployment", "metadata": {"name": %[1]q, "namespace": "shop"}, "spec": {"replicas": 8,
+		"template": {"spec": {"containers": [{"name": %[1]q, "image": "%[1]s:%d", "resources": {"limits": {"cpu": "%dm"}}}]}}}}`, service, v.image, v.cpuMillicores)
 }
 
 // webhookCluster asks a cluster as the admission webhook does.
@@ -31,24 +34,35 @@ type webhookCluster struct {
 	*reviewtest.Repository
 	t    *testing.T
 	gate *client.Client
+	// service is the Deployment that the methods edit.
+	service string
 }
 
-func startWebhookCluster(t *testing.T) webhookCluster {
+func (c webhookCluster) selectService(service string) webhookCluster {
+	c.service = service
+	return c
+}
+
+// startWebhookCluster records the services api, web and batch, with callRows in calls.csv.
+func startWebhookCluster(t *testing.T, callRows ...string) webhookCluster {
 	r, cluster := reviewtest.NewRepository(t), clustertest.Start(t, localcluster.Options{ServerCount: 1, WorkerCount: 2})
 	r.Environment = append(r.Environment, "TWIN_CONFIG="+cluster.ClientConfigPath)
-	fleet := reviewtest.WriteFleet(t, time.Now().Add(-time.Minute), "api", "web")
+	fleet := reviewtest.WriteFleet(t, time.Now().Add(-time.Minute), "api", "batch", "web")
+	if len(callRows) > 0 {
+		testsupport.RequireNoError(t, os.WriteFile(filepath.Join(fleet, "calls.csv"), []byte("caller,callee,share,kind\n"+strings.Join(callRows, "\n")), 0o600))
+	}
 	testsupport.RequireNoError(t, os.WriteFile(filepath.Join(fleet, "fleet.yaml"), []byte("defaults: {load_shedding: true}"), 0o600))
 	r.Run("twin snapshot create " + fleet)
 	gate := testsupport.RequireValue(client.New(testsupport.RequireValue(client.LoadConfig(cluster.ClientConfigPath))))
 	t.Cleanup(gate.Close)
-	return webhookCluster{r, t, gate}
+	return webhookCluster{r, t, gate, "web"}
 }
 
 // reviewVersions requires the exit code of a review, and returns the ID of its rehearsal.
 func (c webhookCluster) reviewVersions(exitCode int, before, after version) string {
 	c.t.Helper()
 	for _, committed := range []version{before, after} {
-		c.Write("web.json", committed.formatJSON())
+		c.Write(c.service+".json", committed.formatJSON(c.service))
 		c.Commit()
 	}
 	var review api.Review
@@ -56,10 +70,14 @@ func (c webhookCluster) reviewVersions(exitCode int, before, after version) stri
 	return review.Rehearsal.ID
 }
 
+func (c webhookCluster) requestOnce(before, after version, isDryRun bool) api.ObjectDecision {
+	request := api.ObjectAdmissionRequest{OldObject: before.formatJSON(c.service), NewObject: after.formatJSON(c.service), User: "deployer", DryRun: isDryRun}
+	return testsupport.RequireValue(c.gate.AdmitObject(c.t.Context(), request))
+}
+
 func (c webhookCluster) requestAdmission(before, after version, isDryRun bool) (decision api.ObjectDecision) {
-	request := api.ObjectAdmissionRequest{OldObject: before.formatJSON(), NewObject: after.formatJSON(), User: "deployer", DryRun: isDryRun}
 	testsupport.WaitUntil(c.t, "the gate has rehearsed", func() bool {
-		decision = testsupport.RequireValue(c.gate.AdmitObject(c.t.Context(), request))
+		decision = c.requestOnce(before, after, isDryRun)
 		return decision.RetryAfterSeconds == 0
 	})
 	return decision
@@ -88,9 +106,61 @@ func TestAdmittedEditsCountUntilARecordingHasThem(t *testing.T) {
 	if decision := c.requestAdmission(second, third, false); decision.Allowed || !strings.Contains(decision.Reason, "together with the edits of web") {
 		t.Fatalf("the second of two edits that fail together gets %+v", decision)
 	}
+	c.Expect(1, "twin review HEAD^ HEAD", "## REFUSED", "together with the edits of web")
 	c.reviewVersions(0, second, first)
 	c.requireAdmission(second, first, false)
 	c.requireAdmission(first, second, false)
+}
+
+func TestAnEditIsRehearsedOnAdmittedEditsOfCallersAndCallees(t *testing.T) {
+	for admitted, next := range map[string]string{"api": "web", "web": "api"} {
+		t.Run(next+" after "+admitted, func(t *testing.T) {
+			c := startWebhookCluster(t, "web,api,0.5,async")
+			before, after := version{1, 1000}, version{1, 1100}
+			for _, service := range []string{admitted, next, "batch"} {
+				c.selectService(service).reviewVersions(0, before, after)
+				c.selectService(service).requireAdmission(before, after, true)
+			}
+			c.selectService(admitted).requireAdmission(before, after, false)
+			requestOnce := func(service string) api.ObjectDecision {
+				return c.selectService(service).requestOnce(before, after, false)
+			}
+			testsupport.AssertEqual(t, "the related service needs a further rehearsal", requestOnce(next).RetryAfterSeconds > 0, true)
+			c.selectService(next).requireAdmission(before, after, true)
+			testsupport.AssertEqual(t, "the unrelated service is admitted at once", requestOnce("batch").Allowed, true)
+			testsupport.AssertEqual(t, "the unrelated admission has kept the verdicts valid", requestOnce(next).Allowed, true)
+		})
+	}
+}
+
+func TestAnEditIsRehearsedOnAdmittedEditsOfAnotherCallerOfItsCallee(t *testing.T) {
+	web := startWebhookCluster(t, "web,api,0.5,async", "batch,api,0.5,async")
+	batch, before, after := web.selectService("batch"), version{1, 1000}, version{1, 1100}
+	web.reviewVersions(0, before, after)
+	batch.reviewVersions(0, before, after)
+	batch.requireAdmission(before, after, true)
+	web.requireAdmission(before, after, false)
+	knownbug.Expect(t, "admitted-edits-of-sibling-callers-add-up", batch.requestOnce(before, after, true).Allowed, "the edit is admitted without a further rehearsal")
+}
+
+func TestOneOfTwoSimultaneousEditsThatFailTogetherIsAdmitted(t *testing.T) {
+	c := startWebhookCluster(t)
+	edits := [][2]version{{{1, 1000}, {1, 800}}, {{1, 800}, {1, 640}}}
+	for _, edit := range edits {
+		c.reviewVersions(0, edit[0], edit[1])
+		c.requireAdmission(edit[0], edit[1], true)
+	}
+	var requests sync.WaitGroup
+	var admittedCount atomic.Int32
+	for _, edit := range edits {
+		requests.Go(func() {
+			if c.requestAdmission(edit[0], edit[1], false).Allowed {
+				admittedCount.Add(1)
+			}
+		})
+	}
+	requests.Wait()
+	testsupport.AssertEqual(t, "the count of admitted edits", admittedCount.Load(), 1)
 }
 
 func TestAnotherTeamsReviewDoesNotHideTheOwners(t *testing.T) {

@@ -3,6 +3,7 @@ package review
 
 import (
 	"encoding/json"
+	"strings"
 	"testing"
 	"time"
 
@@ -133,6 +134,9 @@ func TestClusterReviewHasTheGatesAnswer(t *testing.T) {
 	r.Replace("deploy/web.yaml", "web:1", "web:2")
 	r.Commit()
 	r.Expect(0, "twin review HEAD^ HEAD", "## PASS", "does not measure or reverse the pods")
+	testsupport.RequireNoError(t, json.Unmarshal([]byte(r.Expect(0, "twin review HEAD^ HEAD --json")), &review))
+	output := r.Expect(0, "twin rehearsal show "+review.Rehearsal.ID, "does not measure or reverse the pods", "Next: apply the reviewed manifests")
+	testsupport.AssertEqual(t, "the rehearsal promises a reversal", strings.Contains(output, "live stages reverse"), false)
 	r.Run("twin halt --all")
 	r.Expect(1, "twin review HEAD^ HEAD", "## REFUSED", "fleet-wide halt")
 }

@@ -28,6 +28,9 @@ func (l *leaderState) admitObject(r *http.Request) (api.ObjectDecision, error) {
 	if err != nil {
 		return api.ObjectDecision{}, err
 	}
+	if request.Rehearsal != "" {
+		return l.previewAdmission(r, request)
+	}
 	edit, configMaps, err := parseObjectEdit(request)
 	if err != nil || edit.IsEmpty() {
 		return api.ObjectDecision{Allowed: true}, err
@@ -109,16 +112,26 @@ func (l *leaderState) judgeReview(
 		}
 	}
 	approvalKey, err := l.checkReview(r.Context(), review, getCaller(r).Name)
+	var checked admittedEdits
 	if err == nil {
-		err = l.saveAdmission(r, request, edit, review.id, approvalKey)
+		checked, err = l.checkWithAdmittedEdits(r.Context(), review, getCaller(r).Name)
 	}
+	if err == nil {
+		err = l.saveAdmission(r, request, edit, checked, approvalKey)
+	}
+	return buildDecision(review.id, err)
+}
+
+// buildDecision converts the result of a review's checks. It returns err if that is neither a refusal nor errRehearsing.
+func buildDecision(rehearsalID string, err error) (api.ObjectDecision, error) {
+	decision := api.ObjectDecision{Rehearsal: rehearsalID}
 	switch {
 	case err == nil:
 		decision.Allowed = true
 	case errors.Is(err, errRehearsing):
-		decision.Reason, decision.RetryAfterSeconds = fmt.Sprintf("the change of rehearsal %s %v; apply it again in a few seconds", review.id, err), pendingRetrySeconds
+		decision.Reason, decision.RetryAfterSeconds = fmt.Sprintf("the change of rehearsal %s %v; apply it again in a few seconds", rehearsalID, err), pendingRetrySeconds
 	case isRefusedReview(err):
-		decision.Reason = fmt.Sprintf("the gate would not start rehearsal %s: %v", review.id, err)
+		decision.Reason = fmt.Sprintf("the gate would not start rehearsal %s: %v", rehearsalID, err)
 	default:
 		return decision, err
 	}
@@ -170,5 +183,5 @@ func (l *leaderState) checkReview(ctx context.Context, review *boundRehearsal, s
 	if err := a.passGate(ctx); err != nil {
 		return "", err
 	}
-	return a.details.ApprovalKey, l.checkWithAdmittedEdits(ctx, review, submitter)
+	return a.details.ApprovalKey, nil
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kobaltline/twin/api"
@@ -21,35 +22,74 @@ import (
 // because a review's objects arrive one by one, and the API server asks again if a write conflicts.
 const admittedApprovalLifetime = 15 * time.Minute
 
-// saveAdmission records an admitted edit, unless the request is a dry run.
-func (l *leaderState) saveAdmission(r *http.Request, request api.ObjectAdmissionRequest, edit *manifest.ObjectEdit, rehearsalID, approvalKey string) error {
+// admittedEdits holds the admitted edits that concern a review, and that the recording of pinned lacks.
+type admittedEdits struct {
+	review *boundRehearsal
+	pinned pinnedConfig
+	pushes []snapshot.Push
+}
+
+func (l *leaderState) readAdmittedEdits(pinned pinnedConfig, review *boundRehearsal) (admittedEdits, error) {
+	admitted, err := l.listAdmittedReviews(pinned.recordingID)
+	return admittedEdits{review, pinned, listAdmittedPushes(&pinned.Fleet, admitted, review)}, err
+}
+
+// saveAdmission records an admitted edit, unless the request is a dry run. It returns errRehearsing if a concurrent admission
+// has outdated checked. An edit without a modelled key outdates no other check, so its commit needs no order.
+func (l *leaderState) saveAdmission(r *http.Request, request api.ObjectAdmissionRequest, edit *manifest.ObjectEdit, checked admittedEdits, approvalKey string) error {
 	if request.DryRun {
 		return nil
 	}
+	change := checked.review.change
+	if slices.ContainsFunc(change.Services.Names, func(service string) bool {
+		return !selectModelledEdit(&checked.pinned.Fleet.Config, change, service).IsEmpty()
+	}) {
+		l.admissionMutex.Lock()
+		defer l.admissionMutex.Unlock()
+		if current, err := l.readAdmittedEdits(checked.pinned, checked.review); err != nil || !reflect.DeepEqual(current.pushes, checked.pushes) {
+			return cmp.Or(err, errRehearsing)
+		}
+	}
 	admission := ledger.ObjectAdmission{
-		Rehearsal: rehearsalID, Actor: getCaller(r).Name, ApprovalKey: approvalKey, ApprovalExpiry: time.Now().Add(admittedApprovalLifetime).UTC(),
+		Rehearsal: checked.review.id, Actor: getCaller(r).Name, ApprovalKey: approvalKey, ApprovalExpiry: time.Now().Add(admittedApprovalLifetime).UTC(),
 		Detail: fmt.Sprintf("%.1000s in namespace %.100s, by %.200s", edit, edit.Object.Namespace, cmp.Or(request.User, "an unknown user")),
 	}
 	return l.callLedger(r.Context(), func(ctx context.Context) error { return l.ledger.SaveAdmission(ctx, getRequestID(r), admission) })
 }
 
-// checkWithAdmittedEdits refuses a review whose change fails on top of the edits of its services that were admitted after the end of
-// the newest recording. Otherwise steps that each pass on that recording could add up to one that fails. It may return errRehearsing.
-func (l *leaderState) checkWithAdmittedEdits(ctx context.Context, review *boundRehearsal, submitter string) error {
-	pinned, err := l.pinCommitted(ctx)
-	if err != nil {
-		return err
+// previewAdmission makes the one check of an admission that the dry run of a start lacks, for all objects of request.Rehearsal.
+func (l *leaderState) previewAdmission(r *http.Request, request api.ObjectAdmissionRequest) (api.ObjectDecision, error) {
+	if !request.DryRun || request.OldObject != "" || request.NewObject != "" {
+		return api.ObjectDecision{}, api.Errorf(api.CodeInvalidInput, "a request with rehearsal needs dry_run, and can have no old_object or new_object")
 	}
-	admitted, err := l.listAdmittedReviews(pinned.recordingID)
-	pushes := listAdmittedPushes(&pinned.Fleet, admitted, review)
-	if err != nil || len(pushes) == 0 {
+	var reviews []*boundRehearsal
+	err := l.ledger.ReadLocal(func(view *ledger.View) (err error) {
+		if _, err = readRehearsal(view, request.Rehearsal); err == nil {
+			reviews, err = l.bindings.findRehearsals(view, request.Rehearsal)
+		}
 		return err
+	})
+	if len(reviews) > 0 {
+		_, err = l.checkWithAdmittedEdits(r.Context(), reviews[0], getCaller(r).Name)
+	}
+	return buildDecision(request.Rehearsal, err)
+}
+
+// checkWithAdmittedEdits refuses a review whose change fails on top of the edits of related services that were admitted after the end of
+// the newest recording. Otherwise edits that each pass on that recording could add up to one that fails. It may return errRehearsing.
+func (l *leaderState) checkWithAdmittedEdits(ctx context.Context, review *boundRehearsal, submitter string) (edits admittedEdits, err error) {
+	pinned, err := l.pinCommitted(ctx)
+	if err == nil {
+		edits, err = l.readAdmittedEdits(pinned, review)
+	}
+	if err != nil || len(edits.pushes) == 0 {
+		return edits, err
 	}
 	combined := pinned.Mix
-	combined.Pushes = slices.Concat(combined.Pushes, pushes)
+	combined.Pushes = slices.Concat(combined.Pushes, edits.pushes)
 	derived, err := l.deriveSnapshot(ctx, pinned.Snapshot, combined)
 	if err != nil {
-		return err
+		return edits, err
 	}
 	_, err = l.submitWithoutWaiting(ctx, gateRehearsal{change: review.change, snapshotID: derived.ID}, submitter)
 	if err == nil {
@@ -58,10 +98,14 @@ func (l *leaderState) checkWithAdmittedEdits(ctx context.Context, review *boundR
 		})
 	}
 	if isRefusedReview(err) {
-		return api.Errorf(api.CodeGateRefused, "together with the edits of %s that `twin history` lists as admitted since the newest recording, %v. "+
-			"Review it again once a recording has those", pushes[0].Service, err)
+		var services []string
+		for _, push := range edits.pushes {
+			services = append(services, push.Service)
+		}
+		err = api.Errorf(api.CodeGateRefused, "together with the edits of %.300s that `twin history` lists as admitted since the newest recording, %v. "+
+			"Review it again once a recording has those", strings.Join(slices.Compact(services), ", "), err)
 	}
-	return err
+	return edits, err
 }
 
 // listAdmittedReviews returns the review of each admission since the end of a recording, oldest first.
@@ -78,18 +122,27 @@ func (l *leaderState) listAdmittedReviews(recordingID string) (reviews []*boundR
 			}
 		}
 		slices.Reverse(ids)
-		reviews = l.bindings.findRehearsals(ids)
-		return nil
+		reviews, err = l.bindings.findRehearsals(view, ids...)
+		return err
 	})
 	return reviews, err
 }
 
-// listAdmittedPushes returns the modelled edits that the admitted reviews have for the services of next. Consecutive admissions of one
-// review are its objects or a client's retries, so they count once, and not at all if next is that review.
+// listAdmittedPushes returns the modelled edits that the admitted reviews have for the services of next, their callers and their callees.
+// Consecutive admissions of one review are its objects or a client's retries, so they count once, and not at all if next is that review.
 func listAdmittedPushes(fleet *snapshot.Fleet, admitted []*boundRehearsal, next *boundRehearsal) (pushes []snapshot.Push) {
 	hasSameEdits := func(a, b *boundRehearsal) bool { return reflect.DeepEqual(a.bindings, b.bindings) }
-	for _, service := range next.change.Services.Names {
-		if _, isRecorded := fleet.FindService(service); !isRecorded {
+	var services []string
+	for _, review := range admitted {
+		services = append(services, review.change.Services.Names...)
+	}
+	if len(services) == 0 {
+		return nil
+	}
+	slices.Sort(services)
+	isRelated := findRelatedServices(fleet, next.change.Services.Names)
+	for _, service := range slices.Compact(services) {
+		if index, isRecorded := fleet.FindService(service); !isRecorded || !isRelated[index] {
 			continue
 		}
 		reviews := slices.DeleteFunc(slices.Clone(admitted), func(review *boundRehearsal) bool {
@@ -105,6 +158,30 @@ func listAdmittedPushes(fleet *snapshot.Fleet, admitted []*boundRehearsal, next 
 		}
 	}
 	return pushes
+}
+
+// findRelatedServices marks, by index, services and their direct and indirect callers and callees. It omits the other callers of a callee,
+// because a service that all call would make each admission outdate the verdicts of every other team.
+func findRelatedServices(fleet *snapshot.Fleet, services []string) (isRelated []bool) {
+	callers, callees := make([][]int, len(fleet.Services)), make([][]int, len(fleet.Services))
+	for _, call := range fleet.Calls {
+		callers[call.Callee], callees[call.Caller] = append(callers[call.Callee], call.Caller), append(callees[call.Caller], call.Callee)
+	}
+	isRelated = make([]bool, len(fleet.Services))
+	for _, successors := range [][][]int{callers, callees} {
+		var pending []int
+		for _, service := range services {
+			if index, isRecorded := fleet.FindService(service); isRecorded {
+				pending = append(pending, index)
+			}
+		}
+		for ; len(pending) > 0; pending = pending[1:] {
+			index := pending[0]
+			pending = append(pending, successors[index]...)
+			isRelated[index], successors[index] = true, nil
+		}
+	}
+	return isRelated
 }
 
 // selectModelledEdit returns the edit of service in change, without the keys that affect no built-in one.

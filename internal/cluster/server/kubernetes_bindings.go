@@ -53,16 +53,19 @@ func (x *bindingIndex) listRehearsals(view *ledger.View, key string, matches fun
 	return found, nil
 }
 
-// findRehearsals returns those of ids that the index has, in order.
-func (x *bindingIndex) findRehearsals(ids []string) (found []*boundRehearsal) {
+// findRehearsals returns those of ids that are reviews in view, in order.
+func (x *bindingIndex) findRehearsals(view *ledger.View, ids ...string) (found []*boundRehearsal, err error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	if err := x.addRehearsals(view, time.Now().Add(-bindingLifetime)); err != nil {
+		return nil, err
+	}
 	for _, id := range ids {
 		if rehearsal := x.byID[id]; rehearsal != nil {
 			found = append(found, rehearsal)
 		}
 	}
-	return found
+	return found, nil
 }
 
 func (r *boundRehearsal) findBinding(key string, matches func(*manifest.Binding) bool) *manifest.Binding {

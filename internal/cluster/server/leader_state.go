@@ -33,6 +33,8 @@ type leaderState struct {
 	eventTotals     eventTotals
 	searches        searchExecutions
 	bindings        bindingIndex
+	// admissionMutex serializes the commits of admitted Kubernetes edits that the model has keys for.
+	admissionMutex sync.Mutex
 
 	lastSessionID, lastAnalysisID atomic.Uint64
 

@@ -218,7 +218,7 @@ func encodeSavedVerdict(saved ledger.Verdict) json.RawMessage {
 func (r *rehearsalRecord) buildSummary(view *ledger.View, progress scheduler.Progress, required scenarioSet) api.RehearsalSummary {
 	summary := api.RehearsalSummary{
 		ID: r.ID, Change: r.Change, ChangeName: r.request.ChangeName, Snapshot: r.Snapshot, Status: api.RehearsalStatus(r.Status),
-		Author: r.request.Author, PullRequest: r.request.PullRequest,
+		Author: r.request.Author, PullRequest: r.request.PullRequest, HasManifests: len(r.request.Bindings) > 0,
 		Submitter: r.Submitter, Priority: r.request.Priority, SubmittedAt: r.AcceptedAt, ScenarioCount: len(r.Scenarios),
 		ElapsedSeconds: max(0, r.FinishedAt.Sub(r.AcceptedAt).Seconds()), CPUSeconds: r.summary.CPUSeconds, Partial: r.isPartial(required),
 	}

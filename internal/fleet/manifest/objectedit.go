@@ -17,7 +17,9 @@ import (
 )
 
 const (
-	replicasPath = "spec.replicas"
+	replicasPath           = "spec.replicas"
+	templateSpecPrefix     = "spec.template.spec."
+	templateMetadataPrefix = "spec.template.metadata."
 	// keptCount stands for an edit that leaves spec.replicas as it is.
 	keptCount = "kept"
 )
@@ -86,16 +88,29 @@ func (o *Object) String() string { return o.formatName() }
 // GetKey identifies the object within its namespace.
 func (o *Object) GetKey() string { return o.group + "/" + o.kind + "/" + o.Name }
 
-// ComputeContentDigest covers the fields of the object at paths, or all if paths is nil.
-func (o *Object) ComputeContentDigest(paths []string) string {
-	if paths == nil {
-		return computeDigest(o.fields)
+// computeContentDigest covers all fields of the object.
+func (o *Object) computeContentDigest() string { return computeDigest(o.fields) }
+
+// computeVersionDigest covers the fields of a workload at paths, and the whole spec of its pods. A pull policy counts only if paths has it,
+// because the API server keeps the default of an earlier image.
+func (o *Object) computeVersionDigest(paths []string) string {
+	values := maps.Clone(o.fields)
+	maps.DeleteFunc(values, func(path string, _ any) bool {
+		return (!strings.HasPrefix(path, templateSpecPrefix) || strings.HasSuffix(path, "ullPolicy")) && !slices.Contains(paths, path)
+	})
+	return computeDigest(values)
+}
+
+// listVersionPaths returns Binding.Paths. Other writers add to the metadata of a pod template, so only its stated fields count.
+func (e *ObjectEdit) listVersionPaths() []string {
+	paths := slices.Clone(e.paths)
+	for path := range e.Object.fields {
+		if strings.HasPrefix(path, templateMetadataPrefix) {
+			paths = append(paths, path)
+		}
 	}
-	values := make([]any, len(paths))
-	for index, path := range paths {
-		values[index] = o.fields[path]
-	}
-	return computeDigest(values...)
+	slices.Sort(paths)
+	return slices.Compact(paths)
 }
 
 // ListConfigMaps returns the sorted names of the ConfigMaps that the pods of a workload's object mount or read.
@@ -190,7 +205,7 @@ type Binding struct {
 	ConfigMaps map[string]string `json:"config_maps,omitempty"`
 	// Owners holds the names of the workloads on which the edit of a ConfigMap is rehearsed. It is empty if there are none, which needs an approval.
 	Owners []string `json:"owners,omitempty"`
-	// Service is set for a workload. Paths then holds its edited fields, and ContentDigest covers their new values.
+	// Service is set for a workload. Paths then holds its edited fields and its pods' metadata, and ContentDigest covers those and the pods' spec.
 	Service       string   `json:"service,omitempty"`
 	Paths         []string `json:"paths,omitempty"`
 	ContentDigest string   `json:"content_digest,omitempty"`
@@ -203,7 +218,7 @@ func (b *Binding) matchesNamespace(namespace string) bool {
 // Covers reports whether edit is the reviewed one. configMaps holds those of its AddedConfigMaps that exist.
 func (b *Binding) Covers(edit *ObjectEdit, configMaps []*Object) bool {
 	isAltered := func(stored *Object) bool {
-		return b.ConfigMaps[stored.Name] != "" && b.ConfigMaps[stored.Name] != stored.ComputeContentDigest(nil)
+		return b.ConfigMaps[stored.Name] != "" && b.ConfigMaps[stored.Name] != stored.computeContentDigest()
 	}
 	hasCount := slices.Contains(b.Counts, cmp.Or(edit.newReplicas, "1")) || slices.Contains(b.Counts, keptCount) && edit.keepsCount()
 	return b.Digest == edit.Digest && b.matchesNamespace(edit.Object.Namespace) && hasCount && !slices.ContainsFunc(configMaps, isAltered)
@@ -215,8 +230,8 @@ func (b *Binding) CoversReader(key string) bool {
 	return len(b.Owners) == 0 || slices.Contains(b.Owners, name) || slices.Contains(b.Owners, strings.TrimSuffix(name, "-primary"))
 }
 
-// IsApplied reports whether a workload has the reviewed values.
+// IsApplied reports whether a workload has the reviewed values and the reviewed pod template.
 func (b *Binding) IsApplied(workload *Object) bool {
 	return b.Service != "" && b.Key == workload.GetKey() && b.matchesNamespace(workload.Namespace) &&
-		b.ContentDigest == workload.ComputeContentDigest(append([]string{}, b.Paths...))
+		b.ContentDigest == workload.computeVersionDigest(b.Paths)
 }

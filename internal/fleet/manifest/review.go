@@ -182,7 +182,8 @@ func bindObjects(
 		edit := CompareObjects(versions[id][0], versions[id][1])
 		binding := Binding{Key: edit.Object.GetKey(), Namespace: cmp.Or(id.Namespace, defaultNamespace), Digest: edit.Digest, Owners: owners[id], ConfigMaps: map[string]string{}}
 		if edit.Object.getTemplate() != nil && !edit.isDeletion && services[id.WorkloadID] != "" {
-			binding.Service, binding.Paths, binding.ContentDigest = services[id.WorkloadID], edit.paths, edit.Object.ComputeContentDigest(edit.paths)
+			binding.Service, binding.Paths = services[id.WorkloadID], edit.listVersionPaths()
+			binding.ContentDigest = edit.Object.computeVersionDigest(binding.Paths)
 		} else if edit.IsEmpty() {
 			continue
 		}
@@ -190,7 +191,7 @@ func bindObjects(
 		for _, name := range edit.AddedConfigMaps {
 			for otherID, pair := range versions {
 				if otherID.kind == "ConfigMap" && otherID.Name == name && mayShareNamespace(otherID.WorkloadID, id.WorkloadID) && pair[1] != nil {
-					binding.ConfigMaps[name] = pair[1].ComputeContentDigest(nil)
+					binding.ConfigMaps[name] = pair[1].computeContentDigest()
 				}
 			}
 		}

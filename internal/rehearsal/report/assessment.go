@@ -36,10 +36,17 @@ func formatEnvelope(envelope *spec.Envelope) string {
 	return fmt.Sprintf("{cpu_cost: %s, startup_time: %s}", envelope.CPUCost, envelope.StartupTime)
 }
 
-const stagesNotice = "The live stages reverse the rollout if they measure more, or if hosts fail. They cannot see wrong output."
+// describeEnforcement says what enforces the envelope of rehearsal.
+func describeEnforcement(rehearsal api.Rehearsal) string {
+	if rehearsal.HasManifests {
+		return "twin does not measure or reverse the pods of a Kubernetes workload, so nothing enforces that."
+	}
+	return "The live stages reverse the rollout if they measure more, or if hosts fail. They cannot see wrong output."
+}
 
-// DescribeEvidence says what a pass assumes.
-func DescribeEvidence(assessment verdict.Assessment) (lines []string) {
+// describeEvidence says what a pass assumes.
+func describeEvidence(rehearsal api.Rehearsal) (lines []string) {
+	assessment := rehearsal.Assessment
 	if assessment.Evidence == verdict.EvidenceModelled {
 		return []string{"The effect of every key is built in or declared."}
 	}
@@ -48,7 +55,7 @@ func DescribeEvidence(assessment verdict.Assessment) (lines []string) {
 			fmt.Sprintf("The effect of some keys is unknown. A pass assumes at most %s times the CPU per request and %s times the startup time.",
 				envelope.CPUCost, envelope.StartupTime),
 		)
-		lines = append(append(lines, listServiceEnvelopes(assessment.ServiceEnvelopes)...), stagesNotice)
+		lines = append(append(lines, listServiceEnvelopes(assessment.ServiceEnvelopes)...), describeEnforcement(rehearsal))
 	}
 	if unverified := ListUnverified(assessment.Unverified); len(unverified) > 0 {
 		lines = append(append(lines, unverified...), approvalNotice)

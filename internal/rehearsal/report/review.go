@@ -1,7 +1,6 @@
 package report
 
 import (
-	"bytes"
 	"fmt"
 	"strings"
 
@@ -20,9 +19,6 @@ func RenderReview(review api.Review) []byte {
 		}
 		gate := fmt.Appendf(nil, "\n### Gate\n\n%s\n", escapeMarkdown(review.Gate))
 		output = renderMarkdown(outcome, *review.Rehearsal, appendMarkdownSection(gate, "What changes", abbreviateLines(review.Changed)))
-	}
-	if review.HasManifests {
-		output = bytes.Replace(output, []byte(stagesNotice), []byte("twin does not measure or reverse the pods of a Kubernetes workload, so nothing enforces that."), 1)
 	}
 	if review.Suggestions != nil {
 		output = append(output, RenderSuggestionsMarkdown(*review.Suggestions)...)

@@ -50,7 +50,7 @@ func listSections(rehearsal api.Rehearsal, failures []api.Verdict) []api.Summary
 	}
 	addSection(api.SectionFailure, "Also failed", formatNames(otherFailures))
 	sections = append(sections, listRemedies(rehearsal)...)
-	evidence := DescribeEvidence(rehearsal.Assessment)
+	evidence := describeEvidence(rehearsal)
 	if len(failures) > 0 { // No approval opens the gate of a failed change.
 		evidence = slices.DeleteFunc(evidence, func(line string) bool { return line == approvalNotice })
 	}
