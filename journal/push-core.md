@@ -140,7 +140,7 @@ One conversion of 4,000 hosts, 300 services and 1,000 rollouts took 2.4 s of CPU
 
 `test/pushsim/testdata/record_stopped_histories.sh` stops random histories of the old code. The simulator continues them with the agents' states, reverts every rollout, and compares the files with the old tests' independent model.
 The first 200 showed three faults of the conversion and one of the rules. The next 1,500 showed two more: an agent's write of an unmanaged key counted as drift, and so did a reimage just before the upgrade.
-Seven of those 1,500 still differ. In six, a host's disk or its agent's data was replaced shortly before, and it gets the default instead of its own value. One revert is refused. CI runs 19 histories.
+Eight of those 1,500 still differ. In seven, a host's disk or its agent's data was replaced shortly before, and it gets the default instead of its own value. One revert is refused. CI runs 19 histories.
 
 ## The switch
 
@@ -257,7 +257,7 @@ or a narrow abort or revert, 0.1 to show a fleet-wide rollout, 0.27 to revert it
 
 - The original checker of `history/audit` fails on every seed, because a rollback withdraws other unfinished rollouts. [Its replacement](#the-audits-replacement) excuses only that.
 - Modelled steps in one call graph are serial, and `configfile` still re-encodes its files.
-- The goal of 20,000 clean seeds on the final rules. About 10,000 seeds from 400,000 ran on rules that were still changing, and about one in 600 failed, so expect more faults.
+- The goal of 20,000 clean seeds on the final rules. About 10,000 seeds from 400,000 ran on rules that were still changing, and about one in 600 failed, so expect more faults. On the final rules, 1,750 from 450,000 passed.
   Seed 440077 still fails: a stage yields its share at once under a halt, as documented, and the checker appears to lack that exception.
 - The fault harness last ran before the final rules on hosts that are down and on aborts.
 
