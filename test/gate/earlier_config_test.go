@@ -51,6 +51,14 @@ func TestADiffIsNotMultipliedTwice(t *testing.T) {
 	c.assertCommitted("threads", api.ConfigValue{Value: "64", Origin: spec.OriginPushed})
 }
 
+func TestADiffIsNotMultipliedTwiceWithAnotherFit(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	const first = "multiply: {threads: 2}, set: {image: v2}, previous: {api: {threads: 16}}"
+	c.completeChange(first)
+	c.applyPolicy(", envelope: {cpu_cost: 1.3, startup_time: 1.3}")
+	c.assertRefusal("has already pushed this change", "rollout", "start", c.rehearseChange("services: [api]", first, fastPlan).ID)
+}
+
 func TestAnOlderDiffIsNotMultipliedTwice(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	const first = "multiply: {threads: 2}, previous: {api: {threads: 16}}"

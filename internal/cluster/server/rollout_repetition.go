@@ -67,7 +67,7 @@ func (a *startAttempt) checkServiceHistory(view *ledger.View, service string, mu
 			}
 			continue
 		}
-		isSameChange := earlier.ChangeDigest == a.details.ChangeDigest && maps.Equal(pushed.Previous[service], previous)
+		isSameChange := maps.Equal(pushed.Previous[service], previous) && computeEditDigest(pushed) == computeEditDigest(a.change)
 		if !hasSameResources && !isSameChange {
 			continue
 		}
@@ -84,6 +84,13 @@ func (a *startAttempt) checkServiceHistory(view *ledger.View, service string, mu
 		return nil
 	}
 	return refusal
+}
+
+// computeEditDigest omits the envelope and the stages, which twin can fit differently in each rehearsal of one file.
+func computeEditDigest(change *spec.Change) string {
+	edited := *change
+	edited.Envelope, edited.ServiceEnvelopes, edited.Rollout, edited.Fitted = spec.Envelope{}, nil, nil, nil
+	return edited.Digest()
 }
 
 // readCompletedEdits returns no edits unless the rollout is complete, and has edited service.
