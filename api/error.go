@@ -75,6 +75,8 @@ type Error struct {
 	Message string    `json:"message"`
 	// RetryAfterSeconds is zero if a retry is not expected to help.
 	RetryAfterSeconds float64 `json:"retry_after_seconds"`
+	// Rehearsal is set if a start is refused only for the envelope or the stages that twin chose. It has new ones, and has passed.
+	Rehearsal string `json:"rehearsal,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -94,7 +96,7 @@ func Errorf(code ErrorCode, format string, arguments ...any) *Error {
 func ConvertError(err error) *Error {
 	converted := &Error{Code: CodeUnavailable, Message: err.Error()}
 	if cause, found := errors.AsType[*Error](err); found {
-		converted.Code, converted.RetryAfterSeconds = cause.Code, cause.RetryAfterSeconds
+		converted.Code, converted.RetryAfterSeconds, converted.Rehearsal = cause.Code, cause.RetryAfterSeconds, cause.Rehearsal
 	} else if _, isInput := errors.AsType[*spec.InputError](err); isInput {
 		converted.Code = CodeInvalidInput
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -71,6 +72,11 @@ func newRolloutStartCommand() *cobra.Command {
 				printProgress(command, "Waiting for the gate; `twin rehearsal list` shows any rehearsal that it needs.")
 			})
 			started, err := cluster.StartRollout(command.Context(), request)
+			if refusal, isRefusal := errors.AsType[*api.Error](err); isRefusal && refusal.Rehearsal != "" {
+				request.Rehearsal = refusal.Rehearsal
+				printProgress(command, "Rehearsal %s has fitted the envelope and the stages again, to the current config and the newest recording.", request.Rehearsal)
+				started, err = cluster.StartRollout(command.Context(), request)
+			}
 			if notice.Stop(); err != nil {
 				return err
 			}

@@ -5,9 +5,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
@@ -108,4 +110,44 @@ func TestANewLeaderContinuesAFit(t *testing.T) {
 	request.NoReuse = true
 	repeated := testsupport.RequireValue(cluster.Client.WaitForRehearsal(ctx, testsupport.RequireValue(cluster.Client.SubmitRehearsal(ctx, request)).ID, nil))
 	testsupport.AssertEqual(t, "verdicts", listPureVerdicts(repeated), listPureVerdicts(result))
+}
+
+// newBusyRecording returns a recording of one service at the given utilization, which ends the given time before now.
+func newBusyRecording(t *testing.T, utilization float64, age time.Duration) *snapshot.Snapshot {
+	return snapshottest.New(t, snapshottest.Fleet{
+		Services:   []snapshottest.Service{{Name: "busy", HostCount: 80, CPU: utilization}},
+		ConfigYAML: "defaults: {autoscaler.enabled: false}", SparesPerZone: 2, End: time.Now().Add(-age).Truncate(time.Minute),
+	})
+}
+
+func TestAStartOnANewerRecordingFitsAgain(t *testing.T) {
+	cluster, _ := startFitCluster(t)
+	testsupport.RequireValue(cluster.Client.UploadSnapshot(t.Context(), newBusyRecording(t, 0.5, 20*time.Minute)))
+	paths, rehearsalIDs := map[string]string{}, map[string]string{}
+	for name, fields := range map[string]string{
+		"version": "set: {image: v2, db_password: x}",
+		"stated":  "set: {image: v2}, envelope: {cpu_cost: 1.2, startup_time: 1.25}",
+		"costly":  "set: {image: v2, cpu_cost: 1.3}",
+	} {
+		paths[name] = writeTemporaryFile(t, []byte("{services: [busy], "+fields+"}"))
+		result := clustertest.RunJSON[api.Rehearsal](t, cluster, 0, "rehearse", paths[name])
+		testsupport.AssertEqual(t, "first envelope of "+name, *result.Envelope, spec.NewDefaultPolicy().Envelope)
+		rehearsalIDs[name] = result.ID
+	}
+	testsupport.RequireValue(cluster.Client.UploadSnapshot(t.Context(), newBusyRecording(t, 0.8, 5*time.Minute)))
+
+	for _, name := range []string{"stated", "costly"} {
+		_, err := cluster.Client.StartRollout(t.Context(), api.RolloutRequest{Rehearsal: rehearsalIDs[name]})
+		if !api.HasCode(err, api.CodeGateRefused) || api.ConvertError(err).Rehearsal != "" || !strings.Contains(err.Error(), "surge") {
+			t.Errorf("the start of %s returned %#v: expected a refusal for the scenario surge, without another rehearsal to start", name, err)
+		}
+	}
+	started := clustertest.RunJSON[api.Rollout](t, cluster, 0, "rollout", "start", rehearsalIDs["version"], "--change", paths["version"])
+	refit := testsupport.RequireValue(cluster.Client.GetRehearsal(t.Context(), started.Rehearsal))
+	expected := clustertest.RunJSON[api.Rehearsal](t, cluster, 0, "rehearse", paths["version"])
+	testsupport.AssertEqual(t, "started change", started.Change, expected.Change)
+	testsupport.AssertEqual(t, "submitter of the new fit", refit.Submitter, expected.Submitter)
+	if refit.Envelope.CPUCost >= spec.NewDefaultPolicy().Envelope.CPUCost {
+		t.Errorf("the started envelope is %+v: expected a lower CPU factor than the policy's", refit.Envelope)
+	}
 }

@@ -190,6 +190,10 @@ func (a *startAttempt) checkSavedFailures(view *ledger.View) error {
 	if !slices.ContainsFunc(policy.required, func(scenario encodedScenario) bool { return saved[scenario.Digest].Result == ledger.ResultFail }) {
 		return nil
 	}
-	return fmt.Errorf("with the current config and the newest recording, %w",
+	refusal := fmt.Errorf("with the current config and the newest recording, %w",
 		view.CheckRequiredVerdicts(a.details.ChangeDigest, a.details.Snapshot, getBuiltInReferences()))
+	if isOutdated, err := a.isFitOutdated(view); err != nil || !isOutdated {
+		return cmp.Or(err, refusal)
+	}
+	return fmt.Errorf("%w; the cause may be the envelope or the stages that twin chose earlier, so rehearse the change again", refusal)
 }

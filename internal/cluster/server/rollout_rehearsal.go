@@ -105,13 +105,18 @@ func (l *leaderState) checkEnvelopeIsPinned(ctx context.Context, needed gateRehe
 // runGateRehearsal is submitGateRehearsal that also waits for the rehearsals to end.
 func (l *leaderState) runGateRehearsal(ctx context.Context, needed gateRehearsal) (ids []string, err error) {
 	ids, err = l.submitGateRehearsal(ctx, needed)
+	return ids, cmp.Or(l.waitForRehearsals(ctx, ids...), err)
+}
+
+// waitForRehearsals returns an error if ctx or the leader's term has ended.
+func (l *leaderState) waitForRehearsals(ctx context.Context, ids ...string) error {
 	for _, id := range ids {
 		l.waitForRehearsal(ctx, id, maxScenarioCount)
 	}
 	if l.term.Err() != nil {
-		return ids, api.Errorf(api.CodeUnavailable, "server %s no longer leads", l.config.Address)
+		return api.Errorf(api.CodeUnavailable, "server %s no longer leads", l.config.Address)
 	}
-	return ids, cmp.Or(err, ctx.Err())
+	return ctx.Err()
 }
 
 func (r *rehearsalRecord) decodeChange() (*spec.Change, error) {

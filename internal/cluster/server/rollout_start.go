@@ -62,7 +62,7 @@ func (l *leaderState) admitRequest(r *http.Request, id string, request api.Rollo
 		return nil, err
 	}
 	a.queued.ID, a.queued.Actor, a.details.IsProposer = id, getCaller(r).Name, getCaller(r).Role != ledger.RoleOperator
-	if err = a.passGate(r.Context()); err == nil && request.Supersede {
+	if err = a.passGateOrRefit(r.Context()); err == nil && request.Supersede {
 		err = l.checkAdmissionState(r, request.Rehearsal) // A superseded rollout may have been halted or reversed during the rehearsal.
 	}
 	return a, err
@@ -170,7 +170,7 @@ func (l *leaderState) waitForStart(ctx context.Context, id string) error {
 func (l *leaderState) rehearseStart(ctx context.Context, rolloutID string) gate.Result {
 	a, err := l.resumeStartAttempt(ctx, rolloutID)
 	if err == nil {
-		err = a.passGate(ctx)
+		err = a.passGateOrRefit(ctx)
 	}
 	if err == nil {
 		return gate.Result{Evidence: []plan.Rehearsed{{Change: a.details.ChangeDigest, Snapshot: a.details.Snapshot}}, Start: a.buildStart()}

@@ -66,7 +66,7 @@ func (l *leaderState) submitRehearsal(r *http.Request) (rehearsalDocument, error
 		}
 	}
 	id := getKeyDigest(r)[:rehearsalIDLength]
-	if err := l.acceptNormalizedRehearsal(r.Context(), id, getCaller(r).Name, submission{RehearsalRequest: request}); err != nil {
+	if err := l.acceptNormalizedRehearsal(r.Context(), id, getCaller(r).Name, submission{RehearsalRequest: request, canFit: true}); err != nil {
 		return rehearsalDocument{}, err
 	}
 	return l.describeRehearsal(r.Context(), id)
@@ -94,7 +94,7 @@ func (l *leaderState) acceptNormalizedRehearsal(ctx context.Context, id, submitt
 		if target, err = findSnapshot(view, request.Snapshot); err != nil {
 			return err
 		}
-		request.canFit = !request.isSealed && view.HasVersion4()
+		request.canFit = request.canFit && view.HasVersion4()
 		policy, err = l.readPolicy(view)
 		return err
 	})

@@ -62,6 +62,9 @@ func getSeverity(result *verdict.Verdict) severity {
 	return severityNone
 }
 
+// ExceedsMargin reports whether Fit looks for a narrower change after result.
+func ExceedsMargin(result verdict.Verdict) bool { return getSeverity(&result) > severityNone }
+
 func getMeanScore(result *verdict.Verdict) spec.Ratio {
 	if result.Estimate == nil {
 		return 0

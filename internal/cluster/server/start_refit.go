@@ -1,0 +1,85 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/rehearsal/fitting"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+// passGateOrRefit is passGate that does not blame the change for an envelope or stages that twin fitted to an earlier snapshot.
+// A new fit is another change, with its own approvals. So the refusal names its rehearsal, which the caller starts like any other.
+func (a *startAttempt) passGateOrRefit(ctx context.Context) error {
+	refusal := a.passGate(ctx)
+	if !isGateRefusal(refusal) {
+		return refusal
+	}
+	var record *rehearsalRecord
+	var needsRefit bool
+	err := a.readLedger(ctx, func(view *ledger.View) (err error) {
+		if record, err = readRehearsal(view, a.details.Rehearsal); err == nil {
+			needsRefit, err = a.isFitOutdated(view)
+		}
+		return err
+	})
+	if err != nil || !needsRefit {
+		return cmp.Or(err, refusal)
+	}
+	id, err := a.runRefit(ctx, record)
+	if err != nil {
+		return err
+	}
+	return a.readLedger(ctx, func(view *ledger.View) error {
+		refit, _ := view.GetRehearsal(id)
+		if refit.Change == record.Change && (refit.Status == ledger.StatusPass || refit.Status == ledger.StatusFail) {
+			return refusal
+		}
+		if err := view.CheckRehearsal(id, refit.Change, getBuiltInReferences()); err != nil {
+			return api.Errorf(api.CodeGateRefused, "with the current config and the newest recording, %v", err)
+		}
+		return &api.Error{Code: api.CodeGateRefused, Rehearsal: id, Message: fmt.Sprintf("the envelope or the stages that twin chose in rehearsal %s "+
+			"do not suit the current config and the newest recording; the change passes with those of rehearsal %s: `twin rollout start %[2]s`", record.ID, id)}
+	})
+}
+
+// isFitOutdated reports whether a value that twin chose may be why the change fails, or lacks an approval, on the snapshot of the start.
+func (a *startAttempt) isFitOutdated(view *ledger.View) (bool, error) {
+	isFitted := len(a.change.Fitted) > 0 || len(a.change.Rollout) == 0
+	if !isFitted || a.details.Snapshot == "" || a.details.Snapshot == a.rehearsedSnapshotID || !view.HasVersion4() {
+		return false, nil
+	}
+	policy, err := a.readPolicy(view)
+	if err != nil {
+		return false, err
+	}
+	saved := view.GetVerdicts(a.details.ChangeDigest, a.details.Snapshot)
+	if !a.hasPassed(view, policy.required) {
+		return slices.ContainsFunc(policy.required, func(required encodedScenario) bool { return saved[required.Digest].Result == ledger.ResultFail }), nil
+	}
+	verdicts, _, err := a.readEvidence(view, policy.required)
+	return a.details.Approval == nil && slices.ContainsFunc(verdicts, fitting.ExceedsMargin), err
+}
+
+// runRefit rehearses the change of record as its author stated it, on the snapshot of the start. The rehearsal has the submitter and the teams
+// of record, because they decide who may approve it.
+func (a *startAttempt) runRefit(ctx context.Context, record *rehearsalRecord) (id string, err error) {
+	sealed, err := a.sealStoredChange(ctx, a.details.Snapshot, a.change)
+	if err != nil {
+		return "", err
+	}
+	request := api.RehearsalRequest{Change: sealed.RemoveFit(), Snapshot: a.details.Snapshot, Priority: api.PriorityUrgent}
+	if err := normalizeRequest(&request); err != nil {
+		return "", err
+	}
+	id = fmt.Sprintf("%x", sha256.Sum256([]byte("refit"+a.queued.ID+record.ID+a.details.Snapshot)))[:rehearsalIDLength]
+	err = a.acceptNormalizedRehearsal(ctx, id, record.Submitter, submission{RehearsalRequest: request, isSealed: true, canFit: true, teams: record.request.Teams})
+	if err != nil {
+		return "", err
+	}
+	return id, a.waitForRehearsals(ctx, id)
+}
