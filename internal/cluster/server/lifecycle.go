@@ -82,7 +82,8 @@ func (l *leaderState) loadRehearsal(id string) error {
 		plan = planRehearsal(view, id)
 		return nil
 	})
-	if err != nil {
+	// The watcher of the alarms can lag. No task of the rehearsal may reuse a run from before an alarm that preceded it.
+	if err = cmp.Or(err, l.syncAlarms()); err != nil {
 		return err
 	}
 	l.unfinishedMutex.Lock()
