@@ -72,4 +72,8 @@ func TestRevertWithdrawsAQueuedStart(t *testing.T) {
 	queued := c.queueChange("set: {threads: 24}")
 	c.runCommand("rollout", "revert", queued)
 	testsupport.AssertEqual(t, "status", c.getRollout(queued).Status, api.RolloutAborted)
+	if history := strings.Join(strings.Fields(c.runCommand("history", queued)), " "); !strings.Contains(history, "aborted operator") {
+		t.Errorf("history = %q; expected an abort by the operator", history)
+	}
+	c.assertRefusal("never started", "rollout", "revert", queued)
 }
