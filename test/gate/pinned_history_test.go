@@ -21,6 +21,8 @@ func TestRehearsalsSeeARolloutThatEndsWithoutACommit(t *testing.T) {
 	id, _ := c.pushCanary("set: {cpu_cost: 0.5}")
 	// The recording has a sample between the push and its revert, and ends after both.
 	sampleTime := time.Now().Add(32 * time.Second).Truncate(30 * time.Second)
+	// A recording may end at most 75 s in the future.
+	time.Sleep(time.Until(sampleTime.Add(-10 * time.Second)))
 	c.recordingEnd = sampleTime.Add(time.Minute)
 	recording := testsupport.RequireValue(snapshot.OpenTopology(c.Context(), c.storeRecording(fleetConfig), c.Client.FetchChunk))
 	// Until the revert, the recording has the value to its end.
