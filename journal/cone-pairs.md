@@ -36,6 +36,8 @@ A wrong guess: hub cones first grew to 700 services, and I blamed the margins. T
 
 ## Accuracy
 
+The harness of these comparisons is not part of the product. Commit 45fae4f7 has it, as `cmd/conebench`.
+
 docs/accuracy.md compares 1,008 changes with exact pairs. A run of the earlier rule with exact pairs, on 32 fleets from seed 520000, passed 0 of 367 harmful changes plainly and 3 with an approval,
 failed 0 of 1,077 harmless ones and 18 of 960 common-sense ones, and required an approval of 78 of the latter.
 
