@@ -50,4 +50,4 @@ The sample is too small to exclude one severe miss in a hundred harmful changes.
 | Test | Now |
 |---|---|
 | TestAVerdictReadsOnlyTheServicesOfARequestsSubjects | `PairRequest.Subjects` is gone. TestConesGiveTheResultOfExactPairsOnAnyExecutor and TestAConeOfTheTargetsFindsTheHarmOfAnExactPair compare real cones with exact pairs. |
-| TestFleetLargerThanAWorkerIsDividedAndGivesTheSameVerdict | Cones execute on one worker, so it expects all partitioned events, and over half of all, on three. |
+| TestFleetLargerThanAWorkerIsDividedAndGivesTheSameVerdict | Cones execute on one worker. It expects every other event on three, by an exact count: the cones' events are those of the reference executor. For a time it accepted any split above one half. |

@@ -7,12 +7,14 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
 )
@@ -75,12 +77,19 @@ func TestFleetLargerThanAWorkerIsDividedAndGivesTheSameVerdict(t *testing.T) {
 	result := leader.waitForResultWithin(timeout, "a", noFailure)
 
 	whole := testsupport.RequireValue(rehearsal.NewFleet(leader.input.snapshot))
-	expected := testsupport.RequireValue(rehearsal.ReferenceExecutor.Evaluate(t.Context(), whole, &leader.input.change, &leader.input.scenario))
+	var coneEventCount atomic.Int64
+	reference := rehearsal.ReferenceExecutor
+	reference.OnRun = func(_ model.RunSpec, stats verdict.Stats, _ error) {
+		if stats.Engine == engine.Differential { // Its other runs are sequential.
+			coneEventCount.Add(stats.EventsCommitted)
+		}
+	}
+	expected := testsupport.RequireValue(reference.Evaluate(t.Context(), whole, &leader.input.change, &leader.input.scenario))
 	testsupport.AssertEqual(t, "verdict", string(result.GetOutput()), string(testsupport.RequireValue(json.Marshal(expected.Verdict))))
 	var stats verdict.Stats
 	testsupport.RequireNoError(t, json.Unmarshal(result.GetStatsJson(), &stats))
-	if stats.Workers != len(workers) || stats.MultiWorkerEvents != stats.PartitionedEvents || 2*stats.MultiWorkerEvents < stats.EventsCommitted {
-		t.Errorf("stats = %+v; expected all events but those of cones on %d workers", stats, len(workers))
+	if stats.Workers != len(workers) || stats.MultiWorkerEvents != stats.EventsCommitted-coneEventCount.Load() || stats.MultiWorkerEvents <= coneEventCount.Load() {
+		t.Errorf("stats = %+v; expected all events but the %d of cones on %d workers", stats, coneEventCount.Load(), len(workers))
 	}
 	_, busyTime := workers[0].queue.ReadUsage()
 	if reported := workers[0].BuildHeartbeat().GetBusyCoreSeconds(); reported >= busyTime.Seconds() {
