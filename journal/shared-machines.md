@@ -60,10 +60,18 @@ and back to 24 once none was pending. Then `consolidateAfter` went from `Never` 
 | Machines at the peak; at the end | 28; 19 | 28; 19 | None |
 | Steps of the consolidation | 25, 22, 19 | 25, 22, 19 | None |
 | Time from its first step to its last | 51 s | 20 minutes | The model removes a batch every ten minutes. |
-| Its evictions | 44 | 0 | **The model misses all of them.** |
+| Its evictions | 44 | 0 at first; 44 with the rule below | None now |
 
-The model's scale-down removes the latest instances, which empties the latest machines. The real one left a third of the surge's count on the nodes that Karpenter removed.
-So the model understates the evictions that follow a surge, and how closely they follow each other.
+The model's first scale-down removed the latest instances, which emptied the latest machines. The real one left a third of the surge's count on the nodes that Karpenter removed.
+The cause is the ReplicaSet's order: among ready pods it first deletes those with the most siblings on their node, counted once before any deletion.
+
+| Option | Outcome |
+|---|---|
+| The service chooses, from the machines of its instances | Not built. A grant would name a machine, so every difference in a pool would change replies. |
+| The service ends its latest slots, and the platform exchanges their machines with those that a ReplicaSet would free (**chosen**) | No reply and no charge changes, until a machine drains. The first execution gave 44 evictions; the rule has no constant to tune. |
+
+That the counts are equal is partly luck: it is one real run, and the test allows 10%. On 3,400 machines, the table of the spread is the same with the rule and without.
+The model still understates how closely the evictions follow each other, because removals come in batches.
 
 ## Other decisions
 
@@ -81,4 +89,4 @@ So the model understates the evictions that follow a surge, and how closely they
 - A pass executes the whole platform once its service makes another request, even one without a charge. Answering those from the log would save up to 0.6 s a pass at the large size.
 - Launches that fail by chance, a machine's lifetime, a check of machine-hours, and a change of a service's request.
 - `twin review` does not turn a PodDisruptionBudget or a NodePool into these keys, and `twin scan` has no probe for machines.
-- A scale-down that picks its instances as a ReplicaSet does. The comparison above lacks faults, drains under budgets, and a pool with rounded charges.
+- A scale-down that compares instances across pools. The comparison above lacks faults, drains under budgets, and a pool with rounded charges.

@@ -100,7 +100,7 @@ func (s *service) evictHost(slot int, kind RecordKind, reason Reason) {
 // repairInstance replaces an instance at once. For a reimage, its machine also awaits a drain.
 func (s *service) repairInstance(slot int, isReimage bool) {
 	if isReimage {
-		s.sendToPlatform(messageInstanceRelease, 0, int32(slot), 1)
+		s.sendToPlatform(messageInstanceRelease, 0, int32(slot), releaseFaulty)
 	}
 	s.rescheduleHost(slot, requestReplace)
 }

@@ -41,7 +41,8 @@ func TestPoolFollowsKarpenter(t *testing.T) {
 	}, controller.RoleNodeAutoscaler)
 	pendingCount, pendingTime := 0, sim.Time(0)
 	pendingSince := map[[2]int64]sim.Time{}
-	for _, m := range fleet.executeRun(surge).messages {
+	run := fleet.executeRun(surge)
+	for _, m := range run.messages {
 		instance := [2]int64{int64(m.Service), m.Values[1]}
 		if since, isPending := pendingSince[instance]; m.Name == "grant" && isPending && since < sim.Time(5*minute) {
 			pendingCount, pendingTime = pendingCount+1, pendingTime+m.Time-since
@@ -52,6 +53,11 @@ func TestPoolFollowsKarpenter(t *testing.T) {
 	}
 	expectBetween(t, "pending instances", pendingCount, 133-2, 133+2)
 	expectBetween(t, "pending instance-seconds", pendingTime/1000, 8306*9/10, 8306*11/10)
+	evictionCount := 0
+	for _, service := range description.Services {
+		evictionCount += run.countHosts(service.Name, model.RecordConsolidation)
+	}
+	expectBetween(t, "evictions of the consolidation", evictionCount, 44*9/10, 44*11/10)
 	if actual, expected := slices.Compact(machineCounts), []int{19, 28, 25, 22, 19}; !slices.Equal(actual, expected) {
 		t.Errorf("the pool has %v machines: expected %v", actual, expected)
 	}

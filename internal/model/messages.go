@@ -24,7 +24,7 @@ const (
 	messageRelease         // zone; the tick at which the machine becomes a spare
 	messagePushRequest     // none; the count of the callers' hosts
 	messageStageHealth     // index into evidenceCounts; that count; layer
-	messageInstanceRelease // none; slot; 1 if repair requests its machine reimaged
+	messageInstanceRelease // none; slot; releaseKind
 	messageProtection      // none; 1 if the disruption budget permits no eviction
 
 	// From the platform to message.service, or to its callers.

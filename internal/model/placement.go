@@ -86,6 +86,7 @@ func (p *platform) countInstance(service int32, at placement, delta int32) {
 
 // receiveReleases empties the slots that services give up. A request gives up its slot's previous instance too.
 func (p *platform) receiveReleases(config *spec.PlatformConfig) {
+	p.selectFreedMachines()
 	for _, m := range p.inbox {
 		if m.kind == messageProtection {
 			p.isProtected[m.service] = m.first != 0
@@ -98,7 +99,7 @@ func (p *platform) receiveReleases(config *spec.PlatformConfig) {
 		if previous > 0 {
 			zone, position := previous.split()
 			needsRepair := &p.poolStates[zone].machines[position].needsReimage[causeRepair]
-			*needsRepair = *needsRepair || m.kind == messageInstanceRelease && m.second != 0
+			*needsRepair = *needsRepair || m.kind == messageInstanceRelease && m.second == releaseFaulty
 			p.finishDrain(zone, position, config)
 		}
 	}

@@ -43,7 +43,8 @@ type platform struct {
 	now            tick
 	inbox, replies []message
 	// An element of requests has a random priority in its high word, and an index into inbox in its low word.
-	requests []uint64
+	requests  []uint64
+	scaleDown scaleDownBuffers
 }
 
 // delivery is a message that the push queue delays.

@@ -121,7 +121,11 @@ func (s *service) removeHosts(count int, activity *pendingActivity) {
 			s.removeMember(slot)
 			s.releaseMachine(slot, s.shard.now)
 			if s.shard.hasMachines {
-				s.sendToPlatform(messageInstanceRelease, 0, int32(slot), 0)
+				kind := releaseUnready
+				if classes.count(classReady) > 0 {
+					kind = releaseReady
+				}
+				s.sendToPlatform(messageInstanceRelease, 0, int32(slot), kind)
 			}
 			s.endProcess(slot, phaseAbsent, 0)
 			s.hosts[slot] = host{}
