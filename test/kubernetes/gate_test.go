@@ -23,7 +23,7 @@ const (
 )
 
 func writeFleet(t testing.TB, age time.Duration) string {
-	return reviewtest.WriteFleet(t, time.Now().Add(-age), "api", "cart", "web")
+	return reviewtest.WriteFleet(t, reviewtest.RecordingEnd.Add(-age), "api", "cart", "web")
 }
 
 // TestGate has one installation for all steps, which run in order.
@@ -123,6 +123,7 @@ func checkHaltClosesTheGate(_ *testing.T, i *installation) {
 }
 
 func checkNewRecordingIsRehearsed(t *testing.T, i *installation) {
+	i.Write("twin-review.yaml", "change: {envelope: {cpu_cost: 1.2, startup_time: 1.25}}") // twin would narrow its own.
 	i.Replace("deploy/cart.yaml", "cart:2", "cart:3")
 	i.reviewEdit(0)
 	overloaded := writeFleet(t, 5*time.Minute)
@@ -131,6 +132,7 @@ func checkNewRecordingIsRehearsed(t *testing.T, i *installation) {
 	i.Run("twin snapshot create " + writeFleet(t, 0))
 	i.Run(apply) // kubectl repeats its request while the gate rehearses.
 	i.Expect(0, "curl --silent http://"+i.httpAddress+"/metrics", `twin_kubernetes_decision_seconds_count{endpoint="enforce",outcome="pending"}`)
+	i.Run("git rm --quiet twin-review.yaml")
 }
 
 func checkNewConfigMapIsBound(t *testing.T, i *installation) {
@@ -164,14 +166,14 @@ func checkCreationAndDeletionNeedApprovals(_ *testing.T, i *installation) {
 }
 
 func checkOwnersDecide(_ *testing.T, i *installation) {
-	i.Run("twin policy apply <(echo 'teams: {shop: {services: [cart]}, data: {services: [api]}}')")
+	i.Run("twin policy apply <(echo '{" + reviewtest.AnyAge + ", teams: {shop: {services: [cart]}, data: {services: [api]}}}')")
 	i.Run("sed -i s/cart:3/cart:owned/ deploy/cart.yaml; sed -i s/api:2/api:owned/ deploy/api.yaml")
 	i.Commit()
 	const asShop = "TWIN_TOKEN=$(twin token create --name shop-$RANDOM --team shop --json | jq -r .token) "
 	i.Expect(1, asShop+"twin review HEAD^ HEAD --author ann", "## NEEDS AN APPROVAL", "It waits for data")
 	i.Expect(1, apply+" --dry-run=server", "other owners")
 	i.Run("twin approve --reason test $(twin rehearsal list --json | jq -r '.rehearsals[0].id'); " + apply + " --dry-run=server")
-	i.Run("git reset --quiet --hard HEAD^; twin policy apply <(echo '{}')")
+	i.Run("git reset --quiet --hard HEAD^; twin policy apply <(echo '" + reviewtest.AnyAge + "')")
 }
 
 func checkAutoscaler(t *testing.T, i *installation) {

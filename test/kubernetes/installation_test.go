@@ -53,7 +53,7 @@ func install(t testing.TB, options localcluster.Options, fleetDirectory string) 
 	i.plane = startControlPlane(t, i.Repository)
 	i.Environment = append(i.Environment, "TWIN_CONFIG="+i.twin.ClientConfigPath, "FLEET="+fleetDirectory,
 		"CHART="+testsupport.RequireValue(filepath.Abs(repositoryRoot+"/packaging/helm/twin-kubernetes")))
-	i.Run(`twin snapshot create "$FLEET"`)
+	i.Run(`twin policy apply <(echo '` + reviewtest.AnyAge + `'); twin snapshot create "$FLEET"`)
 	i.Write("twin-values.yaml", fmt.Sprintf("image: twin\nwebhook: {url: 'https://%s', exemptGroups: [on-call]}\nimporter: {enabled: true, prometheus: 'http://127.0.0.1:1'}", i.webhookAddress))
 	i.Run(listGuideBlocks()[0] + "rm twin-values.yaml")
 	i.startController(t)

@@ -47,12 +47,12 @@ func (c webhookCluster) selectService(service string) webhookCluster {
 func startWebhookCluster(t *testing.T, callRows ...string) webhookCluster {
 	r, cluster := reviewtest.NewRepository(t), clustertest.Start(t, localcluster.Options{ServerCount: 1, WorkerCount: 2})
 	r.Environment = append(r.Environment, "TWIN_CONFIG="+cluster.ClientConfigPath)
-	fleet := reviewtest.WriteFleet(t, time.Now().Add(-time.Minute), "api", "batch", "web")
+	fleet := reviewtest.WriteFleet(t, reviewtest.RecordingEnd, "api", "batch", "web")
 	if len(callRows) > 0 {
 		testsupport.RequireNoError(t, os.WriteFile(filepath.Join(fleet, "calls.csv"), []byte("caller,callee,share,kind\n"+strings.Join(callRows, "\n")), 0o600))
 	}
 	testsupport.RequireNoError(t, os.WriteFile(filepath.Join(fleet, "fleet.yaml"), []byte("defaults: {load_shedding: true}"), 0o600))
-	r.Run("twin snapshot create " + fleet)
+	r.Run("twin policy apply <(echo '" + reviewtest.AnyAge + "'); twin snapshot create " + fleet)
 	gate := testsupport.RequireValue(client.New(testsupport.RequireValue(client.LoadConfig(cluster.ClientConfigPath))))
 	t.Cleanup(gate.Close)
 	return webhookCluster{r, t, gate, "web"}
@@ -165,7 +165,7 @@ func TestOneOfTwoSimultaneousEditsThatFailTogetherIsAdmitted(t *testing.T) {
 
 func TestAnotherTeamsReviewDoesNotHideTheOwners(t *testing.T) {
 	c := startWebhookCluster(t)
-	c.Run("twin policy apply <(echo 'teams: {shop: {services: [web]}, data: {services: [api]}}')")
+	c.Run("twin policy apply <(echo '{" + reviewtest.AnyAge + ", teams: {shop: {services: [web]}, data: {services: [api]}}}')")
 	before, after := version{1, 1000}, version{2, 1000}
 	c.reviewVersions(0, before, after)
 	for index := range 4 {
@@ -189,4 +189,17 @@ func TestAnAdmissionUsesUpItsApproval(t *testing.T) {
 	c.requireAdmission(before, after, false)
 	testsupport.AssertEqual(t, "the approval's time after an admission", readRemainingTime(), 15*time.Minute)
 	c.requireAdmission(before, after, false)
+}
+
+func TestAVersionGetsANewEnvelopeOnANewerRecording(t *testing.T) {
+	c := startWebhookCluster(t)
+	before, after := version{1, 1000}, version{2, 1000}
+	id := c.reviewVersions(0, before, after)
+	busier := reviewtest.WriteFleet(t, reviewtest.RecordingEnd.Add(time.Hour), "api", "batch", "web")
+	c.Run("sed -i 's/,0.3,/,0.45,/' " + busier + "/telemetry.csv; twin snapshot create " + busier)
+	decision := c.requestAdmission(before, after, false)
+	if !decision.Allowed || decision.Rehearsal == id {
+		t.Fatalf("the version of rehearsal %s gets %+v; expected an admission by another rehearsal", id, decision)
+	}
+	testsupport.AssertEqual(t, "the rehearsal of a retry", c.requestOnce(before, after, false).Rehearsal, decision.Rehearsal)
 }

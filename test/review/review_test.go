@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
@@ -19,7 +18,7 @@ const reviewLocally = `twin review HEAD^ HEAD --local "$FLEET"`
 // newRepository returns an empty one whose $FLEET has the services web and api.
 func newRepository(t *testing.T) *reviewtest.Repository {
 	r := reviewtest.NewRepository(t)
-	r.Environment = append(r.Environment, "FLEET="+reviewtest.WriteFleet(t, time.Now(), "api", "web"))
+	r.Environment = append(r.Environment, "FLEET="+reviewtest.WriteFleet(t, reviewtest.RecordingEnd, "api", "web"))
 	return r
 }
 
@@ -119,7 +118,7 @@ func TestClusterReviewHasTheGatesAnswer(t *testing.T) {
 	r := newPlainRepository(t)
 	cluster := clustertest.Start(t, localcluster.Options{ServerCount: 1, WorkerCount: 2})
 	r.Environment = append(r.Environment, "TWIN_CONFIG="+cluster.ClientConfigPath)
-	r.Run(`twin snapshot create "$FLEET"`)
+	r.Run(`twin policy apply <(echo '` + reviewtest.AnyAge + `'); twin snapshot create "$FLEET"`)
 	r.Write("deploy/search.yaml", reviewtest.FormatDeployment("search"))
 	r.Commit()
 	r.Expect(1, "twin review HEAD^ HEAD", "## NEEDS AN APPROVAL", "twin approve")

@@ -111,7 +111,7 @@ func (l *leaderState) judgeReview(
 			return decision, nil
 		}
 	}
-	approvalKey, err := l.checkReview(r.Context(), review, getCaller(r).Name)
+	review, approvalKey, err := l.checkReview(r.Context(), review, getCaller(r).Name)
 	var checked admittedEdits
 	if err == nil {
 		checked, err = l.checkWithAdmittedEdits(r.Context(), review, getCaller(r).Name)
@@ -156,10 +156,12 @@ func (l *leaderState) checkOwners(ctx context.Context, review *boundRehearsal) e
 
 var errRehearsing = errors.New("is being rehearsed on the current config and the newest recording")
 
+// getSharedAttempt makes the requests of one minute share a rehearsal. A later one replaces it if it has ended without verdicts.
+func getSharedAttempt() string { return time.Now().UTC().Truncate(time.Minute).String() }
+
 // submitWithoutWaiting returns errRehearsing if needed lacks a verdict.
 func (l *leaderState) submitWithoutWaiting(ctx context.Context, needed gateRehearsal, submitter string) ([]string, error) {
-	// The requests of one minute share a rehearsal. A later one replaces it if it has ended without verdicts.
-	needed.submitter, needed.attempt = submitter, time.Now().UTC().Truncate(time.Minute).String()
+	needed.submitter, needed.attempt = submitter, getSharedAttempt()
 	ids, err := l.submitGateRehearsal(ctx, needed)
 	if err == nil && len(ids) > 0 {
 		err = errRehearsing
@@ -168,20 +170,36 @@ func (l *leaderState) submitWithoutWaiting(ctx context.Context, needed gateRehea
 }
 
 // checkReview is the dry run of a review's start, and returns the key of its approval. If that needs further verdicts, it submits
-// their rehearsal and returns errRehearsing.
-func (l *leaderState) checkReview(ctx context.Context, review *boundRehearsal, submitter string) (approvalKey string, err error) {
+// their rehearsal and returns errRehearsing. checked is review, or the rehearsal that has replaced its outdated fit.
+func (l *leaderState) checkReview(ctx context.Context, review *boundRehearsal, submitter string) (checked *boundRehearsal, approvalKey string, err error) {
 	if err := l.checkOwners(ctx, review); err != nil {
-		return "", err
+		return review, "", err
 	}
 	a, err := l.newStartAttempt(ctx, api.RolloutRequest{Rehearsal: review.id, DryRun: true})
 	if err != nil {
-		return "", err
+		return review, "", err
 	}
 	a.rehearse = func(ctx context.Context, needed gateRehearsal) ([]string, error) {
 		return l.submitWithoutWaiting(ctx, needed, submitter)
 	}
-	if err := a.passGate(ctx); err != nil {
-		return "", err
+	refusal := a.passGate(ctx)
+	if !isGateRefusal(refusal) {
+		return review, a.details.ApprovalKey, refusal
 	}
-	return a.details.ApprovalKey, nil
+	id, err := a.submitRefit(ctx, getSharedAttempt())
+	if err != nil || id == "" {
+		return review, "", cmp.Or(err, refusal)
+	}
+	var refits []*boundRehearsal
+	err = l.ledger.ReadLocal(func(view *ledger.View) (err error) {
+		if refit, _ := view.GetRehearsal(id); refit.Status == ledger.StatusAccepted {
+			return errRehearsing
+		}
+		refits, err = l.bindings.findRehearsals(view, id)
+		return cmp.Or(err, a.checkRefit(view, id, refusal))
+	})
+	if err != nil {
+		return review, "", err
+	}
+	return l.checkReview(ctx, refits[0], submitter)
 }

@@ -19,32 +19,32 @@ func (a *startAttempt) passGateOrRefit(ctx context.Context) error {
 	if !isGateRefusal(refusal) {
 		return refusal
 	}
-	var record *rehearsalRecord
-	var needsRefit bool
-	err := a.readLedger(ctx, func(view *ledger.View) (err error) {
-		if record, err = readRehearsal(view, a.details.Rehearsal); err == nil {
-			needsRefit, err = a.isFitOutdated(view)
-		}
-		return err
-	})
-	if err != nil || !needsRefit {
+	id, err := a.submitRefit(ctx, a.queued.ID)
+	if err != nil || id == "" {
 		return cmp.Or(err, refusal)
 	}
-	id, err := a.runRefit(ctx, record)
-	if err != nil {
+	if err := a.waitForRehearsals(ctx, id); err != nil {
 		return err
 	}
 	return a.readLedger(ctx, func(view *ledger.View) error {
-		refit, _ := view.GetRehearsal(id)
-		if refit.Change == record.Change && (refit.Status == ledger.StatusPass || refit.Status == ledger.StatusFail) {
-			return refusal
-		}
-		if err := view.CheckRehearsal(id, refit.Change, getBuiltInReferences()); err != nil {
-			return api.Errorf(api.CodeGateRefused, "with the current config and the newest recording, %v", err)
+		if err := a.checkRefit(view, id, refusal); err != nil {
+			return err
 		}
 		return &api.Error{Code: api.CodeGateRefused, Rehearsal: id, Message: fmt.Sprintf("the envelope or the stages that twin chose in rehearsal %s "+
-			"do not suit the current config and the newest recording; the change passes with those of rehearsal %s: `twin rollout start %[2]s`", record.ID, id)}
+			"do not suit the current config and the newest recording; the change passes with those of rehearsal %s: `twin rollout start %[2]s`", a.details.Rehearsal, id)}
 	})
+}
+
+// checkRefit returns nil if rehearsal id has passed with another fit, and refusal if it has ended with the same one.
+func (a *startAttempt) checkRefit(view *ledger.View, id string, refusal error) error {
+	refit, _ := view.GetRehearsal(id)
+	if refit.Change == a.details.ChangeDigest && (refit.Status == ledger.StatusPass || refit.Status == ledger.StatusFail) {
+		return refusal
+	}
+	if err := view.CheckRehearsal(id, refit.Change, getBuiltInReferences()); err != nil {
+		return api.Errorf(api.CodeGateRefused, "with the current config and the newest recording, %v", err)
+	}
+	return nil
 }
 
 // isFitOutdated reports whether a value that twin chose may be why the change fails, or lacks an approval, on the snapshot of the start.
@@ -65,9 +65,20 @@ func (a *startAttempt) isFitOutdated(view *ledger.View) (bool, error) {
 	return a.details.Approval == nil && slices.ContainsFunc(verdicts, fitting.ExceedsMargin), err
 }
 
-// runRefit rehearses the change of record as its author stated it, on the snapshot of the start. The rehearsal has the submitter and the teams
-// of record, because they decide who may approve it.
-func (a *startAttempt) runRefit(ctx context.Context, record *rehearsalRecord) (id string, err error) {
+// submitRefit follows a refusal of passGate. If the fit is outdated, it submits the change as its author stated it, on the snapshot of the start.
+// Otherwise id is empty. The new rehearsal has the submitter and the teams of the old one, because they decide who may approve it, and its bindings.
+func (a *startAttempt) submitRefit(ctx context.Context, attempt string) (id string, err error) {
+	var record *rehearsalRecord
+	var needsRefit bool
+	err = a.readLedger(ctx, func(view *ledger.View) (err error) {
+		if record, err = readRehearsal(view, a.details.Rehearsal); err == nil {
+			needsRefit, err = a.isFitOutdated(view)
+		}
+		return err
+	})
+	if err != nil || !needsRefit {
+		return "", err
+	}
 	sealed, err := a.sealStoredChange(ctx, a.details.Snapshot, a.change)
 	if err != nil {
 		return "", err
@@ -76,10 +87,7 @@ func (a *startAttempt) runRefit(ctx context.Context, record *rehearsalRecord) (i
 	if err := normalizeRequest(&request); err != nil {
 		return "", err
 	}
-	id = fmt.Sprintf("%x", sha256.Sum256([]byte("refit"+a.queued.ID+record.ID+a.details.Snapshot)))[:rehearsalIDLength]
-	err = a.acceptNormalizedRehearsal(ctx, id, record.Submitter, submission{RehearsalRequest: request, isSealed: true, canFit: true, teams: record.request.Teams})
-	if err != nil {
-		return "", err
-	}
-	return id, a.waitForRehearsals(ctx, id)
+	id = fmt.Sprintf("%x", sha256.Sum256([]byte("refit"+attempt+record.ID+a.details.Snapshot)))[:rehearsalIDLength]
+	refit := submission{RehearsalRequest: request, isSealed: true, canFit: true, teams: record.request.Teams, reviewed: &record.request}
+	return id, a.acceptNormalizedRehearsal(ctx, id, record.Submitter, refit)
 }

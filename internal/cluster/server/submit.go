@@ -46,6 +46,8 @@ type submission struct {
 	canFit bool
 	// teams holds the submitter's.
 	teams []string
+	// reviewed is the rehearsal whose bindings, and whose submitter's role, a new fit of its change keeps. It may be nil.
+	reviewed *storedRequest
 }
 
 func (l *leaderState) submitRehearsal(r *http.Request) (rehearsalDocument, error) {
@@ -227,6 +229,8 @@ func (s *Server) buildRehearsal(ctx context.Context, request submission, target 
 	}
 	if caller, _ := ctx.Value(callerKey{}).(ledger.Token); len(bindings) > 0 {
 		stored.Role = api.Role(caller.Role)
+	} else if request.reviewed != nil {
+		stored.Bindings, stored.Role = request.reviewed.Bindings, request.reviewed.Role
 	}
 	record = ledger.Rehearsal{Change: request.Change.Digest(), Snapshot: target.ID}
 	getResolver := sync.OnceValue(func() *scenario.Resolver { return scenario.NewResolver(&cached.topology.Fleet) })

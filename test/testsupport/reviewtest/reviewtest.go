@@ -108,6 +108,12 @@ func (r *Repository) Commit() {
 // PodCount is the size of each service of WriteFleet.
 const PodCount = 8
 
+// RecordingEnd is a fixed time, because a recording's timestamps seed the model.
+var RecordingEnd = time.Unix(1_700_000_000, 0)
+
+// AnyAge is the field of a policy that accepts a recording of RecordingEnd.
+const AnyAge = "max_snapshot_age: 1000000h"
+
 // WriteFleet returns a fleet directory as an import of Deployments with the probes of `helm create` writes it. They are in the
 // namespace shop, and have used 30% of their CPU limit in the six hours before end.
 func WriteFleet(t testing.TB, end time.Time, services ...string) string {
