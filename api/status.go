@@ -73,7 +73,19 @@ type Worker struct {
 	// Snapshots are the IDs of the snapshots in memory.
 	Snapshots []string `json:"snapshots,omitempty"`
 	// Slowdown is the wall-clock time per CPU second of recent tasks, relative to the other workers.
-	Slowdown float64 `json:"slowdown"`
+	Slowdown  float64   `json:"slowdown"`
+	TimeUsage TimeUsage `json:"time_usage,omitzero"`
+}
+
+// TimeUsage holds cumulative times of a worker's process.
+type TimeUsage struct {
+	// KernelSeconds and CollectorSeconds are the parts of its CPU time in the operating system and in the garbage collector.
+	KernelSeconds    float64 `json:"kernel_seconds"`
+	CollectorSeconds float64 `json:"collector_seconds"`
+	// SendingSeconds is the wall-clock time of its writes to other nodes, with their encryption.
+	SendingSeconds float64 `json:"sending_seconds"`
+	// DiskWaitSeconds is the time in which any process of its machine waited for a disk, or 0 if Linux does not report that.
+	DiskWaitSeconds float64 `json:"disk_wait_seconds"`
 }
 
 // Alarm records that two executions of one verdict differed, which closes the gate for the change.

@@ -95,7 +95,8 @@ func writeLoadReport(output io.Writer, report loadbench.Report) {
 	if report.DistributionSeconds > 0 {
 		fmt.Fprintf(output, "the snapshot reached every worker in %.1f s\n", report.DistributionSeconds)
 	}
-	fmt.Fprintf(output, "CPU seconds: workers %.1f, leader %.1f\n", report.WorkerCPUSeconds, report.LeaderCPUSeconds)
+	fmt.Fprintf(output, "CPU seconds: workers %.1f, leader %.1f; %d runs, %d events\n",
+		report.WorkerCPUSeconds, report.LeaderCPUSeconds, report.RunCount, report.ExecutedEventCount)
 	fmt.Fprintf(output, "work in runs on several shards: %.0f%%; on several workers: %.0f%%\n\n",
 		100*report.PartitionedEventShare, 100*report.MultiWorkerEventShare)
 	fmt.Fprintln(output, "KIND\tCOUNT\tWAIT P50\tP90\tP99\tMAX\tCPU P50\tP90\tP99\tMAX")
@@ -108,10 +109,35 @@ func writeLoadReport(output io.Writer, report loadbench.Report) {
 		fmt.Fprintf(output, "first failing verdict\t%d\t%s\n", harmfulCount, formatQuantiles(report.FirstFailureSeconds))
 	}
 	fmt.Fprintln(output)
+	if len(report.TimeTables) > 0 {
+		writeTimeTable(output, report.TimeTables[slices.Index(report.BurstSeconds, slices.Max(report.BurstSeconds))])
+	}
 	fmt.Fprintf(output, "%d wrong answers, %d verdicts verified, %d harmless changes blocked\n", len(report.WrongAnswers), report.VerifiedVerdicts, report.HarmlessBlocked)
 	for _, description := range report.WrongAnswers {
 		fmt.Fprintln(output, description)
 	}
+}
+
+func writeTimeTable(output io.Writer, table loadbench.TimeTable) {
+	fmt.Fprintf(output, "the longest burst took %.1f s, and its CPU time on all cores %.1f s\n", table.Seconds, table.CPULimitSeconds)
+	fmt.Fprintln(output, "PHASE\tWORKERS DONE P50\tP90\tLAST")
+	for _, phase := range table.Phases {
+		fmt.Fprintf(output, "%s\t%.1f s\t%.1f s\t%.1f s\n", phase.Name, phase.HalfSeconds, phase.MostSeconds, phase.LastSeconds)
+	}
+	for _, phase := range table.Phases {
+		fmt.Fprintf(output, "%s until P90:", phase.Name)
+		for _, activity := range loadbench.Activities {
+			if share := phase.Shares[activity]; share >= 0.0005 {
+				fmt.Fprintf(output, " %s %.1f%%", activity, 100*share)
+			}
+		}
+		fmt.Fprintln(output)
+	}
+	for _, worker := range table.LastWorkers {
+		fmt.Fprintf(output, "%s was done after %.1f s: %.2f times the median work, slowdown %.1f, idle %.0f%%, absent %.1f s\n",
+			worker.Address, worker.Seconds, worker.RelativeWork, worker.Slowdown, 100*worker.IdleShare, worker.AbsentSeconds)
+	}
+	fmt.Fprintln(output)
 }
 
 func formatQuantiles(quantiles loadbench.Quantiles) (cells string) {

@@ -451,6 +451,7 @@ type Heartbeat struct {
 	DividedSnapshotIds []string `protobuf:"bytes,17,rep,name=divided_snapshot_ids,json=dividedSnapshotIds,proto3" json:"divided_snapshot_ids,omitempty"`
 	// The positions that the worker has seen. Only the first heartbeat of a session has them.
 	Positions     []*LedgerPosition `protobuf:"bytes,18,rep,name=positions,proto3" json:"positions,omitempty"`
+	TimeUsage     *TimeUsage        `protobuf:"bytes,19,opt,name=time_usage,json=timeUsage,proto3" json:"time_usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,6 +612,82 @@ func (x *Heartbeat) GetPositions() []*LedgerPosition {
 	return nil
 }
 
+func (x *Heartbeat) GetTimeUsage() *TimeUsage {
+	if x != nil {
+		return x.TimeUsage
+	}
+	return nil
+}
+
+// TimeUsage has the fields of api.TimeUsage.
+type TimeUsage struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	KernelSeconds    float64                `protobuf:"fixed64,1,opt,name=kernel_seconds,json=kernelSeconds,proto3" json:"kernel_seconds,omitempty"`
+	CollectorSeconds float64                `protobuf:"fixed64,2,opt,name=collector_seconds,json=collectorSeconds,proto3" json:"collector_seconds,omitempty"`
+	SendingSeconds   float64                `protobuf:"fixed64,3,opt,name=sending_seconds,json=sendingSeconds,proto3" json:"sending_seconds,omitempty"`
+	DiskWaitSeconds  float64                `protobuf:"fixed64,4,opt,name=disk_wait_seconds,json=diskWaitSeconds,proto3" json:"disk_wait_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *TimeUsage) Reset() {
+	*x = TimeUsage{}
+	mi := &file_twin_v1_worker_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeUsage) ProtoMessage() {}
+
+func (x *TimeUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_twin_v1_worker_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeUsage.ProtoReflect.Descriptor instead.
+func (*TimeUsage) Descriptor() ([]byte, []int) {
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TimeUsage) GetKernelSeconds() float64 {
+	if x != nil {
+		return x.KernelSeconds
+	}
+	return 0
+}
+
+func (x *TimeUsage) GetCollectorSeconds() float64 {
+	if x != nil {
+		return x.CollectorSeconds
+	}
+	return 0
+}
+
+func (x *TimeUsage) GetSendingSeconds() float64 {
+	if x != nil {
+		return x.SendingSeconds
+	}
+	return 0
+}
+
+func (x *TimeUsage) GetDiskWaitSeconds() float64 {
+	if x != nil {
+		return x.DiskWaitSeconds
+	}
+	return 0
+}
+
 // HeartbeatAck answers every Heartbeat.
 type HeartbeatAck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -622,7 +699,7 @@ type HeartbeatAck struct {
 
 func (x *HeartbeatAck) Reset() {
 	*x = HeartbeatAck{}
-	mi := &file_twin_v1_worker_proto_msgTypes[3]
+	mi := &file_twin_v1_worker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +711,7 @@ func (x *HeartbeatAck) String() string {
 func (*HeartbeatAck) ProtoMessage() {}
 
 func (x *HeartbeatAck) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[3]
+	mi := &file_twin_v1_worker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +724,7 @@ func (x *HeartbeatAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatAck.ProtoReflect.Descriptor instead.
 func (*HeartbeatAck) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{3}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HeartbeatAck) GetPosition() *LedgerPosition {
@@ -668,7 +745,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_twin_v1_worker_proto_msgTypes[4]
+	mi := &file_twin_v1_worker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +757,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[4]
+	mi := &file_twin_v1_worker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +770,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{4}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Redirect) GetLeaderAddress() string {
@@ -716,7 +793,7 @@ type Preload struct {
 
 func (x *Preload) Reset() {
 	*x = Preload{}
-	mi := &file_twin_v1_worker_proto_msgTypes[5]
+	mi := &file_twin_v1_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +805,7 @@ func (x *Preload) String() string {
 func (*Preload) ProtoMessage() {}
 
 func (x *Preload) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[5]
+	mi := &file_twin_v1_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +818,7 @@ func (x *Preload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preload.ProtoReflect.Descriptor instead.
 func (*Preload) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{5}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Preload) GetSnapshotId() string {
@@ -781,7 +858,7 @@ type TaskIdentity struct {
 
 func (x *TaskIdentity) Reset() {
 	*x = TaskIdentity{}
-	mi := &file_twin_v1_worker_proto_msgTypes[6]
+	mi := &file_twin_v1_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +870,7 @@ func (x *TaskIdentity) String() string {
 func (*TaskIdentity) ProtoMessage() {}
 
 func (x *TaskIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[6]
+	mi := &file_twin_v1_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +883,7 @@ func (x *TaskIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskIdentity.ProtoReflect.Descriptor instead.
 func (*TaskIdentity) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{6}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TaskIdentity) GetId() string {
@@ -897,7 +974,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_twin_v1_worker_proto_msgTypes[7]
+	mi := &file_twin_v1_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +986,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[7]
+	mi := &file_twin_v1_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +999,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{7}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Assignment) GetTask() *TaskIdentity {
@@ -1082,7 +1159,7 @@ type Reuse struct {
 
 func (x *Reuse) Reset() {
 	*x = Reuse{}
-	mi := &file_twin_v1_worker_proto_msgTypes[8]
+	mi := &file_twin_v1_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1171,7 @@ func (x *Reuse) String() string {
 func (*Reuse) ProtoMessage() {}
 
 func (x *Reuse) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[8]
+	mi := &file_twin_v1_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1184,7 @@ func (x *Reuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reuse.ProtoReflect.Descriptor instead.
 func (*Reuse) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{8}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reuse) GetControlKey() uint64 {
@@ -1153,7 +1230,7 @@ type ChunkSources struct {
 
 func (x *ChunkSources) Reset() {
 	*x = ChunkSources{}
-	mi := &file_twin_v1_worker_proto_msgTypes[9]
+	mi := &file_twin_v1_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1242,7 @@ func (x *ChunkSources) String() string {
 func (*ChunkSources) ProtoMessage() {}
 
 func (x *ChunkSources) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[9]
+	mi := &file_twin_v1_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1255,7 @@ func (x *ChunkSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkSources.ProtoReflect.Descriptor instead.
 func (*ChunkSources) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{9}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChunkSources) GetAddresses() []string {
@@ -1212,7 +1289,7 @@ type Cancellation struct {
 
 func (x *Cancellation) Reset() {
 	*x = Cancellation{}
-	mi := &file_twin_v1_worker_proto_msgTypes[10]
+	mi := &file_twin_v1_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1301,7 @@ func (x *Cancellation) String() string {
 func (*Cancellation) ProtoMessage() {}
 
 func (x *Cancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[10]
+	mi := &file_twin_v1_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1314,7 @@ func (x *Cancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
 func (*Cancellation) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{10}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Cancellation) GetTaskId() string {
@@ -1274,7 +1351,7 @@ type TaskProgress struct {
 
 func (x *TaskProgress) Reset() {
 	*x = TaskProgress{}
-	mi := &file_twin_v1_worker_proto_msgTypes[11]
+	mi := &file_twin_v1_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1363,7 @@ func (x *TaskProgress) String() string {
 func (*TaskProgress) ProtoMessage() {}
 
 func (x *TaskProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[11]
+	mi := &file_twin_v1_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1376,7 @@ func (x *TaskProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskProgress.ProtoReflect.Descriptor instead.
 func (*TaskProgress) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{11}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TaskProgress) GetTaskId() string {
@@ -1394,7 +1471,7 @@ type RunRequests struct {
 
 func (x *RunRequests) Reset() {
 	*x = RunRequests{}
-	mi := &file_twin_v1_worker_proto_msgTypes[12]
+	mi := &file_twin_v1_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1483,7 @@ func (x *RunRequests) String() string {
 func (*RunRequests) ProtoMessage() {}
 
 func (x *RunRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[12]
+	mi := &file_twin_v1_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1496,7 @@ func (x *RunRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunRequests.ProtoReflect.Descriptor instead.
 func (*RunRequests) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{12}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RunRequests) GetTaskId() string {
@@ -1464,7 +1541,7 @@ type RunRequest struct {
 
 func (x *RunRequest) Reset() {
 	*x = RunRequest{}
-	mi := &file_twin_v1_worker_proto_msgTypes[13]
+	mi := &file_twin_v1_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1553,7 @@ func (x *RunRequest) String() string {
 func (*RunRequest) ProtoMessage() {}
 
 func (x *RunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[13]
+	mi := &file_twin_v1_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1566,7 @@ func (x *RunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunRequest.ProtoReflect.Descriptor instead.
 func (*RunRequest) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{13}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RunRequest) GetId() string {
@@ -1552,7 +1629,7 @@ type RunCosts struct {
 
 func (x *RunCosts) Reset() {
 	*x = RunCosts{}
-	mi := &file_twin_v1_worker_proto_msgTypes[14]
+	mi := &file_twin_v1_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1641,7 @@ func (x *RunCosts) String() string {
 func (*RunCosts) ProtoMessage() {}
 
 func (x *RunCosts) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[14]
+	mi := &file_twin_v1_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1654,7 @@ func (x *RunCosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunCosts.ProtoReflect.Descriptor instead.
 func (*RunCosts) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{14}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RunCosts) GetControlSeconds() float64 {
@@ -1605,7 +1682,7 @@ type RunResult struct {
 
 func (x *RunResult) Reset() {
 	*x = RunResult{}
-	mi := &file_twin_v1_worker_proto_msgTypes[15]
+	mi := &file_twin_v1_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1694,7 @@ func (x *RunResult) String() string {
 func (*RunResult) ProtoMessage() {}
 
 func (x *RunResult) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[15]
+	mi := &file_twin_v1_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1707,7 @@ func (x *RunResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunResult.ProtoReflect.Descriptor instead.
 func (*RunResult) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{15}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RunResult) GetTaskId() string {
@@ -1672,7 +1749,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_twin_v1_worker_proto_msgTypes[16]
+	mi := &file_twin_v1_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1761,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[16]
+	mi := &file_twin_v1_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1774,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{16}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TaskResult) GetTask() *TaskIdentity {
@@ -1773,7 +1850,7 @@ type ResultAck struct {
 
 func (x *ResultAck) Reset() {
 	*x = ResultAck{}
-	mi := &file_twin_v1_worker_proto_msgTypes[17]
+	mi := &file_twin_v1_worker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1862,7 @@ func (x *ResultAck) String() string {
 func (*ResultAck) ProtoMessage() {}
 
 func (x *ResultAck) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[17]
+	mi := &file_twin_v1_worker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1875,7 @@ func (x *ResultAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultAck.ProtoReflect.Descriptor instead.
 func (*ResultAck) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{17}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ResultAck) GetTaskId() string {
@@ -1824,7 +1901,7 @@ type TaskFailure struct {
 
 func (x *TaskFailure) Reset() {
 	*x = TaskFailure{}
-	mi := &file_twin_v1_worker_proto_msgTypes[18]
+	mi := &file_twin_v1_worker_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1913,7 @@ func (x *TaskFailure) String() string {
 func (*TaskFailure) ProtoMessage() {}
 
 func (x *TaskFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[18]
+	mi := &file_twin_v1_worker_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1926,7 @@ func (x *TaskFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskFailure.ProtoReflect.Descriptor instead.
 func (*TaskFailure) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{18}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TaskFailure) GetKind() FailureKind {
@@ -1904,7 +1981,7 @@ type Analysis struct {
 
 func (x *Analysis) Reset() {
 	*x = Analysis{}
-	mi := &file_twin_v1_worker_proto_msgTypes[19]
+	mi := &file_twin_v1_worker_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +1993,7 @@ func (x *Analysis) String() string {
 func (*Analysis) ProtoMessage() {}
 
 func (x *Analysis) ProtoReflect() protoreflect.Message {
-	mi := &file_twin_v1_worker_proto_msgTypes[19]
+	mi := &file_twin_v1_worker_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2006,7 @@ func (x *Analysis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Analysis.ProtoReflect.Descriptor instead.
 func (*Analysis) Descriptor() ([]byte, []int) {
-	return file_twin_v1_worker_proto_rawDescGZIP(), []int{19}
+	return file_twin_v1_worker_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Analysis) GetVerdictJson() []byte {
@@ -1989,7 +2066,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"run_result\x18\x06 \x01(\v2\x12.twin.v1.RunResultH\x00R\trunResult\x12,\n" +
 	"\apreload\x18\a \x01(\v2\x10.twin.v1.PreloadH\x00R\apreloadB\t\n" +
-	"\amessage\"\xbd\x05\n" +
+	"\amessage\"\xf0\x05\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12#\n" +
@@ -2011,7 +2088,14 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x15preloaded_snapshot_id\x18\x0f \x01(\tR\x13preloadedSnapshotId\x12%\n" +
 	"\x0edecode_seconds\x18\x10 \x01(\x01R\rdecodeSeconds\x120\n" +
 	"\x14divided_snapshot_ids\x18\x11 \x03(\tR\x12dividedSnapshotIds\x125\n" +
-	"\tpositions\x18\x12 \x03(\v2\x17.twin.v1.LedgerPositionR\tpositions\"C\n" +
+	"\tpositions\x18\x12 \x03(\v2\x17.twin.v1.LedgerPositionR\tpositions\x121\n" +
+	"\n" +
+	"time_usage\x18\x13 \x01(\v2\x12.twin.v1.TimeUsageR\ttimeUsage\"\xb4\x01\n" +
+	"\tTimeUsage\x12%\n" +
+	"\x0ekernel_seconds\x18\x01 \x01(\x01R\rkernelSeconds\x12+\n" +
+	"\x11collector_seconds\x18\x02 \x01(\x01R\x10collectorSeconds\x12'\n" +
+	"\x0fsending_seconds\x18\x03 \x01(\x01R\x0esendingSeconds\x12*\n" +
+	"\x11disk_wait_seconds\x18\x04 \x01(\x01R\x0fdiskWaitSeconds\"C\n" +
 	"\fHeartbeatAck\x123\n" +
 	"\bposition\x18\x01 \x01(\v2\x17.twin.v1.LedgerPositionR\bposition\"1\n" +
 	"\bRedirect\x12%\n" +
@@ -2157,67 +2241,69 @@ func file_twin_v1_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_twin_v1_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twin_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_twin_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_twin_v1_worker_proto_goTypes = []any{
 	(TaskKind)(0),           // 0: twin.v1.TaskKind
 	(FailureKind)(0),        // 1: twin.v1.FailureKind
 	(*SessionRequest)(nil),  // 2: twin.v1.SessionRequest
 	(*SessionResponse)(nil), // 3: twin.v1.SessionResponse
 	(*Heartbeat)(nil),       // 4: twin.v1.Heartbeat
-	(*HeartbeatAck)(nil),    // 5: twin.v1.HeartbeatAck
-	(*Redirect)(nil),        // 6: twin.v1.Redirect
-	(*Preload)(nil),         // 7: twin.v1.Preload
-	(*TaskIdentity)(nil),    // 8: twin.v1.TaskIdentity
-	(*Assignment)(nil),      // 9: twin.v1.Assignment
-	(*Reuse)(nil),           // 10: twin.v1.Reuse
-	(*ChunkSources)(nil),    // 11: twin.v1.ChunkSources
-	(*Cancellation)(nil),    // 12: twin.v1.Cancellation
-	(*TaskProgress)(nil),    // 13: twin.v1.TaskProgress
-	(*RunRequests)(nil),     // 14: twin.v1.RunRequests
-	(*RunRequest)(nil),      // 15: twin.v1.RunRequest
-	(*RunCosts)(nil),        // 16: twin.v1.RunCosts
-	(*RunResult)(nil),       // 17: twin.v1.RunResult
-	(*TaskResult)(nil),      // 18: twin.v1.TaskResult
-	(*ResultAck)(nil),       // 19: twin.v1.ResultAck
-	(*TaskFailure)(nil),     // 20: twin.v1.TaskFailure
-	(*Analysis)(nil),        // 21: twin.v1.Analysis
-	(*LedgerPosition)(nil),  // 22: twin.v1.LedgerPosition
+	(*TimeUsage)(nil),       // 5: twin.v1.TimeUsage
+	(*HeartbeatAck)(nil),    // 6: twin.v1.HeartbeatAck
+	(*Redirect)(nil),        // 7: twin.v1.Redirect
+	(*Preload)(nil),         // 8: twin.v1.Preload
+	(*TaskIdentity)(nil),    // 9: twin.v1.TaskIdentity
+	(*Assignment)(nil),      // 10: twin.v1.Assignment
+	(*Reuse)(nil),           // 11: twin.v1.Reuse
+	(*ChunkSources)(nil),    // 12: twin.v1.ChunkSources
+	(*Cancellation)(nil),    // 13: twin.v1.Cancellation
+	(*TaskProgress)(nil),    // 14: twin.v1.TaskProgress
+	(*RunRequests)(nil),     // 15: twin.v1.RunRequests
+	(*RunRequest)(nil),      // 16: twin.v1.RunRequest
+	(*RunCosts)(nil),        // 17: twin.v1.RunCosts
+	(*RunResult)(nil),       // 18: twin.v1.RunResult
+	(*TaskResult)(nil),      // 19: twin.v1.TaskResult
+	(*ResultAck)(nil),       // 20: twin.v1.ResultAck
+	(*TaskFailure)(nil),     // 21: twin.v1.TaskFailure
+	(*Analysis)(nil),        // 22: twin.v1.Analysis
+	(*LedgerPosition)(nil),  // 23: twin.v1.LedgerPosition
 }
 var file_twin_v1_worker_proto_depIdxs = []int32{
 	4,  // 0: twin.v1.SessionRequest.heartbeat:type_name -> twin.v1.Heartbeat
-	18, // 1: twin.v1.SessionRequest.result:type_name -> twin.v1.TaskResult
-	14, // 2: twin.v1.SessionRequest.run_requests:type_name -> twin.v1.RunRequests
-	5,  // 3: twin.v1.SessionResponse.heartbeat_ack:type_name -> twin.v1.HeartbeatAck
-	6,  // 4: twin.v1.SessionResponse.redirect:type_name -> twin.v1.Redirect
-	9,  // 5: twin.v1.SessionResponse.assignment:type_name -> twin.v1.Assignment
-	12, // 6: twin.v1.SessionResponse.cancellation:type_name -> twin.v1.Cancellation
-	19, // 7: twin.v1.SessionResponse.result_ack:type_name -> twin.v1.ResultAck
-	17, // 8: twin.v1.SessionResponse.run_result:type_name -> twin.v1.RunResult
-	7,  // 9: twin.v1.SessionResponse.preload:type_name -> twin.v1.Preload
-	13, // 10: twin.v1.Heartbeat.tasks:type_name -> twin.v1.TaskProgress
-	22, // 11: twin.v1.Heartbeat.positions:type_name -> twin.v1.LedgerPosition
-	22, // 12: twin.v1.HeartbeatAck.position:type_name -> twin.v1.LedgerPosition
-	11, // 13: twin.v1.Preload.chunk_sources:type_name -> twin.v1.ChunkSources
-	0,  // 14: twin.v1.TaskIdentity.kind:type_name -> twin.v1.TaskKind
-	8,  // 15: twin.v1.Assignment.task:type_name -> twin.v1.TaskIdentity
-	11, // 16: twin.v1.Assignment.chunk_sources:type_name -> twin.v1.ChunkSources
-	10, // 17: twin.v1.Assignment.reuse:type_name -> twin.v1.Reuse
-	21, // 18: twin.v1.Assignment.analysis:type_name -> twin.v1.Analysis
-	15, // 19: twin.v1.RunRequests.requests:type_name -> twin.v1.RunRequest
-	0,  // 20: twin.v1.RunRequest.kind:type_name -> twin.v1.TaskKind
-	10, // 21: twin.v1.RunRequest.reuse:type_name -> twin.v1.Reuse
-	16, // 22: twin.v1.RunRequest.predicted_costs:type_name -> twin.v1.RunCosts
-	18, // 23: twin.v1.RunResult.result:type_name -> twin.v1.TaskResult
-	8,  // 24: twin.v1.TaskResult.task:type_name -> twin.v1.TaskIdentity
-	20, // 25: twin.v1.TaskResult.failure:type_name -> twin.v1.TaskFailure
-	16, // 26: twin.v1.TaskResult.costs:type_name -> twin.v1.RunCosts
-	10, // 27: twin.v1.TaskResult.spread:type_name -> twin.v1.Reuse
-	1,  // 28: twin.v1.TaskFailure.kind:type_name -> twin.v1.FailureKind
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	19, // 1: twin.v1.SessionRequest.result:type_name -> twin.v1.TaskResult
+	15, // 2: twin.v1.SessionRequest.run_requests:type_name -> twin.v1.RunRequests
+	6,  // 3: twin.v1.SessionResponse.heartbeat_ack:type_name -> twin.v1.HeartbeatAck
+	7,  // 4: twin.v1.SessionResponse.redirect:type_name -> twin.v1.Redirect
+	10, // 5: twin.v1.SessionResponse.assignment:type_name -> twin.v1.Assignment
+	13, // 6: twin.v1.SessionResponse.cancellation:type_name -> twin.v1.Cancellation
+	20, // 7: twin.v1.SessionResponse.result_ack:type_name -> twin.v1.ResultAck
+	18, // 8: twin.v1.SessionResponse.run_result:type_name -> twin.v1.RunResult
+	8,  // 9: twin.v1.SessionResponse.preload:type_name -> twin.v1.Preload
+	14, // 10: twin.v1.Heartbeat.tasks:type_name -> twin.v1.TaskProgress
+	23, // 11: twin.v1.Heartbeat.positions:type_name -> twin.v1.LedgerPosition
+	5,  // 12: twin.v1.Heartbeat.time_usage:type_name -> twin.v1.TimeUsage
+	23, // 13: twin.v1.HeartbeatAck.position:type_name -> twin.v1.LedgerPosition
+	12, // 14: twin.v1.Preload.chunk_sources:type_name -> twin.v1.ChunkSources
+	0,  // 15: twin.v1.TaskIdentity.kind:type_name -> twin.v1.TaskKind
+	9,  // 16: twin.v1.Assignment.task:type_name -> twin.v1.TaskIdentity
+	12, // 17: twin.v1.Assignment.chunk_sources:type_name -> twin.v1.ChunkSources
+	11, // 18: twin.v1.Assignment.reuse:type_name -> twin.v1.Reuse
+	22, // 19: twin.v1.Assignment.analysis:type_name -> twin.v1.Analysis
+	16, // 20: twin.v1.RunRequests.requests:type_name -> twin.v1.RunRequest
+	0,  // 21: twin.v1.RunRequest.kind:type_name -> twin.v1.TaskKind
+	11, // 22: twin.v1.RunRequest.reuse:type_name -> twin.v1.Reuse
+	17, // 23: twin.v1.RunRequest.predicted_costs:type_name -> twin.v1.RunCosts
+	19, // 24: twin.v1.RunResult.result:type_name -> twin.v1.TaskResult
+	9,  // 25: twin.v1.TaskResult.task:type_name -> twin.v1.TaskIdentity
+	21, // 26: twin.v1.TaskResult.failure:type_name -> twin.v1.TaskFailure
+	17, // 27: twin.v1.TaskResult.costs:type_name -> twin.v1.RunCosts
+	11, // 28: twin.v1.TaskResult.spread:type_name -> twin.v1.Reuse
+	1,  // 29: twin.v1.TaskFailure.kind:type_name -> twin.v1.FailureKind
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_twin_v1_worker_proto_init() }
@@ -2246,7 +2332,7 @@ func file_twin_v1_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twin_v1_worker_proto_rawDesc), len(file_twin_v1_worker_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,5 +28,8 @@ func TestEveryModeGetsRightAnswersFromRealProcesses(t *testing.T) {
 		if err != nil || report.Answered != 5 || report.VerifiedVerdicts != 2 || len(report.WrongAnswers) > 0 {
 			t.Errorf("%s: report %+v, error %v", mode, report, err)
 		}
+		if hasTable := len(report.TimeTables) == 1; hasTable != (mode == ModeBurst) {
+			t.Errorf("%s: time tables are %+v, expected one for each burst", mode, report.TimeTables)
+		}
 	}
 }

@@ -85,8 +85,10 @@ type benchmark struct {
 	snapshotID atomic.Pointer[string]
 	// hasLaterRecording reports that no generated snapshot becomes the cluster's latest.
 	hasLaterRecording bool
-	report            Report
-	outcomes          []outcome
+	// loadStart is when the upload of the latest snapshot began, or the first use of a stored one.
+	loadStart time.Time
+	report    Report
+	outcomes  []outcome
 }
 
 // outcome is what the client saw of one submission.
@@ -183,6 +185,7 @@ func (b *benchmark) advanceSnapshot(ctx context.Context) error {
 
 func (b *benchmark) obtainSnapshot(ctx context.Context) (*snapshot.Snapshot, error) {
 	if b.SnapshotID != "" {
+		b.loadStart = time.Now()
 		stored, err := b.operator.GetSnapshot(ctx, b.SnapshotID)
 		if err != nil {
 			return nil, err
@@ -196,6 +199,7 @@ func (b *benchmark) obtainSnapshot(ctx context.Context) (*snapshot.Snapshot, err
 			sleepUntil(ctx, time.Now().Add(b.BurstPeriod-time.Duration(time.Now().UnixNano())%b.BurstPeriod))
 		}
 		b.Logf("uploading snapshot %s", source.ID)
+		b.loadStart = time.Now()
 		var upload api.SnapshotUpload
 		upload, err = b.operator.UploadWarmSnapshot(ctx, source, b.MaxWarming)
 		b.report.WarmingSeconds = append(b.report.WarmingSeconds, upload.WarmingSeconds)
@@ -267,14 +271,18 @@ func (b *benchmark) waitForControlRuns(ctx context.Context) error {
 func (b *benchmark) runBursts(ctx context.Context) error {
 	for burst := 1; burst <= b.BurstCount; burst++ {
 		err := b.measureClusterUsage(ctx, func() error {
+			stopSampling := startSampling(ctx, b.operator)
+			defer stopSampling()
 			if err := b.advanceSnapshot(ctx); err != nil {
 				return err
 			}
 			sleepUntil(ctx, time.Now().Add(b.BurstDelay))
 			b.Logf("burst %d of %d started", burst, b.BurstCount)
+			start := time.Now()
 			elapsed := b.rehearseConcurrently(ctx, b.workload.drawBurstOffsets(b.ChangeCount, b.BurstWindow))
 			b.report.BurstSeconds = append(b.report.BurstSeconds, elapsed.Seconds())
 			b.Logf("burst %d of %d ended after %.1f s", burst, b.BurstCount, elapsed.Seconds())
+			b.report.TimeTables = append(b.report.TimeTables, newTimeTable(stopSampling(), *b.snapshotID.Load(), b.loadStart, start, start.Add(elapsed)))
 			return nil
 		})
 		if err != nil {

@@ -41,6 +41,8 @@ type Report struct {
 	Slowest []SlowRehearsal `json:"slowest"`
 	// BurstSeconds holds the time from the start of each burst to its last answer.
 	BurstSeconds []float64 `json:"burst_seconds,omitempty"`
+	// TimeTables describes each burst.
+	TimeTables []TimeTable `json:"time_tables,omitempty"`
 	// WarmingSeconds holds the time for which each generated snapshot was uploaded, but not yet current.
 	WarmingSeconds []float64 `json:"warming_seconds,omitempty"`
 	// DistributionSeconds is the time from storing the snapshot until every worker had loaded it, in ModeSerial.
@@ -51,6 +53,9 @@ type Report struct {
 	WorkerCPUSeconds float64 `json:"worker_cpu_seconds"`
 	LeaderCPUSeconds float64 `json:"leader_cpu_seconds"`
 	LeaderChanged    bool    `json:"leader_changed"`
+	// RunCount and ExecutedEventCount are sums over the saved verdicts.
+	RunCount           int   `json:"runs"`
+	ExecutedEventCount int64 `json:"executed_events"`
 	// These are the shares of the executed work that runs on several shards, and on several workers, did.
 	PartitionedEventShare float64 `json:"partitioned_event_share"`
 	MultiWorkerEventShare float64 `json:"multi_worker_event_share"`
@@ -98,11 +103,14 @@ func computeQuantiles(outcomes []outcome, getValue func(outcome) float64) Quanti
 	return NewQuantiles(values, len(outcomes))
 }
 
+// computeRank returns the nearest rank, from 1, of a percentile among count values.
+func computeRank(count, percent int) int { return (count*percent + 99) / 100 }
+
 // NewQuantiles sorts values, which are the finite ones of totalCount measurements.
 func NewQuantiles(values []float64, totalCount int) Quantiles {
 	slices.Sort(values)
 	getQuantile := func(percent int) *float64 {
-		if rank := (totalCount*percent + 99) / 100; rank >= 1 && rank <= len(values) {
+		if rank := computeRank(totalCount, percent); rank >= 1 && rank <= len(values) {
 			return new(math.Round(values[rank-1]*1000) / 1000)
 		}
 		return nil
@@ -157,6 +165,7 @@ func (r *Report) summarizeOutcomes(outcomes []outcome) {
 		func(o outcome) float64 {
 			return o.wait.Seconds() - (o.result.ElapsedSeconds - *cmp.Or(o.result.FirstFailureSeconds, &o.result.ElapsedSeconds))
 		})
+	r.RunCount, r.ExecutedEventCount = total.Runs, total.EventsExecuted
 	executedCount := float64(max(1, total.EventsCommitted-total.EventsReused))
 	r.PartitionedEventShare = float64(total.PartitionedEvents) / executedCount
 	r.MultiWorkerEventShare = float64(total.MultiWorkerEvents) / executedCount

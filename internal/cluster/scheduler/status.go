@@ -45,7 +45,7 @@ func (s *Scheduler) GetStatus() api.Status {
 		if !w.isConnected() {
 			continue
 		}
-		busyCoreCount := max(heartbeat.GetBusyCores(), heartbeat.GetRunningPartitions())
+		busyCoreCount, usage := max(heartbeat.GetBusyCores(), heartbeat.GetRunningPartitions()), heartbeat.GetTimeUsage()
 		status.Workers = append(status.Workers, api.Worker{
 			Address: w.address, Cores: w.countCores(), RunningTasks: len(w.attempts),
 			RunningPartitions: int(heartbeat.GetRunningPartitions()), Load: float64(busyCoreCount) / float64(w.countCores()),
@@ -53,6 +53,10 @@ func (s *Scheduler) GetStatus() api.Status {
 			ModelVersion: int(heartbeat.GetModelVersion()), Draining: heartbeat.GetDraining(),
 			Incompatible: heartbeat.GetModelVersion() != s.config.ModelVersion,
 			Slowdown:     max(1, w.speed.slowdown), Snapshots: heartbeat.GetSnapshotIds(),
+			TimeUsage: api.TimeUsage{
+				KernelSeconds: usage.GetKernelSeconds(), CollectorSeconds: usage.GetCollectorSeconds(),
+				SendingSeconds: usage.GetSendingSeconds(), DiskWaitSeconds: usage.GetDiskWaitSeconds(),
+			},
 		})
 	}
 	return status

@@ -190,6 +190,7 @@ func (w *Worker) BuildHeartbeat() *twinv1.Heartbeat {
 		CpuSeconds: w.readCPUSeconds(), BusyCoreSeconds: busyTime.Seconds(), MemoryBytes: uint64(readMemoryUsage().residentBytes),
 		SnapshotIds: w.fleets.listSnapshotIDs(), PreloadedSnapshotId: w.preload.getEndedID(), ControlKeys: w.listControlKeys(),
 		DecodeSeconds: time.Duration(w.fleets.lastDecodeTime.Load()).Seconds(), DividedSnapshotIds: w.fleets.listDividedIDs(),
+		TimeUsage: readTimeUsage(),
 	}
 }
 

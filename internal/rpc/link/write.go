@@ -6,7 +6,9 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -17,6 +19,11 @@ const maxWriteBytes = 128 << 10
 const maxPooledBufferBytes = 2 << 20
 
 var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+var writeNanoseconds atomic.Int64
+
+// ReadWriteTime returns the wall-clock time that the writes of all links of this process have taken.
+func ReadWriteTime() time.Duration { return time.Duration(writeNanoseconds.Load()) }
 
 func acquireBuffer() *[]byte {
 	buffer := writeBuffers.Get().(*[]byte)
@@ -136,6 +143,7 @@ func (c *Conn) writeQueued() {
 
 func (c *Conn) writeRecords(plaintext []byte) error {
 	const tlsRecordBytes = 16 << 10
+	defer func(start time.Time) { writeNanoseconds.Add(int64(time.Since(start))) }(time.Now())
 	socket, canCoalesce := c.socket.NetConn().(*coalescingSocket)
 	if !canCoalesce || len(plaintext) <= tlsRecordBytes {
 		_, err := c.socket.Write(plaintext)
