@@ -54,6 +54,8 @@ func newBenchLoadCommand() *cobra.Command {
 	flags.IntVar(&options.Fleet.HostCount, "hosts", 40000, "hosts of the generated fleet")
 	flags.IntVar(&options.Fleet.ServiceCount, "services", 3000, "services of the generated fleet")
 	flags.IntVar(&options.Fleet.CallCount, "calls", 60000, "call edges of the generated fleet")
+	flags.IntVar(&options.Fleet.MachineCount, "machines", 0, "shared machines on which the generated hosts are instances, instead of spares")
+	flags.DurationVar(&options.Fleet.Interval, "interval", 0, "time between the generated samples (default: that of the profile)")
 	flags.StringVar((*string)(&options.Fleet.Profile), "profile", string(generator.ProfileCalm), "profile of the generated fleet: calm, busy or incident")
 	flags.Uint64Var(&options.Fleet.Seed, "fleet-seed", 1, "seed of the generated fleet")
 	flags.StringVar(&options.ControllersPath, "controllers", "", "fleet.yaml whose controllers the generated fleet uses (default: the stock ones)")

@@ -85,6 +85,7 @@ type KindReport struct {
 type Quantiles struct {
 	P50 *float64 `json:"p50"`
 	P90 *float64 `json:"p90"`
+	P95 *float64 `json:"p95"`
 	P99 *float64 `json:"p99"`
 	Max *float64 `json:"max"`
 }
@@ -115,7 +116,7 @@ func NewQuantiles(values []float64, totalCount int) Quantiles {
 		}
 		return nil
 	}
-	return Quantiles{P50: getQuantile(50), P90: getQuantile(90), P99: getQuantile(99), Max: getQuantile(100)}
+	return Quantiles{P50: getQuantile(50), P90: getQuantile(90), P95: getQuantile(95), P99: getQuantile(99), Max: getQuantile(100)}
 }
 
 // markFurtherOpaque assigns KindFurtherOpaque. outcomes is in order of submission.
