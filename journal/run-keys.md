@@ -47,4 +47,12 @@ I removed four parts of the key in turn. The property test found three. It misse
 
 ## Alarms
 
-Nothing shows which stored run made a verdict differ, so an alarm evicts all of them. Verdicts that other changes derived from those runs stay saved, as those on a shared control always did.
+Nothing shows which stored run made a verdict differ, so an alarm evicts all of them.
+The verdicts that other changes derived from those runs at first kept opening the gate, which was [a wrong answer](bugs/verdict-outlives-alarm.md).
+
+| Option | Why not |
+|---|---|
+| List each verdict's runs, and distrust those that share one with the alarm's | A control may start from another's log, and a faulty machine spoils any run. |
+| Distrust verdicts by the time of their saving | A task that started before the alarm saves after it, and the commands' times are not ordered. |
+| Close the gate for the whole recording | Every rollout would stop until the next recording. |
+| **Chosen:** a result names the latest alarm that preceded its task, and an equal result after a later alarm raises that mark | |

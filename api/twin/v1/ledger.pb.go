@@ -86,6 +86,7 @@ type VerdictReport struct {
 	StatsJson      []byte                 `protobuf:"bytes,6,opt,name=stats_json,json=statsJson,proto3" json:"stats_json,omitempty"`
 	Reporter       string                 `protobuf:"bytes,7,opt,name=reporter,proto3" json:"reporter,omitempty"`
 	RehearsalId    string                 `protobuf:"bytes,8,opt,name=rehearsal_id,json=rehearsalId,proto3" json:"rehearsal_id,omitempty"`
+	AlarmUnixNano  int64                  `protobuf:"varint,9,opt,name=alarm_unix_nano,json=alarmUnixNano,proto3" json:"alarm_unix_nano,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -176,6 +177,13 @@ func (x *VerdictReport) GetRehearsalId() string {
 	return ""
 }
 
+func (x *VerdictReport) GetAlarmUnixNano() int64 {
+	if x != nil {
+		return x.AlarmUnixNano
+	}
+	return 0
+}
+
 var File_twin_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_twin_v1_ledger_proto_rawDesc = "" +
@@ -183,7 +191,7 @@ const file_twin_v1_ledger_proto_rawDesc = "" +
 	"\x14twin/v1/ledger.proto\x12\atwin.v1\"k\n" +
 	"\fVerdictBatch\x12)\n" +
 	"\x10unix_nanoseconds\x18\x01 \x01(\x03R\x0funixNanoseconds\x120\n" +
-	"\areports\x18\x02 \x03(\v2\x16.twin.v1.VerdictReportR\areports\"\x92\x02\n" +
+	"\areports\x18\x02 \x03(\v2\x16.twin.v1.VerdictReportR\areports\"\xba\x02\n" +
 	"\rVerdictReport\x12#\n" +
 	"\rchange_digest\x18\x01 \x01(\tR\fchangeDigest\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\tR\n" +
@@ -194,7 +202,8 @@ const file_twin_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"stats_json\x18\x06 \x01(\fR\tstatsJson\x12\x1a\n" +
 	"\breporter\x18\a \x01(\tR\breporter\x12!\n" +
-	"\frehearsal_id\x18\b \x01(\tR\vrehearsalIdB/Z-github.com/kobaltline/twin/api/twin/v1;twinv1b\x06proto3"
+	"\frehearsal_id\x18\b \x01(\tR\vrehearsalId\x12&\n" +
+	"\x0falarm_unix_nano\x18\t \x01(\x03R\ralarmUnixNanoB/Z-github.com/kobaltline/twin/api/twin/v1;twinv1b\x06proto3"
 
 var (
 	file_twin_v1_ledger_proto_rawDescOnce sync.Once

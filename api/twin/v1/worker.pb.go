@@ -1742,7 +1742,9 @@ type TaskResult struct {
 	// The costs of the task's first pair.
 	Costs *RunCosts `protobuf:"bytes,8,opt,name=costs,proto3" json:"costs,omitempty"`
 	// If set, there is no output: a short task needs a full run, and is to be assigned again with this.
-	Spread        *Reuse `protobuf:"bytes,9,opt,name=spread,proto3" json:"spread,omitempty"`
+	Spread *Reuse `protobuf:"bytes,9,opt,name=spread,proto3" json:"spread,omitempty"`
+	// That of the task's first assignment. No run that the result rests on started before that alarm.
+	AlarmUnixNano int64 `protobuf:"varint,10,opt,name=alarm_unix_nano,json=alarmUnixNano,proto3" json:"alarm_unix_nano,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1838,6 +1840,13 @@ func (x *TaskResult) GetSpread() *Reuse {
 		return x.Spread
 	}
 	return nil
+}
+
+func (x *TaskResult) GetAlarmUnixNano() int64 {
+	if x != nil {
+		return x.AlarmUnixNano
+	}
+	return 0
 }
 
 // ResultAck says that a result is saved or is not needed.
@@ -2184,7 +2193,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x11candidate_seconds\x18\x02 \x01(\x01R\x10candidateSeconds\"Q\n" +
 	"\tRunResult\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\tR\x06taskId\x12+\n" +
-	"\x06result\x18\x02 \x01(\v2\x13.twin.v1.TaskResultR\x06result\"\xd1\x02\n" +
+	"\x06result\x18\x02 \x01(\v2\x13.twin.v1.TaskResultR\x06result\"\xf9\x02\n" +
 	"\n" +
 	"TaskResult\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.twin.v1.TaskIdentityR\x04task\x12.\n" +
@@ -2197,7 +2206,9 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"cpuSeconds\x12'\n" +
 	"\x0felapsed_seconds\x18\a \x01(\x01R\x0eelapsedSeconds\x12'\n" +
 	"\x05costs\x18\b \x01(\v2\x11.twin.v1.RunCostsR\x05costs\x12&\n" +
-	"\x06spread\x18\t \x01(\v2\x0e.twin.v1.ReuseR\x06spread\"$\n" +
+	"\x06spread\x18\t \x01(\v2\x0e.twin.v1.ReuseR\x06spread\x12&\n" +
+	"\x0falarm_unix_nano\x18\n" +
+	" \x01(\x03R\ralarmUnixNano\"$\n" +
 	"\tResultAck\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\tR\x06taskId\"\xc6\x01\n" +
 	"\vTaskFailure\x12(\n" +

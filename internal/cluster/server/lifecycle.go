@@ -139,7 +139,7 @@ func planRehearsal(view *ledger.View, id string) (plan plannedRehearsal) {
 		plan.err = api.Errorf(api.CodeIncomplete, "%s", reason)
 		return plan
 	}
-	return record.planMissingVerdicts(record.readVerdicts(view))
+	return record.planMissingVerdicts(view.RemoveSuspects(record.readVerdicts(view)))
 }
 
 // planMissingVerdicts takes the saved verdicts by scenario digest.

@@ -119,7 +119,7 @@ func convertResult(result *twinv1.TaskResult) (ledger.Verdict, error) {
 	task := result.GetTask()
 	record := ledger.Verdict{
 		Key:    ledger.VerdictKey{Change: task.GetChangeDigest(), Snapshot: task.GetSnapshotId(), Scenario: task.GetScenarioDigest()},
-		Result: ledger.ResultFail, Canonical: result.GetOutput(),
+		Result: ledger.ResultFail, Canonical: result.GetOutput(), AlarmUnixNano: result.GetAlarmUnixNano(),
 	}
 	if result.GetPassed() {
 		record.Result = ledger.ResultPass

@@ -56,7 +56,7 @@ func (l *leaderState) submitGateRehearsal(ctx context.Context, needed gateRehear
 		if _, isRequired := policy.required.findDigest(getRollbackScenario().Digest); needed.needsRollback && !isRequired {
 			groups = append(groups, scenarioSet{getRollbackScenario()})
 		}
-		saved := view.GetVerdicts(digest, needed.snapshotID)
+		saved := view.RemoveSuspects(view.GetVerdicts(digest, needed.snapshotID))
 		groups = slices.DeleteFunc(groups, func(group scenarioSet) bool {
 			return !slices.ContainsFunc(group, func(required encodedScenario) bool { return saved[required.Digest].Result == "" })
 		})

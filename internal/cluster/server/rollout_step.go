@@ -208,11 +208,11 @@ func (l *leaderState) checkStepVerdicts(view *ledger.View, needed gateRehearsal,
 	if len(ids) > 0 {
 		err = fmt.Errorf("%w (rehearsal %s)", err, strings.Join(ids, " and "))
 	}
-	saved := view.GetVerdicts(digest, needed.snapshotID)
+	saved := view.RemoveSuspects(view.GetVerdicts(digest, needed.snapshotID))
 	hasResult := func(result string) bool {
 		return slices.ContainsFunc(policy.required, func(required encodedScenario) bool { return saved[required.Digest].Result == result })
 	}
-	if hasResult(ledger.ResultFail) || !hasResult("") {
+	if hasResult(ledger.ResultFail) || !hasResult("") || len(view.ListAlarms(digest)) > 0 {
 		return stepFailure{err}
 	}
 	return err

@@ -159,7 +159,7 @@ func reportVerdicts(traceDigest, failingScenario string) evaluateFunc {
 		}
 		stats := verdict.Stats{Engine: assignment.GetEngine(), Partitions: int(assignment.GetPartitions()), Attempts: 1, CPUSeconds: 2}
 		return &twinv1.TaskResult{
-			Task: assignment.GetTask(), Passed: reported.Result == "pass", CpuSeconds: stats.CPUSeconds,
+			Task: assignment.GetTask(), Passed: reported.Result == "pass", CpuSeconds: stats.CPUSeconds, AlarmUnixNano: assignment.GetAlarmUnixNano(),
 			Output: testsupport.RequireValue(json.Marshal(reported)), StatsJson: testsupport.RequireValue(json.Marshal(stats)),
 		}
 	}

@@ -108,7 +108,7 @@ func (t *task) buildResult(ctx context.Context) *twinv1.TaskResult {
 			logger.Warn("task failed", "task", t.Assignment.GetTask().GetId(), "kind", kind.String(), "error", err)
 		}
 	}
-	result.CpuSeconds = t.executor.Options.Account.ReadTotal().Seconds()
+	result.CpuSeconds, result.AlarmUnixNano = t.executor.Options.Account.ReadTotal().Seconds(), t.Assignment.GetAlarmUnixNano()
 	t.worker.metrics.recordTask(result, time.Since(startTime))
 	logger.Debug("task ended", "task", t.Assignment.GetTask(), "seconds", time.Since(startTime).Seconds(),
 		"cpu_seconds", result.GetCpuSeconds(), "change", t.change, "scenario", cmp.Or(t.scenario, &spec.Scenario{}).Name,

@@ -43,7 +43,11 @@ func TestAlarmEvictsStoredRuns(t *testing.T) {
 	countRuns := func(id string, alarmUnixNano int64) int {
 		leader.assignTask(id, &twinv1.Assignment{AlarmUnixNano: alarmUnixNano})
 		var stats verdict.Stats
-		testsupport.RequireNoError(t, json.Unmarshal(leader.waitForResult(id, noFailure).GetStatsJson(), &stats))
+		result := leader.waitForResult(id, noFailure)
+		testsupport.RequireNoError(t, json.Unmarshal(result.GetStatsJson(), &stats))
+		if result.GetAlarmUnixNano() != alarmUnixNano {
+			t.Errorf("result %s names the alarm at %d, expected %d", id, result.GetAlarmUnixNano(), alarmUnixNano)
+		}
 		return stats.Runs
 	}
 	cold, warm, afterAlarm, warmAgain := countRuns("a", 0), countRuns("b", 0), countRuns("c", 1), countRuns("d", 1)

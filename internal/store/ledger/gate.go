@@ -37,12 +37,15 @@ func (v *View) checkVerdicts(change, snapshotID string, scenarios []ScenarioRefe
 	if len(v.ListAlarms(change)) > 0 {
 		return newRefusal(ErrGateRefused, "change %.12s has a determinism alarm", change)
 	}
-	var failed, missing []string
+	var failed, missing, suspect []string
+	alarmUnixNano := v.getLatestAlarmUnixNano()
 	for _, scenario := range scenarios {
 		if verdict, found := v.GetVerdict(VerdictKey{Change: change, Snapshot: snapshotID, Scenario: scenario.Digest}); !found {
 			missing = append(missing, scenario.Name)
 		} else if verdict.Result != ResultPass {
 			failed = append(failed, scenario.Name)
+		} else if verdict.isSuspect(alarmUnixNano) {
+			suspect = append(suspect, scenario.Name)
 		}
 	}
 	switch {
@@ -51,6 +54,9 @@ func (v *View) checkVerdicts(change, snapshotID string, scenarios []ScenarioRefe
 	case len(missing) > 0:
 		return newRefusal(ErrGateRefused, "the change has no verdict for: %s; run `twin rehearse CHANGE_FILE --snapshot %.12s`",
 			formatScenarioNames(missing), snapshotID)
+	case len(suspect) > 0:
+		return newRefusal(ErrGateRefused, "%d verdicts of the change rest on runs from before a determinism alarm; "+
+			"run `twin rehearse CHANGE_FILE --snapshot %.12s` to confirm them", len(suspect), snapshotID)
 	}
 	return nil
 }
@@ -95,7 +101,7 @@ func (v *View) CheckRehearsal(id, change string, builtIn BuiltInScenarios) error
 	if len(missing) > 0 {
 		return newRefusal(ErrGateRefused, "rehearsal %s lacks required scenarios: %s", id, formatScenarioNames(missing))
 	}
-	return v.checkVerdicts(change, rehearsal.Snapshot, nil)
+	return v.checkVerdicts(change, rehearsal.Snapshot, required)
 }
 
 // CheckStartVerdicts is CheckRequiredVerdicts that also requires the built-in rollback scenario.

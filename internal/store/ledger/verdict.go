@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 )
@@ -36,6 +37,9 @@ type Verdict struct {
 	// Stats and Reporter describe the execution that saved the verdict, and are not compared.
 	Stats    json.RawMessage `json:"stats,omitempty"`
 	Reporter string          `json:"reporter,omitempty"`
+	// AlarmUnixNano is the RaisedAt of the latest alarm after which all runs of the verdict have been executed, or 0.
+	// A later execution with an equal result raises it.
+	AlarmUnixNano int64 `json:"alarm_unix_nano,omitempty"`
 	// SavedAt is set by the ledger.
 	SavedAt time.Time `json:"saved_at,omitzero"`
 }
@@ -47,6 +51,8 @@ type verdictHeader struct {
 	Stats    json.RawMessage `json:"stats,omitempty"`
 	Reporter string          `json:"reporter,omitempty"`
 	SavedAt  time.Time       `json:"saved_at"`
+	// AlarmUnixNano is 0 before version4.
+	AlarmUnixNano int64 `json:"alarm_unix_nano,omitempty"`
 }
 
 // SaveOutcome tells how a reported verdict relates to the saved one.
@@ -63,7 +69,7 @@ const (
 )
 
 // Alarm records a result that differed from the saved verdict. It permanently closes the gate for
-// Key.Change.
+// Key.Change, and makes every earlier passing verdict suspect.
 type Alarm struct {
 	Key         VerdictKey `json:"key"`
 	Conflicting Verdict    `json:"conflicting"`
@@ -87,23 +93,73 @@ func applySaveVerdict(tx *transaction, verdict Verdict) (SaveOutcome, error) {
 	if len(verdict.Canonical) == 0 {
 		return "", newRefusal(ErrInvalid, "verdict has no canonical encoding")
 	}
-	header, err := json.Marshal(&verdictHeader{Result: verdict.Result, Stats: verdict.Stats, Reporter: verdict.Reporter, SavedAt: tx.now})
-	if err != nil || bytes.ContainsRune(header, '\n') {
-		return "", newRefusal(ErrInvalid, "verdict statistics must be one line of JSON")
+	if verdict.AlarmUnixNano != 0 && !tx.HasVersion4() {
+		verdict.AlarmUnixNano = 0
+	}
+	reported := verdict
+	verdict.SavedAt = tx.now
+	encoded, err := encodeVerdict(&verdict)
+	if err != nil {
+		return "", err
 	}
 	saved, found := tx.GetVerdict(key)
 	if !found {
-		tx.batch.Set(TableVerdicts, key.encode(), slices.Concat(header, []byte{'\n'}, verdict.Canonical))
+		tx.batch.Set(TableVerdicts, key.encode(), encoded)
 		return VerdictCreated, nil
 	}
 	if saved.Result == verdict.Result && bytes.Equal(saved.Canonical, verdict.Canonical) {
+		if verdict.AlarmUnixNano > saved.AlarmUnixNano {
+			saved.AlarmUnixNano = verdict.AlarmUnixNano
+			encoded, _ = encodeVerdict(&saved) // It was encoded before.
+			tx.batch.Set(TableVerdicts, key.encode(), encoded)
+		}
 		return VerdictConfirmed, nil
 	}
 	alarmKey := fmt.Sprintf("%s%s%s%x", key.encode(), keySeparator, verdict.Result, sha256.Sum256(verdict.Canonical))
 	if _, raised := tx.batch.Get(TableAlarms, alarmKey); !raised {
-		tx.putRecord(TableAlarms, alarmKey, Alarm{Key: key, Conflicting: verdict, RaisedAt: tx.now})
+		alarm := Alarm{Key: key, Conflicting: reported, RaisedAt: tx.now}
+		// The times of commands are not ordered, and those of one batch are equal.
+		if latest := tx.getLatestAlarmUnixNano(); latest >= tx.now.UnixNano() {
+			alarm.RaisedAt = time.Unix(0, latest+1).UTC()
+		}
+		tx.putRecord(TableAlarms, alarmKey, alarm)
 	}
 	return VerdictMismatch, nil
+}
+
+func encodeVerdict(verdict *Verdict) ([]byte, error) {
+	header, err := json.Marshal(&verdictHeader{
+		Result: verdict.Result, Stats: verdict.Stats, Reporter: verdict.Reporter, SavedAt: verdict.SavedAt, AlarmUnixNano: verdict.AlarmUnixNano,
+	})
+	if err != nil || bytes.ContainsRune(header, '\n') {
+		return nil, newRefusal(ErrInvalid, "verdict statistics must be one line of JSON")
+	}
+	return slices.Concat(header, []byte{'\n'}, verdict.Canonical), nil
+}
+
+// getLatestAlarmUnixNano returns 0 without an alarm, and before version4.
+func (v *View) getLatestAlarmUnixNano() (latest int64) {
+	if !v.HasVersion4() {
+		return 0
+	}
+	for _, alarm := range v.ListAlarms("") {
+		latest = max(latest, alarm.RaisedAt.UnixNano())
+	}
+	return latest
+}
+
+// isSuspect reports whether a passing verdict may rest on a run from before the alarm at alarmUnixNano. Changes share
+// runs, and nothing shows which run was wrong.
+func (v *Verdict) isSuspect(alarmUnixNano int64) bool {
+	return v.Result == ResultPass && v.AlarmUnixNano < alarmUnixNano
+}
+
+// RemoveSuspects deletes the verdicts that open no gate until an execution after the latest alarm has confirmed them.
+// It returns its argument.
+func (v *View) RemoveSuspects(verdicts map[string]Verdict) map[string]Verdict {
+	alarmUnixNano := v.getLatestAlarmUnixNano()
+	maps.DeleteFunc(verdicts, func(_ string, verdict Verdict) bool { return verdict.isSuspect(alarmUnixNano) })
+	return verdicts
 }
 
 // GetVerdict returns the saved verdict for key.
@@ -139,7 +195,10 @@ func (tx *transaction) anticipateVerdicts(rehearsal *Rehearsal) {
 func (v *View) decodeVerdict(key VerdictKey, data []byte) Verdict {
 	line, canonical, _ := bytes.Cut(data, []byte{'\n'})
 	header := decodeRecord[verdictHeader](v, line)
-	return Verdict{Key: key, Result: header.Result, Canonical: canonical, Stats: header.Stats, Reporter: header.Reporter, SavedAt: header.SavedAt}
+	return Verdict{
+		Key: key, Result: header.Result, Canonical: canonical, Stats: header.Stats, Reporter: header.Reporter,
+		SavedAt: header.SavedAt, AlarmUnixNano: header.AlarmUnixNano,
+	}
 }
 
 // ListAlarms returns the alarms of the change with digest change, or all alarms if it is empty.

@@ -61,7 +61,7 @@ func encodeVerdictBatch(now time.Time, reports []VerdictReport) ([]byte, error) 
 		batch.Reports = append(batch.Reports, &twinv1.VerdictReport{
 			ChangeDigest: verdict.Key.Change, SnapshotId: verdict.Key.Snapshot, ScenarioDigest: verdict.Key.Scenario,
 			Result: verdict.Result, Canonical: verdict.Canonical, StatsJson: verdict.Stats, Reporter: verdict.Reporter,
-			RehearsalId: report.RehearsalID,
+			RehearsalId: report.RehearsalID, AlarmUnixNano: verdict.AlarmUnixNano,
 		})
 	}
 	encoded, err := proto.Marshal(batch)
@@ -90,6 +90,7 @@ func applyVerdictBatch(writes *storage.Batch, compressed []byte) ([]byte, error)
 		results[index].Outcome, err = applyVerdictReport(tx, VerdictReport{RehearsalID: report.GetRehearsalId(), Verdict: Verdict{
 			Key:    VerdictKey{Change: report.GetChangeDigest(), Snapshot: report.GetSnapshotId(), Scenario: report.GetScenarioDigest()},
 			Result: report.GetResult(), Canonical: report.GetCanonical(), Stats: report.GetStatsJson(), Reporter: report.GetReporter(),
+			AlarmUnixNano: report.GetAlarmUnixNano(),
 		}})
 		if err != nil && !errors.As(err, &results[index].Refusal) {
 			return nil, fmt.Errorf("apply report %d of a verdict batch: %w", index, err)
