@@ -80,13 +80,10 @@ func (f fleet) describeValues(path string) string {
 	return strings.Join(values, ",")
 }
 
-// listHosts omits the key of the reversing rollout, in which the new rules call each of its hosts behind.
 func (f fleet) listHosts(list func(state *plan.State, service string) []plan.Difference) (hosts []string) {
 	for _, service := range services {
 		for _, difference := range list(f.getState(), service) {
-			if difference.Path != "late" || service != "web" {
-				hosts = append(hosts, difference.Host)
-			}
+			hosts = append(hosts, difference.Host)
 		}
 	}
 	return slices.Compact(hosts)
@@ -102,6 +99,7 @@ func TestMigratedHistoriesContinue(t *testing.T) {
 			testsupport.AssertEqual(t, "writes after the migration", f.listWriteTimes(0, ""), nil)
 			var behind []string
 			for _, host := range recorded.Status.Behind {
+				// One release called a host of the halted rollback behind. Its rollout's document now shows it.
 				if host.Service != "web" || host.Keys[0].Key != "late" {
 					behind = append(behind, host.Host)
 				}

@@ -19,8 +19,7 @@ type serviceConverter struct {
 	// hosts is sorted by name.
 	hosts []*oldHost
 	// pushedValues holds the values that rollouts have given to each key.
-	pushedValues   map[string][]legacy.Value
-	reversingPaths revision.Paths
+	pushedValues map[string][]legacy.Value
 	// lastRollouts holds the rollouts of record.LastPushes.
 	lastRollouts map[revision.Path]*oldRollout
 	// originals states the hosts' own values of all managed paths.
@@ -54,9 +53,6 @@ func (s *serviceConverter) addRolloutPaths(old *oldRollout, edit legacy.RolloutE
 		path := revision.ParsePath(setting.Key)
 		if s.pushedValues[setting.Key] = append(s.pushedValues[setting.Key], setting.Value); setting.IsSecret {
 			s.record.Secrets = s.record.Secrets.Add(path)
-		}
-		if old.IsReversing && !old.HasEnded() {
-			s.reversingPaths = s.reversingPaths.Add(path)
 		}
 		if _, isKnown := s.record.LastPushes[path]; !isKnown && old.HasEnded() {
 			if s.record.LastPushes == nil {
