@@ -40,8 +40,8 @@ func newFleet(t *testing.T, image string, hostCount int) fleet {
 	}
 	f.advanceTime(5)
 	t.Cleanup(func() {
-		if err := f.check.GetViolation(); err != nil {
-			t.Error(err)
+		if f.hasViolation() {
+			t.Error(f.check.GetViolation())
 		}
 		if t.Failed() {
 			t.Log("\n" + f.formatLog())

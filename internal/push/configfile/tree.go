@@ -121,6 +121,10 @@ func (d *Document) resolvePath(key string) (path []string) {
 		if len(path) == 0 && child == nil && spec.IsBuiltInKey(key) && !slices.Contains(d.NestedKeys, key) {
 			return []string{key}
 		}
+		// A dotted name with a value shows that its mapping is flat, as with the levels of "org.example" and "org.example.sql".
+		if child != nil && child.Kind != yaml.MappingNode && resolveTag(child) != nullTag && rest != "" && strings.Contains(name, ".") {
+			return append(path, name+"."+rest)
+		}
 		if child == nil || child.Kind != yaml.MappingNode {
 			child = newMapping()
 		}

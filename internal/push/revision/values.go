@@ -163,6 +163,21 @@ func (v Values) Select(isSelected func(Path) bool) Values {
 // SelectPaths returns the leaves that paths cover.
 func (v Values) SelectPaths(paths Paths) Values { return v.Select(paths.Covers) }
 
+// OmitShadowed returns v as the JSON texts of the roots of paths state it. The text of a root with a value of its own, such as
+// "org.example", lacks the dotted names beside it, such as "org.example.sql". Only the text of their mapping has both.
+func (v Values) OmitShadowed(paths Paths) Values {
+	return selectElements(v, func(leaf Leaf) bool {
+		if leaf.DottedNames == 0 {
+			return true
+		}
+		root := leaf.Path
+		for paths.Covers(root.GetParent()) {
+			root = root.GetParent()
+		}
+		return root == leaf.Path || v.GetValue(root) == ""
+	})
+}
+
 // EqualsInPaths reports whether v has the values of config in the leaves that paths cover.
 func (v Values) EqualsInPaths(config Config, paths Paths) bool {
 	for _, path := range paths {

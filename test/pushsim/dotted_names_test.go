@@ -1,0 +1,71 @@
+package pushsim
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/test/pushsim/checker"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+const (
+	shortName = "logging.org.example"
+	longName  = shortName + ".sql"
+)
+
+// dottedFiles holds the members of the mapping `logging`.
+var dottedFiles = map[string]string{
+	"both": `"org.example": "info", "org.example.sql": "debug"`, "short": `"org.example": "info"`, "long": `"org.example.sql": "debug"`, "neither": "",
+}
+
+func (f fleet) addDottedHost(name, kind string) {
+	a := f.addWebHost(name, "")
+	testsupport.RequireNoError(f.t, os.WriteFile(a.path, []byte(`{"logging": {`+dottedFiles[kind]+`}}`), 0o600))
+}
+
+// requireLevels takes "SHORT,LONG" for each host.
+func (f fleet) requireLevels(expected map[string]string) {
+	f.t.Helper()
+	f.advanceTime(2 * pollInterval)
+	actual := map[string]string{}
+	for name := range expected {
+		file := testsupport.RequireValue(checker.ParseDocument(testsupport.RequireValue(os.ReadFile(f.findAgent(name).path))))
+		actual[name] = file[shortName] + "," + file[longName]
+	}
+	testsupport.AssertEqual(f.t, "levels", actual, expected)
+	testsupport.AssertEqual(f.t, "missing values", f.getState().ListBehind("web"), nil)
+	f.requireDriftedHosts("")
+}
+
+func TestDottedNamesOfWhichOneExtendsTheOther(t *testing.T) {
+	// Each step pushes values, reverts the last push, or releases the mapping. The new hosts are named after their files.
+	for steps, expected := range map[string]map[string]string{
+		"logging revert release " + shortName + "=warn revert": {"old": "info,debug", "both": "info,debug", "short": "info,", "long": "info,debug", "neither": "info,"},
+		shortName + "=warn logging revert":                     {"old": "warn,debug", "both": "warn,debug", "short": "warn,debug", "long": "warn,debug", "neither": "warn,debug"},
+		longName + "=trace":                                    {"old": "info,trace", "both": "info,trace", "short": "info,trace", "long": ",trace", "neither": ",trace"},
+	} {
+		t.Run(steps, func(t *testing.T) {
+			t.Parallel()
+			f, lastID := newFleet(t, "", 0), ""
+			f.isUnchecked = true // The checker's documents have no dotted names.
+			f.addDottedHost("old", "both")
+			f.advanceTime(5)
+			for step := range strings.FieldsSeq(steps) {
+				switch step {
+				case "revert":
+					f.revertRollouts(lastID)
+				case "release":
+					testsupport.RequireNoError(t, f.releasePath("web", "logging"))
+				default:
+					lastID = f.allocateName("r")
+					f.pushValues(lastID, step, atOnce)
+				}
+			}
+			for _, kind := range []string{"both", "short", "long", "neither"} {
+				f.addDottedHost(kind, kind)
+			}
+			f.requireLevels(expected)
+		})
+	}
+}
