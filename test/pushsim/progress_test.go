@@ -83,6 +83,48 @@ var progressCases = map[string]func(*testing.T){
 		isStart := func(entry logEntry) bool { return entry.subject == "B" && entry.details[0] == plan.StepStart }
 		testsupport.AssertEqual(t, "rehearsals of the start", f.countEvents("rehearsal", isStart), 2)
 	},
+	"stage-starts-although-a-host-changes-during-each-rehearsal": func(t *testing.T) {
+		f := newFleet(t, "", 16)
+		f.applyPolicy(checker.Limits{MaxStageHosts: 16, MaxActiveHosts: 16, MaxServicePercent: 100, Scenarios: f.limits.Scenarios})
+		var sizes []int
+		f.getRehearsalDuration = func(rehearsal gate.Rehearsal) int {
+			if writes := rehearsal.Step.Writes; len(writes) > 1 && f.countHolders("mode=new") == 0 {
+				sizes = append(sizes, len(writes))
+				f.schedule(1, func() { f.findAgent(writes[0].Host).reimage(parseDocument("mode=image")) })
+			}
+			return 5
+		}
+		f.startValues("A", "mode=new", []checker.PlanStep{{Budget: 16, Bake: 4}})
+		f.requireFiles("mode=new")
+		testsupport.AssertEqual(t, "hosts in the rehearsals of the first stage", sizes, []int{16, 15, 7, 3})
+	},
+	"host-that-disconnects-during-the-rehearsal-stays-in-its-stage": func(t *testing.T) {
+		f := newFleet(t, "", 9)
+		var absent *agent
+		f.getRehearsalDuration = func(rehearsal gate.Rehearsal) int {
+			if absent == nil && rehearsal.Step.Kind == plan.StepStage {
+				absent = f.findAgent(rehearsal.Step.Writes[0].Host)
+				absent.setConnected(false)
+			}
+			return 2
+		}
+		f.startValues("A", "mode=new", atOnce)
+		f.waitForHolders("mode=new", 3)
+		absent.setConnected(true)
+		f.waitForHolders("mode=new", 4)
+		testsupport.AssertEqual(t, "value of the host that has returned", absent.file["mode"], "new")
+		f.requireRehearsalCount("A", plan.StepStage, 1)
+	},
+	"rollback-waits-for-no-bake-of-a-halted-stage": func(t *testing.T) {
+		f := newFleet(t, "", 3)
+		f.pushValues("A", "size=new", serial)
+		f.startValues("B", "mode=new", []checker.PlanStep{{Budget: 1, Bake: 60}})
+		f.waitForHolders("mode=new", 1)
+		f.haltRollout("B")
+		testsupport.RequireNoError(t, f.revertRollout("A"))
+		f.advanceTime(minBake - 1)
+		f.requireHolders("size=new", 2)
+	},
 	"newer-rollouts-take-service-budget": func(t *testing.T) {
 		f := newFleet(t, "", 3)
 		var keys []string

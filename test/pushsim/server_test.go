@@ -29,8 +29,14 @@ type server struct {
 	// clockOffset is the origin of its monotonic clock. knowsAgentAt is when each agent's presence reaches it.
 	clockOffset  time.Duration
 	knowsAgentAt map[string]int
-	// stepCounts holds checker.CountSteps at the start of each rehearsal, by its mixes.
-	stepCounts map[plan.Rehearsed]int
+	// rehearsedSteps is by the mixes of each rehearsal.
+	rehearsedSteps map[plan.Rehearsed]*rehearsedStep
+}
+
+// rehearsedStep holds checker.CountSteps at the start of a rehearsal, and the hosts of its writes.
+type rehearsedStep struct {
+	precedingCount int
+	hosts          []string
 }
 
 func (w *world) startServers() {
@@ -50,7 +56,7 @@ func (s *server) restart() {
 func (w *world) electLeader(s *server) {
 	w.recordEvent("leader", "")
 	s.gate = gate.New(gate.Config{ID: w.allocateName("leader-"), Timeouts: timeouts, JudgeStage: s.judgeStage, CallPusher: callStockPusher})
-	w.leader, s.knowsAgentAt, s.stepCounts = s, map[string]int{}, map[plan.Rehearsed]int{}
+	w.leader, s.knowsAgentAt, s.rehearsedSteps = s, map[string]int{}, map[plan.Rehearsed]*rehearsedStep{}
 	for _, a := range w.agents {
 		s.knowsAgentAt[a.Name] = w.now + w.random.IntN(3)
 	}
@@ -137,12 +143,12 @@ func (s *server) proposeDecision(proposer *gate.Gate, decision *plan.Decision) {
 			proposer.FinishProposal(outcome)
 		}
 	}
-	stepCount := -1
+	var step *rehearsedStep
 	if len(decision.Evidence) > 0 {
-		stepCount = s.stepCounts[decision.Evidence[0]]
+		step = s.rehearsedSteps[decision.Evidence[0]]
 	}
 	commit := func() {
-		switch err := s.commitDecision(decision, command, stepCount); {
+		switch err := s.commitDecision(decision, command, step); {
 		case err == nil:
 			finishProposal(gate.OutcomeCommitted)
 		case errors.Is(err, ledger.ErrNeedsVerdicts):
@@ -261,7 +267,10 @@ func listConfigs(fleet plan.FleetConfig) (configs []checker.Config) {
 // startRehearsal stands for the workers. A mix fails if its candidate has a failing config that its control lacks.
 func (s *server) startRehearsal(requester *gate.Gate, rehearsal gate.Rehearsal) {
 	s.recordEvent("rehearsal", rehearsal.Step.Rollout, rehearsal.Step.Kind, rehearsal.Step.Footprint.Services)
-	scenarios, stepCount := slices.Clone(s.limits.Scenarios), s.check.CountSteps()
+	scenarios, step := slices.Clone(s.limits.Scenarios), &rehearsedStep{precedingCount: s.check.CountSteps()}
+	for _, write := range rehearsal.Step.Writes {
+		step.hosts = append(step.hosts, write.Host)
+	}
 	if rehearsal.Step.Kind == plan.StepStart {
 		scenarios = append(scenarios, builtIn.Rollback.Digest)
 	}
@@ -272,7 +281,7 @@ func (s *server) startRehearsal(requester *gate.Gate, rehearsal gate.Rehearsal) 
 				break
 			}
 			rehearsed, hasPassed := s.saveVerdicts(mix, rehearsal, scenarios)
-			if result.Evidence, s.stepCounts[rehearsed] = append(result.Evidence, rehearsed), stepCount; !hasPassed {
+			if result.Evidence, s.rehearsedSteps[rehearsed] = append(result.Evidence, rehearsed), step; !hasPassed {
 				s.recordEvent("failed rehearsal", rehearsal.Step.Rollout)
 				result = gate.Result{Failure: "the mix fails"}
 				break

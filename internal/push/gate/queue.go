@@ -46,6 +46,8 @@ type entry struct {
 	step        *plan.Step
 	rehearsal   *rehearsal
 	repeatCount int
+	// isReduced is true once a rehearsed stage has lost a write.
+	isReduced bool
 	// The entry waits until retryAt, unless the newest recording differs from retryRecording.
 	retryAt, retryDelay time.Duration
 	retryRecording      string
@@ -200,6 +202,10 @@ func (g *Gate) startRehearsal(index int) {
 	if e.step.Kind == plan.StepStage && (!g.callPusher(e) || g.isBlocked(index)) {
 		return
 	}
+	g.requestRehearsal(e)
+}
+
+func (g *Gate) requestRehearsal(e *entry) {
 	g.lastRehearsalID++
 	e.rehearsal = &rehearsal{id: g.lastRehearsalID, startedAt: g.clock, recording: g.state.GetRecordingID(), interventionCount: g.state.GetProgress().InterventionCount}
 	e.rehearsal.supersededCount = g.countSuperseded(e)
@@ -244,9 +250,24 @@ func (g *Gate) concludeRehearsal(e *entry) *plan.Decision {
 			result.Failure = err.Error()
 			return g.concludeRehearsal(e)
 		}
-		g.requeueEntry(e)
+		g.reduceEntry(e)
 	}
 	return nil
+}
+
+// reduceEntry rehearses what is left of an outdated stage in the same turn, or else requeues e. From the second time on it keeps at most
+// half of the writes, so a stage starts after a logarithmic number of rehearsals even if some host changes during each.
+func (g *Gate) reduceEntry(e *entry) {
+	maxWriteCount := len(e.step.Writes)
+	if e.isReduced {
+		maxWriteCount /= 2
+	}
+	if reduced := g.state.ReduceStep(e.step, maxWriteCount); reduced != nil {
+		e.step, e.isReduced = reduced, true
+		g.requestRehearsal(e)
+	} else {
+		g.requeueEntry(e)
+	}
 }
 
 // countSuperseded counts the open rollouts that the start of e would abort.
@@ -270,7 +291,7 @@ func (e *entry) setObstacle(obstacle string) {
 // requeueEntry gives up the turn and the reservation of e, so that it delays no other entry twice.
 func (g *Gate) requeueEntry(e *entry) {
 	g.removeEntry(e)
-	e.step, e.rehearsal, g.queue = nil, nil, append(g.queue, e)
+	e.step, e.rehearsal, e.isReduced, g.queue = nil, nil, false, append(g.queue, e)
 }
 
 func (g *Gate) deferEntry(e *entry) {

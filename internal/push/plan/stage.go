@@ -11,8 +11,8 @@ import (
 // ErrOutdated means that a step is no longer the one that was rehearsed.
 var ErrOutdated = errors.New("the step is outdated")
 
-// TakeStep takes a step whose mixes have passed on a recording. The step's claim must still exist. A stage starts with those
-// of its writes that are unchanged and still fit. After a failure, the first pass only counts as one of the two that the step needs.
+// TakeStep takes a step whose mixes have passed on a recording. The step's claim must still exist. A stage starts with all
+// of its writes or not at all. After a failure, the first pass only counts as one of the two that the step needs.
 func (d *Decision) TakeStep(step *Step, recordingID string, evidence []Rehearsed) error {
 	state, rollout := d.state, d.state.rollouts[step.Rollout]
 	if state.findCommittedNumber(step) != step.committedNumber {
@@ -39,21 +39,43 @@ func (d *Decision) TakeStep(step *Step, recordingID string, evidence []Rehearsed
 		d.commitRollout(rollout)
 		return d.requireNotHalted(newForwardSource(rollout.ID))
 	}
-	builder := state.NewUsage().newStageBuilder(rollout)
-	for index := range step.Writes {
-		if host := state.hosts[step.Writes[index].Host]; host != nil && host.presence.isConnected() {
-			if write := state.replanWrite(state.getView(host), step.Rollout, &step.Writes[index]); write != nil {
-				builder.tryWrite(write)
-			}
-		}
-	}
-	if len(builder.writes) == 0 {
+	builder := state.replanStage(step)
+	if len(builder.writes) < len(step.Writes) {
 		return ErrOutdated
 	}
 	if d.startStage(builder); rollout != nil {
 		d.Rollouts[rollout.ID].PusherState = step.PusherState
 	}
 	return nil
+}
+
+// replanStage returns those of a step's writes that are unchanged and still fit, or none if all their hosts are disconnected.
+// A disconnected host keeps its write and its share, because it may return while the stage has permits.
+func (s *State) replanStage(step *Step) *stageBuilder {
+	builder, hasConnectedHost := s.NewUsage().newStageBuilder(s.rollouts[step.Rollout]), false
+	for index := range step.Writes {
+		write, host := &step.Writes[index], s.hosts[step.Writes[index].Host]
+		if host != nil && s.replanWrite(s.getView(host), step.Rollout, write) != nil && builder.tryWrite(write) {
+			hasConnectedHost = hasConnectedHost || host.presence.isConnected()
+		}
+	}
+	if !hasConnectedHost {
+		builder.writes = nil
+	}
+	return builder
+}
+
+// ReduceStep returns a stage or a catch-up without the writes that have changed or no longer fit, and with at most maxWriteCount.
+// It returns nil if that leaves all writes or none.
+func (s *State) ReduceStep(step *Step, maxWriteCount int) *Step {
+	writes := s.replanStage(step).writes
+	if len(writes) == 0 || len(writes) == len(step.Writes) {
+		return nil
+	}
+	reduced := *step
+	reduced.Writes = writes[:min(len(writes), maxWriteCount)]
+	reduced.Footprint = s.computeFootprint(&reduced)
+	return &reduced
 }
 
 // RejectStep records that a step has failed its rehearsal on a recording, or cannot be taken. A start and a revert are refused.

@@ -102,10 +102,9 @@ var defects = []struct {
 	{"write without a record", history.CheckConfigFiles, func(f *fixture) { f.addFileVersion(25, f.hosts[0], "new") }},
 	// The fixture's snapshot has no mix, so its candidate has the value on all hosts.
 	{"rehearsed value that a file lacks", history.CheckConfigFiles, func(f *fixture) { f.addFileVersion(1, f.hosts[1], "") }},
-	{"more omitted hosts than the stage's budget", history.CheckConfigFiles, func(f *fixture) {
-		f.rollout.Stages[0].Budget = 2
+	{"stage that omits a rehearsed host within its budget", history.CheckConfigFiles, func(f *fixture) {
+		f.rollout.Stages[0].Budget = len(f.hosts)
 		f.addFileVersion(1, f.hosts[1], "")
-		f.addFileVersion(1, f.hosts[2], "")
 	}},
 	{"attempt limit without a fault of a worker", history.CheckProgress, func(f *fixture) { f.addRehearsalAtAttemptLimit() }},
 	{"one request reverts twice", history.CheckAdmission, func(f *fixture) {

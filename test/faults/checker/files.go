@@ -91,9 +91,7 @@ func (c *checker) listRehearsedHosts(pushed api.Rollout, stage api.RolloutStage)
 
 // checkFilesAtStage requires that the result of a forward stage is what passed: the stage's values on its hosts,
 // and the content of the files at its start everywhere else.
-// A stage starts without the planned hosts that have disconnected or changed during its rehearsal. They count against its budget here.
 func (c *checker) checkFilesAtStage(pushed api.Rollout, stage api.RolloutStage) {
-	omittedHosts := map[string]bool{}
 	for _, host := range c.listRehearsedHosts(pushed, stage) {
 		for _, key := range c.listFileKeys(host.name, host.values) {
 			held := slices.DeleteFunc(c.listHeldValues(host.name, key), func(held heldValue) bool {
@@ -113,9 +111,6 @@ func (c *checker) checkFilesAtStage(pushed api.Rollout, stage api.RolloutStage) 
 				c.report.Counts["values in files that awaited a permit"]++
 			case !isStaged && c.hasUnappliedStage(host, key, held[0], stage.StartedAt) && c.hasPassedWithValue(pushed, stage, host.name, key, held[0].value):
 				c.report.Counts["values in files that passed on another snapshot"]++
-			case !isStaged && staged != "" && host.values[key] == staged && (omittedHosts[host.name] || len(stage.Hosts)+len(omittedHosts) < stage.Budget):
-				omittedHosts[host.name] = true
-				c.report.Counts["values of planned hosts that a stage omitted"]++
 			default:
 				c.addViolation(history.CheckConfigFiles, "stage %d of rollout %s, at %s, was rehearsed with %s = %q on host %s, which has %q",
 					stage.Index, pushed.ID, history.FormatTime(stage.StartedAt), key, host.values[key], host.name, held[0].value)

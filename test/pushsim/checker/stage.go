@@ -8,6 +8,8 @@ type Stage struct {
 	Rollout   string
 	IsReverse bool
 	Hosts     []string
+	// RehearsedHosts holds those of the step whose verdicts the stage names. It is nil in a rollback.
+	RehearsedHosts []string
 }
 
 type stage struct {
@@ -54,7 +56,7 @@ func (s step) affectsStep(other step) bool {
 	return slices.ContainsFunc(s.writtenGroups, func(group string) bool { return slices.Contains(other.readGroups, group) })
 }
 
-// RecordStage checks the size of a stage.
+// RecordStage checks the size and the hosts of a stage.
 func (c *Checker) RecordStage(started Stage) {
 	if len(started.Hosts) > c.limits.MaxStageHosts {
 		c.Failf("budget: a stage has %d hosts; max_stage_hosts is %d", len(started.Hosts), c.limits.MaxStageHosts)
@@ -70,7 +72,20 @@ func (c *Checker) RecordStage(started Stage) {
 			c.Failf("controller: a stage lists %s", name)
 		}
 	}
-	c.stages = append(c.stages, stage{started, c.Now, c.limits})
+	if started.RehearsedHosts != nil && !slices.Equal(started.Hosts, started.RehearsedHosts) {
+		c.Failf("gate: a stage has the hosts %v, and was rehearsed with %v", started.Hosts, started.RehearsedHosts)
+	}
+	if c.stages = append(c.stages, stage{started, c.Now, c.limits}); started.IsReverse {
+		c.yieldHaltedStages()
+	}
+}
+
+// yieldHaltedStages follows the start of a rollback, which may take the share of a halted forward stage whose hosts have applied it.
+func (c *Checker) yieldHaltedStages() {
+	for index := len(c.writes) - 1; index >= 0 && c.Now-c.writes[index].time < c.options.MinBake; index-- {
+		w := &c.writes[index]
+		w.hasYielded = w.hasYielded || w.stagedRollout != "" && slices.ContainsFunc(c.halts, func(h halt) bool { return h.rollout == "" || h.rollout == w.stagedRollout })
+	}
 }
 
 // getMaxBudget returns the largest budget of the first stepCount steps.

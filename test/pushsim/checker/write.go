@@ -22,6 +22,9 @@ type write struct {
 	time          int
 	host, service string
 	wasHealthy    bool
+	// stagedRollout is that of the last stage that listed the host. hasYielded is true once a rollback has started under its halt.
+	stagedRollout          string
+	isRollback, hasYielded bool
 	// delivered and withdrawn hold the IDs of rollouts.
 	delivered, withdrawn []string
 }
@@ -43,6 +46,7 @@ func (c *Checker) CheckWrite(w Write) {
 	}
 	c.checkHalts(w, &record)
 	if !isExempt && len(stages) > 0 {
+		record.stagedRollout, record.isRollback = stages[0].Rollout, stages[0].IsReverse
 		c.checkBudgets(&record, changed)
 	}
 	for _, leaf := range changed {
@@ -211,10 +215,11 @@ func (c *Checker) checkBudgets(record *write, changed []string) {
 		}
 	}
 	limits := c.findLoosestLimits()
-	if count := c.countWrittenHosts(c.options.MinBake, func(write) bool { return true }); count > limits.MaxActiveHosts {
+	holdsShare := func(w write) bool { return !w.hasYielded || !record.isRollback }
+	if count := c.countWrittenHosts(c.options.MinBake, holdsShare); count > limits.MaxActiveHosts {
 		c.Failf("budget: %d hosts reloaded within one bake; max_active_hosts is %d", count, limits.MaxActiveHosts)
 	}
-	count := c.countWrittenHosts(c.options.MinBake, func(w write) bool { return w.wasHealthy && w.service == record.service })
+	count := c.countWrittenHosts(c.options.MinBake, func(w write) bool { return w.wasHealthy && w.service == record.service && holdsShare(w) })
 	if limit := max(1, c.countMembers(record.service)*limits.MaxServicePercent/100); count > limit {
 		c.Failf("budget: %d healthy hosts of %s reloaded within one bake; the limit is %d", count, record.service, limit)
 	}
