@@ -8,6 +8,8 @@ type ApprovalResult struct {
 	Approval
 	// AwaitedTeams holds the teams whose approval the submitter's start still needs.
 	AwaitedTeams []string `json:"awaited_teams,omitempty"`
+	// HasManifests is that of the rehearsal.
+	HasManifests bool `json:"has_manifests,omitempty"`
 }
 
 // Ownership is what the policy's teams say about a passed rehearsal.

@@ -23,16 +23,17 @@ type ObjectAdmissionRequest struct {
 	// User is the Kubernetes user, for the history. With DryRun, an admission is not recorded.
 	User   string `json:"user,omitempty"`
 	DryRun bool   `json:"dry_run,omitempty"`
-	// Rehearsal, with DryRun and without objects, asks only whether that review passes on top of the admitted edits that no recording has.
+	// Rehearsal, with DryRun and without objects, asks whether the gate would admit the edits of that review.
 	Rehearsal string `json:"rehearsal,omitempty"`
 }
 
 // StepRequest asks whether a progressive-delivery controller may raise the share of a workload's new version.
 type StepRequest struct {
-	// Workload is the object with the new pod template, in JSON.
-	Workload    string `json:"workload"`
-	FromPercent int    `json:"from_percent"`
-	ToPercent   int    `json:"to_percent"`
+	// Workload is the object with the new pod template, and StableWorkload one with the template that it replaces. Both are JSON.
+	Workload       string `json:"workload"`
+	StableWorkload string `json:"stable_workload"`
+	FromPercent    int    `json:"from_percent"`
+	ToPercent      int    `json:"to_percent"`
 }
 
 // ObjectDecision answers an ObjectAdmissionRequest or a StepRequest.

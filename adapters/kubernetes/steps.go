@@ -8,17 +8,23 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"strings"
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/client-go/dynamic"
 
 	"github.com/kobaltline/twin/api"
 )
 
 const fullWeight = 100
 
-var canaryResource = schema.GroupVersionResource{Group: "flagger.app", Version: "v1beta1", Resource: "canaries"}
+var (
+	canaryResource     = schema.GroupVersionResource{Group: "flagger.app", Version: "v1beta1", Resource: "canaries"}
+	replicaSetResource = schema.GroupVersionResource{Group: "apps", Version: "v1", Resource: "replicasets"}
+)
 
 // objectName is the part of Flagger's payload that names the Canary, and the body of a request of Argo Rollouts.
 type objectName struct {
@@ -35,6 +41,8 @@ type workloadReference struct {
 type progression interface {
 	// findNextStep returns the workload with the new pod template, and its weight now and after the next step, in percent.
 	findNextStep() (workload workloadReference, fromPercent, toPercent int)
+	// readStableTemplate returns the pod template that the steps replace, without what the controller has added to it.
+	readStableTemplate(ctx context.Context, cluster dynamic.Interface, namespace string) (map[string]any, error)
 }
 
 type flaggerCanary struct {
@@ -69,6 +77,19 @@ func (c *flaggerCanary) findNextStep() (workloadReference, int, int) {
 	return c.Spec.TargetRef, weight, min(next, fullWeight)
 }
 
+func (c *flaggerCanary) readStableTemplate(ctx context.Context, cluster dynamic.Interface, namespace string) (map[string]any, error) {
+	return readTemplate(ctx, cluster.Resource(workloadResources[c.Spec.TargetRef.Kind]).Namespace(namespace), c.Spec.TargetRef.Name+"-primary")
+}
+
+func readTemplate(ctx context.Context, objects dynamic.ResourceInterface, name string) (map[string]any, error) {
+	object, err := objects.Get(ctx, name, metav1.GetOptions{})
+	if err != nil {
+		return nil, fmt.Errorf("read the stable version: %w", err)
+	}
+	template, _, err := unstructured.NestedMap(object.Object, "spec", "template")
+	return template, err
+}
+
 type argoRollout struct {
 	Metadata objectName `json:"metadata"`
 	Spec     struct {
@@ -82,7 +103,8 @@ type argoRollout struct {
 		} `json:"strategy"`
 	} `json:"spec"`
 	Status struct {
-		CurrentStepIndex int `json:"currentStepIndex"`
+		CurrentStepIndex int    `json:"currentStepIndex"`
+		StableHash       string `json:"stableRS"`
 	} `json:"status"`
 }
 
@@ -97,6 +119,27 @@ func (r *argoRollout) findNextStep() (workload workloadReference, fromPercent, t
 		}
 	}
 	return workload, fromPercent, fullWeight
+}
+
+// readStableTemplate omits the term of the strategy's antiAffinity, which names the hash of another ReplicaSet.
+func (r *argoRollout) readStableTemplate(ctx context.Context, cluster dynamic.Interface, namespace string) (map[string]any, error) {
+	template, err := readTemplate(ctx, cluster.Resource(replicaSetResource).Namespace(namespace), r.Metadata.Name+"-"+r.Status.StableHash)
+	antiAffinityPath := []string{"spec", "affinity", "podAntiAffinity"}
+	for _, field := range []string{"preferredDuringSchedulingIgnoredDuringExecution", "requiredDuringSchedulingIgnoredDuringExecution"} {
+		path := append(antiAffinityPath, field)
+		terms, _, _ := unstructured.NestedSlice(template, path...)
+		if terms = slices.DeleteFunc(terms, func(term any) bool { return strings.Contains(encodeObject(term), `"rollouts-pod-template-hash"`) }); len(terms) > 0 {
+			err = cmp.Or(err, unstructured.SetNestedSlice(template, terms, path...))
+		} else {
+			unstructured.RemoveNestedField(template, path...)
+		}
+	}
+	for _, path := range [][]string{antiAffinityPath, antiAffinityPath[:2]} {
+		if members, _, _ := unstructured.NestedMap(template, path...); len(members) == 0 {
+			unstructured.RemoveNestedField(template, path...)
+		}
+	}
+	return template, err
 }
 
 // serveFlagger answers a webhook of Flagger, which advances only after a successful status.
@@ -136,6 +179,12 @@ func (c *controller) judgeStep(r *http.Request, endpoint string, resource schema
 		if err != nil {
 			return api.ObjectDecision{}, err
 		}
-		return c.gate.AdmitStep(ctx, api.StepRequest{Workload: encodeObject(workload), FromPercent: fromPercent, ToPercent: toPercent})
+		request := api.StepRequest{Workload: encodeObject(workload), FromPercent: fromPercent, ToPercent: toPercent}
+		template, err := decoded.readStableTemplate(ctx, c.cluster, name.Namespace)
+		if err = cmp.Or(err, unstructured.SetNestedMap(workload.Object, template, "spec", "template")); err != nil {
+			return api.ObjectDecision{}, err
+		}
+		request.StableWorkload = encodeObject(workload)
+		return c.gate.AdmitStep(ctx, request)
 	})
 }

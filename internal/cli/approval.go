@@ -39,7 +39,7 @@ func newApproveCommand() *cobra.Command {
 				fmt.Fprintf(output, "The start still needs the approval of: %s\n", strings.Join(approval.AwaitedTeams, ", "))
 				return
 			}
-			fmt.Fprintln(output, "\nNext: twin rollout start", approval.Rehearsal)
+			fmt.Fprintf(output, "\n%s\n", describeStart(approval.Rehearsal, approval.HasManifests))
 		}),
 	}
 	command.Flags().StringVar(&reason, "reason", "", "why the change may start; twin history shows it")

@@ -133,16 +133,21 @@ func describeAdmission(ctx context.Context, cluster *client.Client, id string, h
 		return fmt.Sprintf("A rollout needs an approval by someone other than its author:\n  %s\nNext, by them: twin approve %s --reason TEXT", report.JoinLines(lines), id)
 	case admission.Ownership != nil && admission.Ownership.StartRefusal != "" && admission.Refusal == "":
 		return admission.Ownership.StartRefusal
-	case admission.Refusal == "" && hasManifests:
-		return "Next: apply the reviewed manifests. A Kubernetes workload has no agents, so it needs no rollout."
 	case admission.Refusal == "":
-		return "Next: twin rollout start " + id
+		return describeStart(id, hasManifests)
 	}
 	refusal := "A rollout cannot start yet: " + report.EscapeControls(admission.Refusal)
 	if admission.NeedsApproval {
 		return fmt.Sprintf("%s\nAn approval allows:\n  %s\nNext: twin approve %s --reason TEXT", refusal, report.JoinLines(admission.ApprovalScope), id)
 	}
 	return refusal
+}
+
+func describeStart(id string, hasManifests bool) string {
+	if hasManifests {
+		return "Next: apply the reviewed manifests."
+	}
+	return "Next: twin rollout start " + id
 }
 
 // getExitCode returns 0 only for a rehearsal that has passed.

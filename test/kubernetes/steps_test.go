@@ -30,10 +30,17 @@ func checkSteps(t *testing.T, i *installation) {
 	}
 	askAsArgo := func(stepIndex int, texts ...string) {
 		t.Helper()
-		askAs("/argo", fmt.Sprintf(`{apiVersion: argoproj.io/v1alpha1, kind: Rollout, metadata: {name: cart, namespace: shop}, status: {currentStepIndex: %d},
+		askAs("/argo", fmt.Sprintf(`{apiVersion: argoproj.io/v1alpha1, kind: Rollout, metadata: {name: cart, namespace: shop}, status: {currentStepIndex: %d, stableRS: stable},
   spec: {workloadRef: {kind: Deployment, name: cart}, strategy: {canary: {steps: [{analysis: {}}, {setWeight: 10}, {analysis: {}}, {setWeight: 35}, {analysis: {}}]}}}}`, stepIndex), texts...)
 	}
 	const allowed, refused = `"allowed":true`, `"allowed":false`
+	// These are the copies of the running version, with the names and the affinity that each controller gives them.
+	const copyStable = inShop + `get deployment cart --output json | jq '{apiVersion, kind, metadata: {namespace: "shop"}, spec: (.spec | {replicas: 0, selector, template})} |
+		.spec.selector.matchLabels.app = "copy" | .spec.template.metadata.labels.app = "copy" | %s' | kubectl create ` + asOnCall + "--filename -"
+	i.Run(fmt.Sprintf(copyStable, `.metadata.name = "cart-primary" | .spec.template.spec.containers[0].envFrom[0].configMapRef.name += "-primary"`))
+	i.Run(fmt.Sprintf(copyStable, `.kind = "ReplicaSet" | .metadata.name = "cart-stable" | .spec.template.metadata.labels.app = "stable" | .spec.selector.matchLabels.app = "stable" |
+		.spec.template.spec.affinity.podAntiAffinity.requiredDuringSchedulingIgnoredDuringExecution =
+		[{topologyKey: "kubernetes.io/hostname", labelSelector: {matchExpressions: [{key: "rollouts-pod-template-hash", operator: "In", values: ["earlier"]}]}}]`))
 	i.Write("twin-review.yaml", "change: {rollout: [{budget: 1}, {budget: 25%}]}")
 	i.Replace("deploy/cart.yaml", "cart:3", "cart:stepped")
 	i.reviewEdit(0)
@@ -48,7 +55,10 @@ func checkSteps(t *testing.T, i *installation) {
 	i.Run("twin halt --all")
 	askAsArgo(0, refused, "fleet-wide halt")
 	askAsFlagger("stepWeight: 10, maxWeight: 50", 0, "fleet-wide halt", "status 403")
-	i.Run("twin rollout resume --all; git rm --quiet twin-review.yaml")
+	i.Run("twin rollout resume --all; git rm --quiet twin-review.yaml; " + inShop + asOnCall + "set image deployment/cart-primary replicaset/cart-stable cart=cart:0")
+	askAsArgo(0, refused, "no review leads from the stable version")
+	askAsFlagger("stepWeight: 10, maxWeight: 50", 0, "no review leads from the stable version")
+	i.Run(inShop + asOnCall + "delete deployment/cart-primary replicaset/cart-stable")
 	i.Replace("deploy/cart.yaml", "cart:stepped", "cart:3")
 	i.reviewEdit(0)
 	i.Run(apply)

@@ -17,7 +17,6 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/reviewtest"
 )
 
@@ -140,7 +139,8 @@ func TestAnEditIsRehearsedOnAdmittedEditsOfAnotherCallerOfItsCallee(t *testing.T
 	batch.reviewVersions(0, before, after)
 	batch.requireAdmission(before, after, true)
 	web.requireAdmission(before, after, false)
-	knownbug.Expect(t, "admitted-edits-of-sibling-callers-add-up", batch.requestOnce(before, after, true).Allowed, "the edit is admitted without a further rehearsal")
+	testsupport.AssertEqual(t, "the edit needs a further rehearsal", batch.requestOnce(before, after, true).RetryAfterSeconds > 0, true)
+	batch.requireAdmission(before, after, true)
 }
 
 func TestOneOfTwoSimultaneousEditsThatFailTogetherIsAdmitted(t *testing.T) {
@@ -202,4 +202,16 @@ func TestAVersionGetsANewEnvelopeOnANewerRecording(t *testing.T) {
 		t.Fatalf("the version of rehearsal %s gets %+v; expected an admission by another rehearsal", id, decision)
 	}
 	testsupport.AssertEqual(t, "the rehearsal of a retry", c.requestOnce(before, after, false).Rehearsal, decision.Rehearsal)
+}
+
+func TestAVersionGetsANewEnvelopeOnAdmittedEdits(t *testing.T) {
+	c := startWebhookCluster(t)
+	first, cut, updated := version{1, 1000}, version{1, 720}, version{2, 720}
+	c.Write("twin-review.yaml", "change: {accept: [{service: web, check: churn, up_to: 5}]}")
+	c.Run("twin approve --reason test " + c.reviewVersions(1, first, cut) + "; rm twin-review.yaml")
+	id := c.reviewVersions(0, cut, updated)
+	c.requireAdmission(first, cut, false)
+	if decision := c.requestAdmission(cut, updated, false); !decision.Allowed || decision.Rehearsal == id {
+		t.Fatalf("the version of rehearsal %s gets %+v; expected an admission by another rehearsal", id, decision)
+	}
 }

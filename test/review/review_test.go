@@ -124,7 +124,7 @@ func TestClusterReviewHasTheGatesAnswer(t *testing.T) {
 	r.Expect(1, "twin review HEAD^ HEAD", "## NEEDS AN APPROVAL", "twin approve")
 	var review api.Review
 	testsupport.RequireNoError(t, json.Unmarshal([]byte(r.Expect(1, "twin review HEAD^ HEAD --json")), &review))
-	r.Run("twin approve --reason launch " + review.Rehearsal.ID)
+	r.Expect(0, "twin approve --reason launch "+review.Rehearsal.ID, "Next: apply the reviewed manifests")
 	r.Expect(0, "twin review HEAD^ HEAD", "## PASS", "Open:")
 	r.Replace("deploy/search.yaml", "replicas: 8", "replicas: 800")
 	r.Commit()
@@ -136,6 +136,7 @@ func TestClusterReviewHasTheGatesAnswer(t *testing.T) {
 	testsupport.RequireNoError(t, json.Unmarshal([]byte(r.Expect(0, "twin review HEAD^ HEAD --json")), &review))
 	output := r.Expect(0, "twin rehearsal show "+review.Rehearsal.ID, "does not measure or reverse the pods", "Next: apply the reviewed manifests")
 	testsupport.AssertEqual(t, "the rehearsal promises a reversal", strings.Contains(output, "live stages reverse"), false)
+	r.Expect(1, "twin rollout start "+review.Rehearsal.ID, "apply its manifests instead")
 	r.Run("twin halt --all")
 	r.Expect(1, "twin review HEAD^ HEAD", "## REFUSED", "fleet-wide halt")
 }

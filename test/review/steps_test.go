@@ -8,7 +8,6 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/reviewtest"
 )
 
@@ -21,11 +20,14 @@ func (c webhookCluster) reviewConfigMap(image string) {
 	c.Run("twin review HEAD^ HEAD")
 }
 
-// requestStep asks for the first step of the Deployment web, with newText instead of oldText.
-func (c webhookCluster) requestStep(oldText, newText string) api.ObjectDecision {
-	deployment, _, _ := strings.Cut(reviewtest.FormatDeployment("web"), "---")
-	workload := testsupport.RequireValue(yaml.YAMLToJSON([]byte(strings.Replace(deployment, oldText, newText, 1))))
-	return testsupport.RequireValue(c.gate.AdmitStep(c.t.Context(), api.StepRequest{Workload: string(workload), ToPercent: 10}))
+// requestStep asks for the first step of the Deployment web from stableImage, with newText instead of oldText.
+func (c webhookCluster) requestStep(stableImage, oldText, newText string) api.ObjectDecision {
+	formatWorkload := func(oldText, newText string) string {
+		deployment, _, _ := strings.Cut(reviewtest.FormatDeployment("web"), "---")
+		return string(testsupport.RequireValue(yaml.YAMLToJSON([]byte(strings.Replace(deployment, oldText, newText, 1)))))
+	}
+	request := api.StepRequest{Workload: formatWorkload(oldText, newText), StableWorkload: formatWorkload("web:1", stableImage), ToPercent: 10}
+	return testsupport.RequireValue(c.gate.AdmitStep(c.t.Context(), request))
 }
 
 func TestAStepNeedsTheReviewedPodTemplate(t *testing.T) {
@@ -44,7 +46,7 @@ func TestAStepNeedsTheReviewedPodTemplate(t *testing.T) {
 		{"image: web:1", "image: web:1\n          args: [--unreviewed]", false},
 		{"livenessProbe: {httpGet: {path: /, port: 80}}", "", false},
 	} {
-		if decision := c.requestStep(test.oldText, test.newText); decision.Allowed != test.isAllowed {
+		if decision := c.requestStep("web:1", test.oldText, test.newText); decision.Allowed != test.isAllowed {
 			t.Errorf("the step with %q instead of %q gets %+v", test.newText, test.oldText, decision)
 		}
 	}
@@ -53,5 +55,11 @@ func TestAStepNeedsTheReviewedPodTemplate(t *testing.T) {
 func TestAStepNeedsAReviewThatStartsAtTheStableVersion(t *testing.T) {
 	c := startWebhookCluster(t)
 	c.reviewConfigMap("web:2")
-	knownbug.Expect(t, "step-trusts-base-of-review", c.requestStep("web:1", "web:2").Allowed, "the image web:2 advances, although no review edits the image")
+	testsupport.AssertEqual(t, "an image that no review edits advances", c.requestStep("web:1", "web:1", "web:2").Allowed, false)
+	testsupport.AssertEqual(t, "the ConfigMap advances beside that image", c.requestStep("web:2", "web:1", "web:2").Allowed, true)
+	c.Replace("web.yaml", "web:2", "web:3")
+	c.Commit()
+	c.Run("twin review HEAD^ HEAD")
+	testsupport.AssertEqual(t, "a step from the review's base advances", c.requestStep("web:2", "web:1", "web:3").Allowed, true)
+	testsupport.AssertEqual(t, "a step from an earlier image advances", c.requestStep("web:1", "web:1", "web:3").Allowed, false)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/fleet/manifest"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -111,15 +112,11 @@ func (l *leaderState) judgeReview(
 			return decision, nil
 		}
 	}
-	review, approvalKey, err := l.checkReview(r.Context(), review, getCaller(r).Name)
-	var checked admittedEdits
-	if err == nil {
-		checked, err = l.checkWithAdmittedEdits(r.Context(), review, getCaller(r).Name)
+	checked, err := l.checkReview(r.Context(), review, getCaller(r).Name)
+	if err != nil {
+		return buildDecision(review.id, err)
 	}
-	if err == nil {
-		err = l.saveAdmission(r, request, edit, checked, approvalKey)
-	}
-	return buildDecision(review.id, err)
+	return buildDecision(checked.review.id, l.saveAdmission(r, request, edit, checked))
 }
 
 // buildDecision converts the result of a review's checks. It returns err if that is neither a refusal nor errRehearsing.
@@ -159,47 +156,80 @@ var errRehearsing = errors.New("is being rehearsed on the current config and the
 // getSharedAttempt makes the requests of one minute share a rehearsal. A later one replaces it if it has ended without verdicts.
 func getSharedAttempt() string { return time.Now().UTC().Truncate(time.Minute).String() }
 
-// submitWithoutWaiting returns errRehearsing if needed lacks a verdict.
-func (l *leaderState) submitWithoutWaiting(ctx context.Context, needed gateRehearsal, submitter string) ([]string, error) {
-	needed.submitter, needed.attempt = submitter, getSharedAttempt()
-	ids, err := l.submitGateRehearsal(ctx, needed)
-	if err == nil && len(ids) > 0 {
-		err = errRehearsing
-	}
-	return ids, err
+// checkedReview is the dry run of a review's start.
+type checkedReview struct {
+	*startAttempt
+	review *boundRehearsal
+	// admittedPushes holds the admitted edits that concern review, and that the recording of pinned lacks.
+	pinned         pinnedConfig
+	admittedPushes []snapshot.Push
 }
 
-// checkReview is the dry run of a review's start, and returns the key of its approval. If that needs further verdicts, it submits
-// their rehearsal and returns errRehearsing. checked is review, or the rehearsal that has replaced its outdated fit.
-func (l *leaderState) checkReview(ctx context.Context, review *boundRehearsal, submitter string) (checked *boundRehearsal, approvalKey string, err error) {
+// checkReview returns the result of review, or of the rehearsal that has replaced its outdated fit. If that needs further verdicts,
+// it submits their rehearsal and returns errRehearsing.
+func (l *leaderState) checkReview(ctx context.Context, review *boundRehearsal, submitter string) (*checkedReview, error) {
 	if err := l.checkOwners(ctx, review); err != nil {
-		return review, "", err
+		return nil, err
 	}
 	a, err := l.newStartAttempt(ctx, api.RolloutRequest{Rehearsal: review.id, DryRun: true})
 	if err != nil {
-		return review, "", err
+		return nil, err
 	}
 	a.rehearse = func(ctx context.Context, needed gateRehearsal) ([]string, error) {
-		return l.submitWithoutWaiting(ctx, needed, submitter)
+		needed.submitter, needed.attempt = submitter, getSharedAttempt()
+		ids, err := l.submitGateRehearsal(ctx, needed)
+		if err == nil && len(ids) > 0 {
+			err = errRehearsing
+		}
+		return ids, err
 	}
-	refusal := a.passGate(ctx)
+	checked, refusal := &checkedReview{startAttempt: a, review: review}, a.passGate(ctx)
+	if refusal == nil {
+		refusal = checked.checkWithAdmittedEdits(ctx)
+	}
 	if !isGateRefusal(refusal) {
-		return review, a.details.ApprovalKey, refusal
+		return checked, refusal
 	}
 	id, err := a.submitRefit(ctx, getSharedAttempt())
 	if err != nil || id == "" {
-		return review, "", cmp.Or(err, refusal)
+		return nil, cmp.Or(err, refusal)
 	}
 	var refits []*boundRehearsal
 	err = l.ledger.ReadLocal(func(view *ledger.View) (err error) {
-		if refit, _ := view.GetRehearsal(id); refit.Status == ledger.StatusAccepted {
+		switch refit, _ := view.GetRehearsal(id); refit.Status {
+		case ledger.StatusAccepted:
 			return errRehearsing
+		case ledger.StatusFail:
+			return refusal
 		}
 		refits, err = l.bindings.findRehearsals(view, id)
 		return cmp.Or(err, a.checkRefit(view, id, refusal))
 	})
 	if err != nil {
-		return review, "", err
+		return nil, err
 	}
 	return l.checkReview(ctx, refits[0], submitter)
+}
+
+// checkHasHosts refuses the start of a review that changes only workloads, which no agent would ever ask for.
+func (a *startAttempt) checkHasHosts() error {
+	bindings := a.readBindings(a.details.Rehearsal)
+	if len(bindings) == 0 || slices.ContainsFunc(a.listServices(), func(service string) bool {
+		return !slices.ContainsFunc(bindings, func(binding manifest.Binding) bool { return binding.Service == service })
+	}) {
+		return nil
+	}
+	return api.Errorf(api.CodeGateRefused, "rehearsal %s is a review of Kubernetes objects; apply its manifests instead of starting it", a.details.Rehearsal)
+}
+
+// readBindings returns nil unless rehearsal id is a review of Kubernetes objects.
+func (l *leaderState) readBindings(id string) (bindings []manifest.Binding) {
+	_ = l.ledger.ReadLocal(func(view *ledger.View) error { // Its callers read the rehearsal too, and report that error.
+		record, err := readRehearsal(view, id)
+		if err == nil {
+			bindings = record.request.Bindings
+		}
+		return err
+	})
+	return bindings
 }

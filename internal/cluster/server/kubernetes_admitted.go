@@ -15,6 +15,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/manifest"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -22,21 +23,14 @@ import (
 // because a review's objects arrive one by one, and the API server asks again if a write conflicts.
 const admittedApprovalLifetime = 15 * time.Minute
 
-// admittedEdits holds the admitted edits that concern a review, and that the recording of pinned lacks.
-type admittedEdits struct {
-	review *boundRehearsal
-	pinned pinnedConfig
-	pushes []snapshot.Push
-}
-
-func (l *leaderState) readAdmittedEdits(pinned pinnedConfig, review *boundRehearsal) (admittedEdits, error) {
-	admitted, err := l.listAdmittedReviews(pinned.recordingID)
-	return admittedEdits{review, pinned, listAdmittedPushes(&pinned.Fleet, admitted, review)}, err
+func (c *checkedReview) readAdmittedPushes() ([]snapshot.Push, error) {
+	admitted, err := c.listAdmittedReviews(c.pinned.recordingID)
+	return listAdmittedPushes(&c.pinned.Fleet, admitted, c.review), err
 }
 
 // saveAdmission records an admitted edit, unless the request is a dry run. It returns errRehearsing if a concurrent admission
 // has outdated checked. An edit without a modelled key outdates no other check, so its commit needs no order.
-func (l *leaderState) saveAdmission(r *http.Request, request api.ObjectAdmissionRequest, edit *manifest.ObjectEdit, checked admittedEdits, approvalKey string) error {
+func (l *leaderState) saveAdmission(r *http.Request, request api.ObjectAdmissionRequest, edit *manifest.ObjectEdit, checked *checkedReview) error {
 	if request.DryRun {
 		return nil
 	}
@@ -46,18 +40,18 @@ func (l *leaderState) saveAdmission(r *http.Request, request api.ObjectAdmission
 	}) {
 		l.admissionMutex.Lock()
 		defer l.admissionMutex.Unlock()
-		if current, err := l.readAdmittedEdits(checked.pinned, checked.review); err != nil || !reflect.DeepEqual(current.pushes, checked.pushes) {
+		if current, err := checked.readAdmittedPushes(); err != nil || !reflect.DeepEqual(current, checked.admittedPushes) {
 			return cmp.Or(err, errRehearsing)
 		}
 	}
 	admission := ledger.ObjectAdmission{
-		Rehearsal: checked.review.id, Actor: getCaller(r).Name, ApprovalKey: approvalKey, ApprovalExpiry: time.Now().Add(admittedApprovalLifetime).UTC(),
+		Rehearsal: checked.review.id, Actor: getCaller(r).Name, ApprovalKey: checked.details.ApprovalKey, ApprovalExpiry: time.Now().Add(admittedApprovalLifetime).UTC(),
 		Detail: fmt.Sprintf("%.1000s in namespace %.100s, by %.200s", edit, edit.Object.Namespace, cmp.Or(request.User, "an unknown user")),
 	}
 	return l.callLedger(r.Context(), func(ctx context.Context) error { return l.ledger.SaveAdmission(ctx, getRequestID(r), admission) })
 }
 
-// previewAdmission makes the one check of an admission that the dry run of a start lacks, for all objects of request.Rehearsal.
+// previewAdmission makes the checks of an admission that all objects of request.Rehearsal share.
 func (l *leaderState) previewAdmission(r *http.Request, request api.ObjectAdmissionRequest) (api.ObjectDecision, error) {
 	if !request.DryRun || request.OldObject != "" || request.NewObject != "" {
 		return api.ObjectDecision{}, api.Errorf(api.CodeInvalidInput, "a request with rehearsal needs dry_run, and can have no old_object or new_object")
@@ -70,42 +64,43 @@ func (l *leaderState) previewAdmission(r *http.Request, request api.ObjectAdmiss
 		return err
 	})
 	if len(reviews) > 0 {
-		_, err = l.checkWithAdmittedEdits(r.Context(), reviews[0], getCaller(r).Name)
+		_, err = l.checkReview(r.Context(), reviews[0], getCaller(r).Name)
 	}
 	return buildDecision(request.Rehearsal, err)
 }
 
 // checkWithAdmittedEdits refuses a review whose change fails on top of the edits of related services that were admitted after the end of
 // the newest recording. Otherwise edits that each pass on that recording could add up to one that fails. It may return errRehearsing.
-func (l *leaderState) checkWithAdmittedEdits(ctx context.Context, review *boundRehearsal, submitter string) (edits admittedEdits, err error) {
-	pinned, err := l.pinCommitted(ctx)
+func (c *checkedReview) checkWithAdmittedEdits(ctx context.Context) error {
+	pinned, err := c.pinCommitted(ctx)
 	if err == nil {
-		edits, err = l.readAdmittedEdits(pinned, review)
+		c.pinned = pinned
+		c.admittedPushes, err = c.readAdmittedPushes()
 	}
-	if err != nil || len(edits.pushes) == 0 {
-		return edits, err
+	if err != nil || len(c.admittedPushes) == 0 {
+		return err
 	}
 	combined := pinned.Mix
-	combined.Pushes = slices.Concat(combined.Pushes, edits.pushes)
-	derived, err := l.deriveSnapshot(ctx, pinned.Snapshot, combined)
+	combined.Pushes = slices.Concat(combined.Pushes, c.admittedPushes)
+	derived, err := c.deriveSnapshot(ctx, pinned.Snapshot, combined)
 	if err != nil {
-		return edits, err
+		return err
 	}
-	_, err = l.submitWithoutWaiting(ctx, gateRehearsal{change: review.change, snapshotID: derived.ID}, submitter)
-	if err == nil {
-		err = l.ledger.ReadLocal(func(view *ledger.View) error {
-			return view.CheckRequiredVerdicts(review.change.Digest(), derived.ID, getBuiltInReferences())
+	if _, err = c.rehearse(ctx, gateRehearsal{change: c.change, snapshotID: derived.ID}); err == nil {
+		err = c.ledger.ReadLocal(func(view *ledger.View) error {
+			return view.CheckRequiredVerdicts(c.details.ChangeDigest, derived.ID, getBuiltInReferences())
 		})
 	}
 	if isRefusedReview(err) {
+		c.details.Snapshot = derived.ID // A new fit must pass there.
 		var services []string
-		for _, push := range edits.pushes {
+		for _, push := range c.admittedPushes {
 			services = append(services, push.Service)
 		}
 		err = api.Errorf(api.CodeGateRefused, "together with the edits of %.300s that `twin history` lists as admitted since the newest recording, %v. "+
 			"Review it again once a recording has those", strings.Join(slices.Compact(services), ", "), err)
 	}
-	return edits, err
+	return err
 }
 
 // listAdmittedReviews returns the review of each admission since the end of a recording, oldest first.
@@ -128,7 +123,7 @@ func (l *leaderState) listAdmittedReviews(recordingID string) (reviews []*boundR
 	return reviews, err
 }
 
-// listAdmittedPushes returns the modelled edits that the admitted reviews have for the services of next, their callers and their callees.
+// listAdmittedPushes returns the modelled edits that the admitted reviews have for the services of next, and for related ones.
 // Consecutive admissions of one review are its objects or a client's retries, so they count once, and not at all if next is that review.
 func listAdmittedPushes(fleet *snapshot.Fleet, admitted []*boundRehearsal, next *boundRehearsal) (pushes []snapshot.Push) {
 	hasSameEdits := func(a, b *boundRehearsal) bool { return reflect.DeepEqual(a.bindings, b.bindings) }
@@ -160,26 +155,16 @@ func listAdmittedPushes(fleet *snapshot.Fleet, admitted []*boundRehearsal, next 
 	return pushes
 }
 
-// findRelatedServices marks, by index, services and their direct and indirect callers and callees. It omits the other callers of a callee,
-// because a service that all call would make each admission outdate the verdicts of every other team.
+// findRelatedServices marks, by index, the services that calls in any direction connect with services. The effects of two callers add up on their callee.
 func findRelatedServices(fleet *snapshot.Fleet, services []string) (isRelated []bool) {
-	callers, callees := make([][]int, len(fleet.Services)), make([][]int, len(fleet.Services))
-	for _, call := range fleet.Calls {
-		callers[call.Callee], callees[call.Caller] = append(callers[call.Callee], call.Caller), append(callees[call.Caller], call.Callee)
+	groups, isSelected := mix.ListGroups(fleet), map[int]bool{}
+	for _, service := range services {
+		if index, isRecorded := fleet.FindService(service); isRecorded {
+			isSelected[groups[index]] = true
+		}
 	}
-	isRelated = make([]bool, len(fleet.Services))
-	for _, successors := range [][][]int{callers, callees} {
-		var pending []int
-		for _, service := range services {
-			if index, isRecorded := fleet.FindService(service); isRecorded {
-				pending = append(pending, index)
-			}
-		}
-		for ; len(pending) > 0; pending = pending[1:] {
-			index := pending[0]
-			pending = append(pending, successors[index]...)
-			isRelated[index], successors[index] = true, nil
-		}
+	for _, group := range groups {
+		isRelated = append(isRelated, isSelected[group])
 	}
 	return isRelated
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// admitStep admits a step of Argo Rollouts or Flagger if the workload has the values of a passed review, no fleet-wide halt is in
+// admitStep admits a step of Argo Rollouts or Flagger if a passed review leads from the stable version to the workload, no fleet-wide halt is in
 // force, and the step is within the budget of the review's stages and of the policy.
 func (l *leaderState) admitStep(r *http.Request) (decision api.ObjectDecision, err error) {
 	request, err := decodeBody[api.StepRequest](r)
@@ -20,13 +20,14 @@ func (l *leaderState) admitStep(r *http.Request) (decision api.ObjectDecision, e
 		return decision, err
 	}
 	workload, err := manifest.ParseObject(request.Workload)
-	if workload == nil || request.FromPercent < 0 || request.ToPercent < 0 || max(request.FromPercent, request.ToPercent) > 100 {
-		return decision, cmp.Or[error](err, api.Errorf(api.CodeInvalidInput, "the request needs a workload, and from_percent and to_percent between 0 and 100"))
+	stable, stableErr := manifest.ParseObject(request.StableWorkload)
+	if workload == nil || stable == nil || request.FromPercent < 0 || request.ToPercent < 0 || max(request.FromPercent, request.ToPercent) > 100 {
+		return decision, cmp.Or[error](err, stableErr, api.Errorf(api.CodeInvalidInput, "the request needs a workload, a stable_workload, and from_percent and to_percent between 0 and 100"))
 	}
-	isApplied := func(binding *manifest.Binding) bool { return binding.IsApplied(workload) }
+	isApplied := func(binding *manifest.Binding) bool { return binding.CoversStep(stable, workload) }
 	reviews, err := l.listReviews(workload.GetKey(), isApplied)
 	if err != nil || len(reviews) == 0 {
-		return api.ObjectDecision{Reason: fmt.Sprintf("no review has this version of %s. %s", workload, reviewAdvice)}, err
+		return api.ObjectDecision{Reason: fmt.Sprintf("no review leads from the stable version of %s to this one. %s", workload, reviewAdvice)}, err
 	}
 	decision.Rehearsal = reviews[0].id
 	var change *spec.Change

@@ -20,6 +20,7 @@ const pendingApprovalAge = 7 * 24 * time.Hour
 
 // approveAsOwner records one owner's approval. The gate gets its own once no risk lacks one.
 func (l *leaderState) approveAsOwner(r *http.Request) (result api.ApprovalResult, err error) {
+	result.HasManifests = len(l.readBindings(r.PathValue("id"))) > 0
 	rules, err := l.readRules()
 	if err != nil {
 		return result, err

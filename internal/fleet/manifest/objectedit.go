@@ -101,6 +101,18 @@ func (o *Object) computeVersionDigest(paths []string) string {
 	return computeDigest(values)
 }
 
+// computePodDigest covers the spec of a workload's pods, except pull policies and the suffix that Flagger gives to the names in its copy.
+func (o *Object) computePodDigest() string {
+	values := map[string]string{}
+	for path, value := range o.fields {
+		if strings.HasPrefix(path, templateSpecPrefix) && !strings.HasSuffix(path, "ullPolicy") {
+			encoded, _ := json.Marshal(value) // A parsed document always encodes.
+			values[path] = strings.ReplaceAll(string(encoded), `-primary"`, `"`)
+		}
+	}
+	return computeDigest(values)
+}
+
 // listVersionPaths returns Binding.Paths. Other writers add to the metadata of a pod template, so only its stated fields count.
 func (e *ObjectEdit) listVersionPaths() []string {
 	paths := slices.Clone(e.paths)
@@ -209,6 +221,8 @@ type Binding struct {
 	Service       string   `json:"service,omitempty"`
 	Paths         []string `json:"paths,omitempty"`
 	ContentDigest string   `json:"content_digest,omitempty"`
+	// BaseDigest covers the pods' spec before the edit.
+	BaseDigest string `json:"base_digest,omitempty"`
 }
 
 func (b *Binding) matchesNamespace(namespace string) bool {
@@ -234,4 +248,9 @@ func (b *Binding) CoversReader(key string) bool {
 func (b *Binding) IsApplied(workload *Object) bool {
 	return b.Service != "" && b.Key == workload.GetKey() && b.matchesNamespace(workload.Namespace) &&
 		b.ContentDigest == workload.computeVersionDigest(b.Paths)
+}
+
+// CoversStep reports whether workload is the reviewed version, and all that its pods' spec has changed since stable is reviewed.
+func (b *Binding) CoversStep(stable, workload *Object) bool {
+	return b.IsApplied(workload) && slices.Contains([]string{b.BaseDigest, workload.computePodDigest()}, stable.computePodDigest())
 }

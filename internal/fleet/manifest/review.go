@@ -184,6 +184,7 @@ func bindObjects(
 		if edit.Object.getTemplate() != nil && !edit.isDeletion && services[id.WorkloadID] != "" {
 			binding.Service, binding.Paths = services[id.WorkloadID], edit.listVersionPaths()
 			binding.ContentDigest = edit.Object.computeVersionDigest(binding.Paths)
+			binding.BaseDigest = cmp.Or(versions[id][0], &Object{}).computePodDigest()
 		} else if edit.IsEmpty() {
 			continue
 		}

@@ -27,7 +27,7 @@ func ReadRecording(topology *snapshot.Snapshot) plan.Recording {
 		recording.ZoneRegions[zone.Name] = zone.Region
 	}
 	isModelled := func(key string) bool { return recording.IsModelled(revision.ParsePath(key)) }
-	for index, group := range listGroups(&topology.Fleet) {
+	for index, group := range ListGroups(&topology.Fleet) {
 		name := topology.Services[index].Name
 		given := mergeSettings(fleet.ImportedDefaults, fleet.Defaults, fleet.Imported[name], fleet.Services[name])
 		isPublic := func(key string) bool { return fleet.RedactValue(key, given[key]) != spec.RedactedValue }
@@ -81,8 +81,8 @@ func computeDigest(parts ...any) string {
 	return fmt.Sprintf("%x", digest[:16])
 }
 
-// listGroups returns, by service, the index of the first service that calls in any direction connect with it.
-func listGroups(fleet *snapshot.Fleet) []int {
+// ListGroups returns, by service, the index of the first service that calls in any direction connect with it.
+func ListGroups(fleet *snapshot.Fleet) []int {
 	parents := make([]int, len(fleet.Services))
 	for index := range parents {
 		parents[index] = index

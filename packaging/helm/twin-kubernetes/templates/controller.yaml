@@ -7,6 +7,7 @@ kind: ClusterRole
 metadata: {name: {{ $name }}}
 rules:
   - {apiGroups: [apps], resources: [deployments, statefulsets, daemonsets], verbs: [get, list, watch]}
+  - {apiGroups: [apps], resources: [replicasets], verbs: [get]}
   - {apiGroups: [argoproj.io], resources: [rollouts], verbs: [get, list, watch]}
   - {apiGroups: [flagger.app], resources: [canaries], verbs: [get]}
   - {apiGroups: [""], resources: [configmaps], verbs: [get]}

@@ -10,6 +10,7 @@ export interface RehearsalSummary {
   submitter: string;
   author?: string;
   pull_request?: string;
+  has_manifests?: boolean;
   priority: string;
   submitted_at: string;
   scenario_count: number;

@@ -72,6 +72,7 @@ function AdmissionDetails(props: AdmissionProps) {
   const { refusal, approval, needs_approval: needsApproval, superseded = [], active_rollout: activeRollout } = props.admission;
   const { awaited_teams: awaitedTeams, approved_by: approvers, ...ownership } = props.admission.ownership ?? {};
   const [mayApprove, mayStart] = [!ownership.approval_refusal, !ownership.start_refusal];
+  const isReview = props.rehearsal.has_manifests;
   if (activeRollout) return <ActiveRollout rollout={activeRollout} />;
   return (
     <>
@@ -83,7 +84,8 @@ function AdmissionDetails(props: AdmissionProps) {
         </Notice>
       ) : (
         <Notice severity="success">
-          A rollout can start. If the recording or the config has changed since, the change is first rehearsed again.
+          {isReview ? "The reviewed manifests can be applied." : "A rollout can start."} If the recording or the config has
+          changed since, the change is first rehearsed again.
         </Notice>
       )}
       {approval && (
@@ -93,7 +95,7 @@ function AdmissionDetails(props: AdmissionProps) {
       )}
       <div class="toolbar">
         {(needsApproval || awaitedTeams) && mayApprove && <ApproveButton {...props} />}
-        {mayStart && (!refusal || (superseded.length > 0 && !needsApproval)) && <StartButton {...props} />}
+        {mayStart && !isReview && (!refusal || (superseded.length > 0 && !needsApproval)) && <StartButton {...props} />}
         {superseded.map(({ id }) => (
           <a href={getRolloutUrl(id)}>Open rollout {id}</a>
         ))}
