@@ -66,7 +66,7 @@ func (f *kernelBenchFlags) runBenchmark(command *cobra.Command) (err error) {
 	if !slices.Contains([]string{engine.Optimistic, engine.Conservative, engine.Sequential}, benchmark.Engine) {
 		return spec.Errorf("", 0, "--engine is %q, expected optimistic, conservative or sequential", benchmark.Engine)
 	}
-	if _, err := benchmark.Workload.NewSimulation(benchmark.PartitionCount); err != nil {
+	if err := benchmark.Workload.Validate(benchmark.PartitionCount); err != nil {
 		return spec.Errorf("", 0, "%v", err)
 	}
 	if err := disableControls(&benchmark, f.disabledControls); err != nil {

@@ -65,6 +65,9 @@ type Log struct {
 	// The first scoped run that needs requestIndex builds it.
 	requestIndex     *requestIndex
 	requestIndexOnce sync.Once
+	// ComputeMessageDigest sets messageDigest.
+	messageDigest     uint64
+	messageDigestOnce sync.Once
 }
 
 type serviceLog struct {

@@ -35,6 +35,9 @@ type Options struct {
 	RecordsMessages bool
 	// Prefix, unless it is nil, lets an only shard fork from one of its checkpoints, and receives further ones.
 	Prefix *Prefix
+	// Prediction, unless it is nil, is the log of any run on the same recording, which then predicts the batches between shards.
+	// All processes of a run need logs with equal message digests. It excludes Recorder and RecordsMessages.
+	Prediction *Log
 }
 
 func (o Options) withDefaults() Options {
@@ -64,6 +67,9 @@ func NewSimulation(prepared *Prepared, runSpec RunSpec, options Options) (sim.Si
 		StepCount:  int(prepared.tickCount),
 		NewShard: func(index int) (sim.Shard, error) {
 			created := newShard(compiled, compiled.getWiring(shardID{index, options.ShardCount}), index == 0, options)
+			if options.Prediction != nil {
+				return newOrderingShard(created), nil
+			}
 			if options.RecordsMessages {
 				return newRecordingShard(created), nil
 			}
@@ -76,6 +82,11 @@ func NewSimulation(prepared *Prepared, runSpec RunSpec, options Options) (sim.Si
 			return created, nil
 		},
 		Verify: options.verifyCalls,
+	}
+	if options.Prediction != nil {
+		simulation.NewPrediction = func(index int) sim.Prediction {
+			return compiled.newLogPrediction(options.Prediction, shardID{index, options.ShardCount})
+		}
 	}
 	return simulation, simulation.Validate()
 }

@@ -45,6 +45,14 @@ type Shard interface {
 	Restore(state []byte) error
 }
 
+// Prediction supplies the batches that one shard is expected to exchange with the others. A wrong prediction costs only
+// time, but the sender and the receiver of a batch must get the same one.
+type Prediction interface {
+	// Predict appends the batches that are read in step to empty ones, which are indexed by the other shard. It leaves the
+	// shard's batch to itself empty. Its calls have ascending steps.
+	Predict(step int, received, sent []Batch)
+}
+
 // Simulation describes one run, divided into shards. Its functions must be safe for concurrent use.
 type Simulation struct {
 	ShardCount int
@@ -55,6 +63,8 @@ type Simulation struct {
 	FreeWindow int
 	// NewShard returns a shard in its initial state. A process calls it only for the shards that it hosts.
 	NewShard func(index int) (Shard, error)
+	// NewPrediction, unless it is nil, returns the Prediction of a shard. It applies only if every process of the run has one.
+	NewPrediction func(index int) Prediction
 	// Verify, unless it is nil, returns an error unless the replies to all external calls that this
 	// process's shards made so far are verified. The kernel calls it before a result or a checkpoint
 	// leaves the process.

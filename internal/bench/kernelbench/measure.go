@@ -3,7 +3,6 @@ package kernelbench
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"math"
@@ -100,14 +99,12 @@ func (b Benchmark) Measure(ctx context.Context) (Measurement, error) {
 	}, err
 }
 
-// warmUp makes every node load the snapshot. On a Cluster it also measures an empty round, and executes the control of
-// a candidate, whose logs then predict it.
+// warmUp makes every node load the snapshot. On a Cluster it also measures an empty round, and makes every node execute the
+// control of a candidate, whose log then predicts it.
 func (b *Benchmark) warmUp(ctx context.Context, account *cpumeter.Account) (emptyRoundTime time.Duration, err error) {
 	const emptyRoundCount = 100
-	auxiliary := *b
-	auxiliary.TimeLimit, auxiliary.OnProgress, auxiliary.DisableRebalancing, auxiliary.CheckpointInterval = 0, nil, true, 0
-
-	empty := auxiliary
+	empty := *b
+	empty.TimeLimit, empty.DisableRebalancing, empty.CheckpointInterval = 0, true, 0
 	empty.Workload.EmptyStepCount, empty.Settings.Limits.MaxWindow = emptyRoundCount, 1
 	var startTime time.Time
 	empty.OnProgress = func(fraction float64) {
@@ -121,15 +118,10 @@ func (b *Benchmark) warmUp(ctx context.Context, account *cpumeter.Account) (empt
 			return 0, err
 		}
 	}
+	hasControl := b.Cluster != nil && b.Workload.Request != nil && b.Workload.Request.Change != nil
+	b.Workload.IsPredicted = hasControl && b.Settings.Limits.MaxWindow != 1
+	empty.Workload.IsPredicted = b.Workload.IsPredicted
 	_, err = empty.executeRun(ctx, account)
-	if err != nil || b.Cluster == nil || b.Workload.Request == nil || b.Workload.Request.Change == nil {
-		return emptyRoundTime, err
-	}
-
-	b.Settings.PredictionKey = rand.Text()
-	auxiliary.Settings.LogKey = b.Settings.PredictionKey
-	auxiliary.Workload.Request = &engine.Request{SnapshotID: b.Workload.Request.SnapshotID, RunSpec: engine.ToControl(b.Workload.Request.RunSpec)}
-	_, err = auxiliary.executeRun(ctx, account)
 	return emptyRoundTime, err
 }
 
@@ -155,7 +147,11 @@ func (b Benchmark) distributeFleet(ctx context.Context, account *cpumeter.Accoun
 
 func (b Benchmark) executeRun(ctx context.Context, account *cpumeter.Account) (distributed.Outcome, error) {
 	outcome := distributed.Outcome{WorkerCount: 1, AttemptCount: 1}
-	simulation, err := b.Workload.NewSimulation(b.PartitionCount)
+	models := &modelLoader{}
+	if b.Cluster != nil {
+		models = b.Cluster.node.models
+	}
+	simulation, err := models.buildSimulation(ctx, b.Workload, b.PartitionCount)
 	switch {
 	case err != nil:
 	case b.Engine == engine.Sequential:

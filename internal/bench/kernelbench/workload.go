@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"sync"
 	"sync/atomic"
 
@@ -25,14 +26,22 @@ type Workload struct {
 	Request *engine.Request   `json:"request,omitempty"`
 	// Fleet is not sent to other nodes: they fetch its chunks from those that have them.
 	Fleet *model.Prepared `json:"-"`
+	// IsPredicted makes every node execute the control of Request once, and predict the run from that log.
+	IsPredicted bool `json:"is_predicted,omitempty"`
 	// EmptyStepCount, if positive, replaces the steps by that many without work. OmitsShards then also skips creating the
 	// model's shards.
 	EmptyStepCount int  `json:"empty_step_count,omitempty"`
 	OmitsShards    bool `json:"omits_shards,omitempty"`
 }
 
-// NewSimulation returns the workload on shardCount shards.
-func (w Workload) NewSimulation(shardCount int) (simulation sim.Simulation, err error) {
+// Validate returns an error unless the workload can execute on shardCount shards.
+func (w Workload) Validate(shardCount int) error {
+	_, err := w.newSimulation(shardCount, nil)
+	return err
+}
+
+// newSimulation returns the workload on shardCount shards. prediction may be nil.
+func (w Workload) newSimulation(shardCount int, prediction *model.Log) (simulation sim.Simulation, err error) {
 	switch {
 	case w.PHOLD != nil:
 		simulation, err = phold.NewSimulation(*w.PHOLD, shardCount)
@@ -41,11 +50,11 @@ func (w Workload) NewSimulation(shardCount int) (simulation sim.Simulation, err 
 	case len(w.Fleet.Snapshot.ControllerDigests) > 0:
 		err = errors.New("the fleet has controller executables, but this benchmark runs only the linked controllers")
 	default:
-		simulation, err = model.NewSimulation(w.Fleet, w.Request.RunSpec, model.Options{ShardCount: shardCount})
+		simulation, err = model.NewSimulation(w.Fleet, w.Request.RunSpec, model.Options{ShardCount: shardCount, Prediction: prediction})
 	}
 	if w.EmptyStepCount > 0 {
 		newShard := simulation.NewShard
-		simulation.StepCount = w.EmptyStepCount
+		simulation.StepCount, simulation.NewPrediction = w.EmptyStepCount, nil
 		simulation.NewShard = func(index int) (sim.Shard, error) {
 			if w.OmitsShards {
 				return emptyShard{}, nil
@@ -84,10 +93,33 @@ type modelDescription struct {
 	Sources []string `json:"sources"`
 }
 
-// modelLoader builds the simulations of one node, and keeps the latest fleet.
+// modelLoader builds the simulations of one node, and keeps the latest fleet and control.
 type modelLoader struct {
 	node  *distributed.Node
 	fleet atomic.Pointer[model.Prepared]
+
+	mutex sync.Mutex
+	// controlLog is the log of control.
+	control    engine.Request
+	controlLog *model.Log
+}
+
+// buildSimulation first executes the control of a predicted workload, unless that was the latest one.
+func (l *modelLoader) buildSimulation(ctx context.Context, workload Workload, shardCount int) (sim.Simulation, error) {
+	if !workload.IsPredicted {
+		return workload.newSimulation(shardCount, nil)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	control := engine.Request{SnapshotID: workload.Request.SnapshotID, RunSpec: engine.ToControl(workload.Request.RunSpec)}
+	if !reflect.DeepEqual(control, l.control) {
+		outcome, err := new(engine.Engine).Execute(ctx, workload.Fleet, control.RunSpec, engine.Options{KeepLog: true})
+		if err != nil {
+			return sim.Simulation{}, err
+		}
+		l.control, l.controlLog = control, outcome.Log
+	}
+	return workload.newSimulation(shardCount, l.controlLog)
 }
 
 func (l *modelLoader) loadModel(ctx context.Context, encoded []byte, _ *cpumeter.Account) (_ sim.Simulation, _ func(), err error) {
@@ -101,7 +133,7 @@ func (l *modelLoader) loadModel(ctx context.Context, encoded []byte, _ *cpumeter
 			return sim.Simulation{}, nil, err
 		}
 	}
-	simulation, err := description.NewSimulation(description.ShardCount)
+	simulation, err := l.buildSimulation(ctx, description.Workload, description.ShardCount)
 	return simulation, func() {}, err
 }
 

@@ -27,7 +27,7 @@ type savedState struct {
 type history struct {
 	shardCount int
 	// prediction supplies the initial batches of each boundary, and log receives the final ones. Both may be nil.
-	prediction *logReader
+	prediction sim.Prediction
 	log        *BoundaryLog
 
 	// boundaries covers consecutive steps from firstStep.
@@ -58,7 +58,7 @@ func (h *history) appendBoundary() {
 		added.received[index], added.sent[index] = added.received[index][:0], added.sent[index][:0]
 	}
 	if h.prediction != nil {
-		h.prediction.copyBoundary(h.firstStep+len(h.boundaries), added)
+		h.prediction.Predict(h.firstStep+len(h.boundaries), added.received, added.sent)
 	}
 	h.boundaries = append(h.boundaries, added)
 	h.sizeBytes += added.measureSize()

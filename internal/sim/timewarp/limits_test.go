@@ -71,6 +71,15 @@ func TestControlLogPredictsACandidateUntilItDiverges(t *testing.T) {
 	}
 }
 
+func TestStepsWithManyInputsAreNotExecutedEarly(t *testing.T) {
+	model := simtest.Model{ShardCount: 8, StepCount: 500, SendInterval: 1, EffectInterval: 1}
+	logs := runChecked(t, model, Options{}).Logs
+	unlimited, limited := runChecked(t, model, Options{Predictions: logs}).Stats, runChecked(t, model, Options{Predictions: logs, Limits: Limits{MaxRoundWords: 1}}).Stats
+	if unlimited.Rounds > 50 || limited.Rounds != 500 {
+		t.Errorf("the run has %+v, and %+v with MaxRoundWords 1; expected at most 50 rounds, and then lockstep", unlimited, limited)
+	}
+}
+
 func TestHistoryDoesNotGrowWithTheRunAndFollowsItsLimit(t *testing.T) {
 	measurePeak := func(stepCount int, limits Limits) int64 {
 		model := simtest.Model{ShardCount: 4, StepCount: stepCount, SendInterval: 100, EffectInterval: 1}

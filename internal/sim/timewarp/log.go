@@ -3,6 +3,7 @@ package timewarp
 import (
 	"slices"
 
+	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/wire"
 )
 
@@ -85,8 +86,8 @@ type logReader struct {
 	list    batchList
 }
 
-// copyBoundary fills an empty boundary with the batches of step.
-func (r *logReader) copyBoundary(step int, target boundary) {
+// Predict implements sim.Prediction.
+func (r *logReader) Predict(step int, received, sent []sim.Batch) {
 	for ; r.nextStep <= step; r.nextStep++ {
 		if r.reader.Len() == 0 && r.nextSegment < len(r.log.segments) {
 			stored := r.log.segments[r.nextSegment]
@@ -98,9 +99,9 @@ func (r *logReader) copyBoundary(step int, target boundary) {
 		r.list = r.reader.ReadWords(r.list[:0]) // It is empty beyond the end of the log.
 	}
 	for key, batch := range r.list.all() {
-		batches := target.received
+		batches := received
 		if key%2 == 1 {
-			batches = target.sent
+			batches = sent
 		}
 		batches[key/2] = append(batches[key/2], batch...)
 	}

@@ -107,7 +107,8 @@ func newNode(simulation sim.Simulation, options Options) (*Node, error) {
 // startProcesses agrees with the other nodes on whether to use predictions, and then on the first step.
 func (n *Node) startProcesses() (err error) {
 	var own summary
-	if slices.ContainsFunc(n.exchange.localShards, func(index int) bool { return n.options.Predictions[index] == nil }) {
+	lacksLog := func(index int) bool { return n.options.Predictions[index] == nil }
+	if n.simulation.NewPrediction == nil && slices.ContainsFunc(n.exchange.localShards, lacksLog) {
 		own.flags = flagNoPrediction
 	}
 	n.agreed, err = n.exchange.exchangeFrames(own, n.outboxes[0])
@@ -142,7 +143,9 @@ func (n *Node) newProcess(index int) (*process, error) {
 		output:   sim.Output{Batches: make([]sim.Batch, n.simulation.ShardCount)},
 		history:  history{shardCount: n.simulation.ShardCount},
 	}
-	if hasPrediction {
+	if hasPrediction && n.simulation.NewPrediction != nil {
+		p.history.prediction = n.simulation.NewPrediction(index)
+	} else if hasPrediction {
 		p.history.prediction = &logReader{log: n.options.Predictions[index]}
 	}
 	if n.options.Resume != nil {

@@ -17,7 +17,8 @@ type Options struct {
 	// Resume holds, by shard index, the hosted shards' parts of one checkpoint. Nil starts at step 0.
 	Resume map[int][]byte
 	// Predictions holds, by shard index, the logs of one earlier run with the same shard count, which must be the
-	// same run on every node. They are ignored unless every shard of every node has one.
+	// same run on every node. They are ignored unless every shard of every node has one. They must be nil on
+	// all nodes if the simulation has NewPrediction on any.
 	Predictions map[int]*BoundaryLog
 	// MaxLogBytes, if positive, records a BoundaryLog of each hosted shard, unless that would be larger.
 	MaxLogBytes int
@@ -38,6 +39,9 @@ type Limits struct {
 	MaxWindow int
 	// MaxHistoryBytes stops the speculation of a shard whose saved states and batches are larger. The default is 64 MiB.
 	MaxHistoryBytes int
+	// MaxRoundWords, if positive, stops the speculation of a shard at the step that would take the inputs of its round above it.
+	// Steps with many inputs cost far more than a round, so executing them early gains little and can waste much.
+	MaxRoundWords int
 	// These switch off the rules of throttle. Together they make every shard repeat a full window until its inputs have
 	// converged. That takes a tenth of the rounds and wastes three quarters of the work, so it is off by default. Turn
 	// it on to finish one run sooner if a round takes longer than five steps; see journal/shard-kernel.md.

@@ -115,8 +115,11 @@ func (p *process) advance(outbox []batchList, endStep int) (summary, error) {
 	p.collectFossils()
 	own := summary{minStep: noStep}
 	limit := min(p.throttle.computeLimit(p.gvt), endStep)
-	for p.now < limit && p.failure == nil {
-		if p.now > p.gvt && p.isHistoryFull() {
+	for inputWordCount := 0; p.now < limit && p.failure == nil; {
+		for _, batch := range p.history.getBoundary(p.now).received {
+			inputWordCount += len(batch)
+		}
+		if p.now > p.gvt && (p.isHistoryFull() || p.throttle.MaxRoundWords > 0 && inputWordCount > p.throttle.MaxRoundWords) {
 			break
 		}
 		if p.now > p.gvt && p.isSaveDue() {

@@ -38,13 +38,14 @@ func drawOptions(random *rand.Rand, shardCount int) Options {
 
 // checkSeed runs a control, and then a candidate that the control's logs may predict. It resumes the candidate twice,
 // each time from a checkpoint of the run before. Every run has another placement and other limits.
-func checkSeed(seed uint64, total *Stats) error {
+func checkSeed(seed uint64, maxRoundWords int, total *Stats) error {
 	random := rand.New(rand.NewPCG(seed, 1))
 	model := simtest.NewRandomModel(seed, 1+random.IntN(1+random.IntN(20)))
 	var logs map[int]*BoundaryLog
 	var checkpoint map[int][]byte
 	for runIndex := range 4 {
 		options := drawOptions(random, model.ShardCount)
+		options.Limits.MaxRoundWords = maxRoundWords
 		options.Resume, options.Predictions = checkpoint, maps.Clone(logs)
 		delete(options.Predictions, random.IntN(4*model.ShardCount))
 		result, err := runNodes(model.NewSimulation(), options)
@@ -67,7 +68,11 @@ func checkSeed(seed uint64, total *Stats) error {
 func TestRandomRunsMatchTheSequentialEngine(t *testing.T) {
 	var total Stats
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		if err := checkSeed(seed, &total); err != nil {
+		err := checkSeed(seed, 0, &total)
+		if err == nil && seed%4 == 0 {
+			err = checkSeed(seed, 4<<(seed/4%6), &total)
+		}
+		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
