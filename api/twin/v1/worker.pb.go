@@ -967,7 +967,10 @@ type Assignment struct {
 	// The time of the latest determinism alarm, or 0. The task uses no run that started before its worker knew of that alarm.
 	AlarmUnixNano int64 `protobuf:"varint,19,opt,name=alarm_unix_nano,json=alarmUnixNano,proto3" json:"alarm_unix_nano,omitempty"`
 	// Unless the worker has stored the first pair, the task ends with TaskResult.spread set to reuse.
-	Lookup        bool `protobuf:"varint,20,opt,name=lookup,proto3" json:"lookup,omitempty"`
+	Lookup bool `protobuf:"varint,20,opt,name=lookup,proto3" json:"lookup,omitempty"`
+	// Other holders of the control, each of which has a core reserved for the task's first full candidate. If they have
+	// no log in common, the task ends with TaskResult.spread set to reuse.
+	Group         []string `protobuf:"bytes,21,rep,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1140,6 +1143,13 @@ func (x *Assignment) GetLookup() bool {
 		return x.Lookup
 	}
 	return false
+}
+
+func (x *Assignment) GetGroup() []string {
+	if x != nil {
+		return x.Group
+	}
+	return nil
 }
 
 // Reuse says how the first pair of a task uses a control run that other tasks share.
@@ -1345,8 +1355,10 @@ type TaskProgress struct {
 	CheckpointHolders []string `protobuf:"bytes,10,rep,name=checkpoint_holders,json=checkpointHolders,proto3" json:"checkpoint_holders,omitempty"`
 	// The task's runs wait for other workers, so its elapsed time does not show that it is late.
 	WaitsForPeers bool `protobuf:"varint,11,opt,name=waits_for_peers,json=waitsForPeers,proto3" json:"waits_for_peers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The run on Assignment.group has ended.
+	HasReleasedGroup bool `protobuf:"varint,12,opt,name=has_released_group,json=hasReleasedGroup,proto3" json:"has_released_group,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TaskProgress) Reset() {
@@ -1452,6 +1464,13 @@ func (x *TaskProgress) GetCheckpointHolders() []string {
 func (x *TaskProgress) GetWaitsForPeers() bool {
 	if x != nil {
 		return x.WaitsForPeers
+	}
+	return false
+}
+
+func (x *TaskProgress) GetHasReleasedGroup() bool {
+	if x != nil {
+		return x.HasReleasedGroup
 	}
 	return false
 }
@@ -2121,7 +2140,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"snapshotId\x12#\n" +
 	"\rchange_digest\x18\x04 \x01(\tR\fchangeDigest\x12'\n" +
 	"\x0fscenario_digest\x18\x05 \x01(\tR\x0escenarioDigest\x12!\n" +
-	"\frehearsal_id\x18\x06 \x01(\tR\vrehearsalId\"\x9e\x05\n" +
+	"\frehearsal_id\x18\x06 \x01(\tR\vrehearsalId\"\xb4\x05\n" +
 	"\n" +
 	"Assignment\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.twin.v1.TaskIdentityR\x04task\x12\x1f\n" +
@@ -2147,7 +2166,8 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\tsaves_cpu\x18\x11 \x01(\bR\bsavesCpu\x12\x18\n" +
 	"\astarved\x18\x12 \x01(\bR\astarved\x12&\n" +
 	"\x0falarm_unix_nano\x18\x13 \x01(\x03R\ralarmUnixNano\x12\x16\n" +
-	"\x06lookup\x18\x14 \x01(\bR\x06lookup\"\x8d\x01\n" +
+	"\x06lookup\x18\x14 \x01(\bR\x06lookup\x12\x14\n" +
+	"\x05group\x18\x15 \x03(\tR\x05group\"\x8d\x01\n" +
 	"\x05Reuse\x12\x1f\n" +
 	"\vcontrol_key\x18\x01 \x01(\x06R\n" +
 	"controlKey\x12\"\n" +
@@ -2159,7 +2179,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\rmachine_index\x18\x02 \x01(\rR\fmachineIndex\x12#\n" +
 	"\rmachine_count\x18\x03 \x01(\rR\fmachineCount\"'\n" +
 	"\fCancellation\x12\x17\n" +
-	"\atask_id\x18\x01 \x01(\tR\x06taskId\"\xfd\x02\n" +
+	"\atask_id\x18\x01 \x01(\tR\x06taskId\"\xab\x03\n" +
 	"\fTaskProgress\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\tR\x06taskId\x12'\n" +
 	"\x0felapsed_seconds\x18\x02 \x01(\x01R\x0eelapsedSeconds\x12%\n" +
@@ -2173,7 +2193,8 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x0epeer_addresses\x18\t \x03(\tR\rpeerAddresses\x12-\n" +
 	"\x12checkpoint_holders\x18\n" +
 	" \x03(\tR\x11checkpointHolders\x12&\n" +
-	"\x0fwaits_for_peers\x18\v \x01(\bR\rwaitsForPeers\"u\n" +
+	"\x0fwaits_for_peers\x18\v \x01(\bR\rwaitsForPeers\x12,\n" +
+	"\x12has_released_group\x18\f \x01(\bR\x10hasReleasedGroup\"u\n" +
 	"\vRunRequests\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\tR\x06taskId\x12/\n" +
 	"\brequests\x18\x02 \x03(\v2\x13.twin.v1.RunRequestR\brequests\x12\x1c\n" +

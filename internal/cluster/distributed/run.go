@@ -25,8 +25,8 @@ type RunConfig struct {
 	GetPriority func() int
 	// Peers lists the other workers that may host shards. This worker and the first of them get one each, or several.
 	Peers []string
-	// DisableRebalancing keeps shards where they are. It gains nothing in production, and is turned on only to measure
-	// rebalancing; see journal/shard-kernel.md.
+	// DisableRebalancing keeps shards where they are. That suits a run that is too short to earn a checkpoint, and
+	// the measurement of rebalancing; see journal/shard-kernel.md.
 	DisableRebalancing bool
 
 	// CheckpointInterval is the least wall-clock time between two periodic checkpoints of a run on few workers. Zero

@@ -54,7 +54,9 @@ type attempt struct {
 	holdsControl bool
 	// controlSource is the worker from which the attempt otherwise fetches the control's result, or nil.
 	controlSource *worker
-	progress      *twinv1.TaskProgress
+	// groupAddresses lists the other members of the attempt's group, if it has one.
+	groupAddresses []string
+	progress       *twinv1.TaskProgress
 	// isLate reports that a second attempt would probably end sooner.
 	isLate bool
 	// requestedRuns holds the tasks for which the attempt waits.
@@ -153,7 +155,7 @@ func (s *Scheduler) sendAssignment(a *attempt) {
 		Task: t.identity, Run: t.run, Analysis: t.analysis, Priority: uint32(s.selectAssignedPriority(a)), Reuse: t.reuse,
 		Short: a.usage == shortUsage, Lookup: a.isLookup, SavesCpu: s.shouldSaveCPU(a), Starved: a.flow.kind == promotionJob,
 		Engine: options.Engine, Partitions: uint32(options.Partitions), NoReuse: options.NoReuse, AlarmUnixNano: s.alarmUnixNano,
-		ChunkSources: s.getChunkSources(w, t.input.getRecordingID()), CheckpointHolders: t.checkpointHolders,
+		ChunkSources: s.getChunkSources(w, t.input.getRecordingID()), CheckpointHolders: t.checkpointHolders, Group: a.groupAddresses,
 	}
 	if t.run == nil {
 		assignment.ChangeJson, assignment.ScenarioJson, assignment.Speed = t.input.ChangeJSON, t.scenario.JSON, options.Speed

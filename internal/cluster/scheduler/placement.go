@@ -40,6 +40,9 @@ func (s *Scheduler) placeQueuedTasks(now time.Time) {
 		p := &placement{Scheduler: s, now: now, priority: priority, available: map[string][]*worker{}}
 		for queueIndex := range queueCount {
 			p.placeQueues(queueIndex, mayPrewarm)
+			if queueIndex == neededQueue {
+				p.placeGroups()
+			}
 		}
 	}
 }
@@ -357,6 +360,7 @@ func (p *placement) assignTask(t *task, w *worker) bool {
 	if a.holdsControl && !wasHolder {
 		p.counters.ColdAssignments++
 	}
+	p.offerToGroups(a)
 	p.sendAssignment(a)
 	return true
 }

@@ -89,6 +89,7 @@ type Scheduler struct {
 	jobs                 map[string]*job
 	prewarming, auditing *job
 	warming              warming
+	groups               groupState
 	flows                []*flow
 	tasks                map[string]*task
 	costs                *simplelru.LRU[costKey, *runCosts]
@@ -145,6 +146,7 @@ func (s *Scheduler) Step(now time.Time) Output {
 		}
 		s.sendPreloads()
 	}
+	s.releaseGroups(now)
 	if !s.isAdopting && !s.saves.isFull() && len(s.tasks) > 0 {
 		s.placeQueuedTasks(now)
 	}

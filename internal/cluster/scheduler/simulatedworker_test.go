@@ -21,6 +21,8 @@ type taskPlan struct {
 	batches []int
 	// spreads reports that the candidate of a narrow change is a full run.
 	spreads bool
+	// group is the time of the candidate on a group.
+	group float64
 }
 
 // simulatedWorker follows the protocol of package workerlink and the order of package runqueue. It never evicts a control.
@@ -291,6 +293,9 @@ func (s *simulation) startTask(w *simulatedWorker, assignment *twinv1.Assignment
 	}
 	if t.stopsOnSpread() {
 		t.remainingSeconds = t.plan.control / 20
+	}
+	if len(t.Group) > 0 {
+		t.remainingSeconds = cmp.Or(t.plan.group, t.plan.candidate)
 	}
 	s.selectControlHolder(w, t, assignment.GetControlHolder())
 	w.tasks = append(w.tasks, t)

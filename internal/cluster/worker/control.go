@@ -110,6 +110,8 @@ type controlRequest struct {
 	AlarmUnixNano int64 `json:"alarm_unix_nano,omitempty"`
 	// TransitionsKey, if set, asks for a controller's transition table instead.
 	TransitionsKey string `json:"transitions_key,omitempty"`
+	// LogsOf, if set, asks for the message digests of that control's logs instead.
+	LogsOf *rehearsal.RunID `json:"logs_of,omitempty"`
 }
 
 // fetchControl is the task's rehearsal.Executor.FetchControl. It follows the leader to another holder.
@@ -152,6 +154,9 @@ func (w *Worker) serveControl(ctx context.Context, encoded []byte, account *cpum
 	var request controlRequest
 	if err := errors.Join(w.checkAdmission(), json.Unmarshal(encoded, &request)); err != nil {
 		return nil, err
+	}
+	if request.LogsOf != nil {
+		return w.encodeMessageDigests(*request.LogsOf)
 	}
 	if request.TransitionsKey != "" {
 		return w.engine.Controllers.ExportTransitions(ctx, request.TransitionsKey)

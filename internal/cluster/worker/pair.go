@@ -133,6 +133,9 @@ func (t *task) decodeRequestedRun() (run model.RunSpec, _ error) {
 
 func (t *task) executePair(ctx context.Context) (*twinv1.TaskResult, error) {
 	run, err := t.decodeRequestedRun()
+	if err == nil {
+		err = t.formGroup(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -37,6 +37,9 @@ type task struct {
 	// sharedCandidate is the scenario's first run if that key names its control, and otherwise nil.
 	sharedCandidate *model.RunSpec
 	isDivided       atomic.Bool
+	// group is nil once a run has taken it.
+	group            atomic.Pointer[engine.Group]
+	hasReleasedGroup atomic.Bool
 
 	mutex sync.Mutex
 	// controlHolder is that of the latest assignment. cancelFetch, unless it is nil, ends the call to it.
@@ -102,6 +105,8 @@ func (t *task) buildResult(ctx context.Context) *twinv1.TaskResult {
 	result, err := t.execute(ctx)
 	if spread, hasSpread := errors.AsType[*rehearsal.SpreadError](err); hasSpread {
 		result = &twinv1.TaskResult{Spread: t.describeReuse(spread.Run, spread.FullRuns)}
+	} else if errors.Is(err, errNoGroup) {
+		result = &twinv1.TaskResult{Spread: t.Assignment.GetReuse()}
 	} else if err != nil {
 		result = &twinv1.TaskResult{Failure: classifyTaskError(ctx, err)}
 		if kind := result.GetFailure().GetKind(); kind != twinv1.FailureKind_FAILURE_KIND_CANCELED {
@@ -159,6 +164,9 @@ func (t *task) evaluateScenario(ctx context.Context) (*twinv1.TaskResult, error)
 	if t.Assignment.GetLookup() && !t.executor.HasFirstPair(t.fleet, t.change, t.scenario) {
 		return &twinv1.TaskResult{Spread: t.Assignment.GetReuse()}, nil
 	}
+	if err := t.formGroup(ctx); err != nil {
+		return nil, err
+	}
 	outcome, err := t.executor.Evaluate(ctx, t.fleet, t.change, t.scenario)
 	if err != nil {
 		return nil, err
@@ -176,8 +184,8 @@ func (t *task) DescribeProgress() *twinv1.TaskProgress {
 	defer t.mutex.Unlock()
 	return &twinv1.TaskProgress{
 		CpuSeconds: t.executor.Options.Account.ReadTotal().Seconds(), RunsCompleted: uint32(t.stats.Runs), Rollbacks: uint64(t.stats.Rollbacks),
-		WaitsForPeers: t.isDivided.Load() || t.stats.Workers > 1 || len(t.peerAddresses) > 0,
-		Gvt:           int64(t.gvt), EndTime: int64(t.endTime), PeerAddresses: t.peerAddresses, CheckpointHolders: slices.Clone(t.checkpointHolders),
+		WaitsForPeers: t.isDivided.Load() || t.stats.Workers > 1 || len(t.peerAddresses) > 0, HasReleasedGroup: t.hasReleasedGroup.Load(),
+		Gvt: int64(t.gvt), EndTime: int64(t.endTime), PeerAddresses: t.peerAddresses, CheckpointHolders: slices.Clone(t.checkpointHolders),
 	}
 }
 

@@ -82,7 +82,8 @@ type Worker struct {
 	controlIDs *lru.Cache[uint64, rehearsal.RunID]
 	preload    preloadState
 
-	recentPeers atomic.Pointer[[]string]
+	recentPeers  atomic.Pointer[[]string]
+	groupTimeout time.Duration
 
 	// controllerNanoseconds is the CPU time of controller processes so far.
 	controllerNanoseconds atomic.Int64
@@ -111,14 +112,14 @@ func Start(config Config) (*Worker, error) {
 		return nil, err
 	}
 	w := &Worker{
-		config: config, bootID: rand.Uint64(),
+		config: config, bootID: rand.Uint64(), groupTimeout: defaultGroupTimeout,
 		meter: cpumeter.New(cpumeter.ReadProcessTime),
 		queue: runqueue.New(config.Cores),
 		runs:  runCaches{maxBytes: config.ComputeMemoryShare(controlCachePercent)},
 	}
 	w.engine = &engine.Engine{
 		Controllers: &process.Host{Directory: controllerDirectory, FetchTransitions: w.fetchTransitions}, CheckpointInterval: config.CheckpointInterval, LoadFleet: w.loadPeerFleet,
-		OnControllerTime: func(duration time.Duration) { w.controllerNanoseconds.Add(int64(duration)) },
+		FindLog: w.findLog, OnControllerTime: func(duration time.Duration) { w.controllerNanoseconds.Add(int64(duration)) },
 	}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
 	w.chunks = newChunkFetcher(w.ctx, cache, config.Servers, config.Identity)

@@ -32,6 +32,8 @@ type Engine struct {
 	// LoadFleet returns the fleet of another worker's run, or refuses to host it. The worker at coordinatorAddress
 	// has the snapshot.
 	LoadFleet func(ctx context.Context, snapshotID, coordinatorAddress string) (*model.Prepared, error)
+	// FindLog returns the log that has another worker's Group.LogID, or refuses to host its run.
+	FindLog func(id string) (*Log, error)
 }
 
 // Log records a finished run, so that a similar run executes only what differs. It is immutable.

@@ -76,6 +76,8 @@ type Options struct {
 
 	// Peers lists other workers, most preferred first, that may host shards and copies of checkpoints.
 	Peers []string
+	// TakeGroup returns the workers that are to share the full run of a candidate, or nil.
+	TakeGroup func() *Group
 	// GetPriority ranks the run on the peers that host its shards. A lower value is more urgent.
 	GetPriority func() int
 	// CheckpointHolders lists the workers that may hold a checkpoint of an earlier execution of the run.

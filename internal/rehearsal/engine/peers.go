@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -25,6 +26,8 @@ type modelDescription struct {
 	NoReuse     bool   `json:"no_reuse,omitempty"`
 	HangScope   string `json:"hang_scope,omitempty"`
 	RequireLog  bool   `json:"require_log,omitempty"`
+	// LogID is that of the run's Group, if it has one.
+	LogID string `json:"log_id,omitempty"`
 }
 
 // LoadPeerModel is the distributed.ModelLoader that builds the simulation of another worker's run.
@@ -37,6 +40,12 @@ func (e *Engine) LoadPeerModel(ctx context.Context, encoded []byte, account *cpu
 	if err != nil {
 		return sim.Simulation{}, nil, err
 	}
+	var prediction *Log
+	if description.LogID != "" {
+		if prediction, err = e.FindLog(description.LogID); err != nil {
+			return sim.Simulation{}, nil, err
+		}
+	}
 	session, closeSession, err := e.openControllers(process.WithHangScope(ctx, description.HangScope), fleet, description.Request.Change, account)
 	if err != nil {
 		return sim.Simulation{}, nil, err
@@ -45,7 +54,7 @@ func (e *Engine) LoadPeerModel(ctx context.Context, encoded []byte, account *cpu
 		session.DisableReuse()
 	}
 	options := newModelOptions(session, description.ShardCount)
-	options.RecordsMessages = description.RequireLog
+	options.RecordsMessages, options.Prediction = description.RequireLog, prediction
 	simulation, err := model.NewSimulation(fleet, description.Request.RunSpec, options)
 	if err != nil {
 		closeSession()
@@ -98,9 +107,13 @@ func (r *run) executeOnNode(config distributed.RunConfig) (_ distributed.Outcome
 	}
 	config.ModelDescription, err = json.Marshal(modelDescription{
 		Request{r.fleet.Snapshot.ID, r.spec}, shardCount, node.Address(), r.options.NoReuse, r.options.HangScope, r.options.RequireLog,
+		cmp.Or(r.group, &Group{}).LogID,
 	})
 	if err != nil {
 		return distributed.Outcome{}, err
+	}
+	if r.group != nil {
+		return node.Run(r.ctx, config)
 	}
 	controlKey, err := r.computeKey(ToControl(r.spec))
 	if err != nil {

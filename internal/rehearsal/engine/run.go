@@ -48,8 +48,9 @@ type run struct {
 	// executionOrigin is the time at which the current execution would have started if it had not paused.
 	executionOrigin time.Time
 	reviewed        progressSample
-	// hostingPeers is nil unless the fleet is divided, or reviewSpread has chosen peers.
+	// hostingPeers is nil unless the fleet is divided, the run has a group, or reviewSpread has chosen peers.
 	hostingPeers []string
+	group        *Group
 }
 
 func newModelOptions(session *process.Session, shardCount int) model.Options {
@@ -78,9 +79,12 @@ func (r *run) executeFully() (outcome Outcome, err error) {
 	storePrefix := r.findPrefix()
 	var executed distributed.Outcome
 	engine, shardCount := Sequential, 1
-	if r.options.Engine == Sequential {
+	switch r.group = r.takeGroup(); {
+	case r.group != nil:
+		executed, shardCount, err = r.executeOnGroup()
+	case r.options.Engine == Sequential:
 		executed, err = r.executeSequentially()
-	} else {
+	default:
 		executed, shardCount, err = r.executeOnShards()
 	}
 	if shardCount > 1 || r.options.Engine != "" {
@@ -167,6 +171,9 @@ func limitShardCount(requested, workerCount int) int {
 func (r *run) executeShards(config distributed.RunConfig, shardCount int) (_ distributed.Outcome, err error) {
 	options := newModelOptions(r.session, shardCount)
 	options.Recorder, options.RecordsMessages, options.Prefix = r.recorder, r.options.RequireLog, r.prefix
+	if r.group != nil {
+		options.Prediction = r.group.Log
+	}
 	config.Simulation, err = model.NewSimulation(r.fleet, r.spec, options)
 	if err != nil {
 		return distributed.Outcome{}, err

@@ -1,0 +1,94 @@
+package scheduler
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+// newGroupSimulation prewarms one scenario, whose narrow candidates spread, on half of workerCount one-core workers.
+func newGroupSimulation(t *testing.T, workerCount int, runSeconds, groupSeconds float64) *simulation {
+	s := newSimulation(t, workerCount, 1)
+	s.setPlan(taskPlan{control: runSeconds, candidate: runSeconds, spreads: true, group: groupSeconds})
+	s.prewarm(1)
+	s.advance(time.Duration(10*runSeconds) * time.Second)
+	return s
+}
+
+func (s *simulation) listGroupAssignments() []*twinv1.Assignment {
+	return slices.DeleteFunc(slices.Clone(s.assignments), func(assignment *twinv1.Assignment) bool { return len(assignment.GetGroup()) == 0 })
+}
+
+func (s *simulation) requireNoReservedCore() {
+	s.Helper()
+	s.advance(time.Second)
+	for _, w := range s.scheduler.workers {
+		testsupport.AssertEqual(s, "load of "+w.address, w.computeLoad(batchPriority), 0)
+	}
+}
+
+func TestLongRunThatSpreadsGetsAGroupOfItsOwn(t *testing.T) {
+	s := newGroupSimulation(t, 60, 12, 6)
+	s.submitBacklog("alice", 2, 1)
+	s.drainQueue()
+	s.requireWaitBelow("alice-0", 7*time.Second)
+	s.requireWaitBelow("alice-1", 7*time.Second)
+	var members []string
+	for _, assignment := range s.listGroupAssignments() {
+		members = append(members, assignment.GetGroup()...)
+	}
+	slices.Sort(members)
+	testsupport.AssertEqual(t, "distinct peers of both groups", len(slices.Compact(members)), 2*(peerGroupSize-1))
+	testsupport.AssertEqual(t, "interrupted attempts", s.saves[0].InterruptedAttempts, 0)
+	s.requireNoReservedCore()
+}
+
+func TestNoGroupStartsWhereItCannotPay(t *testing.T) {
+	for name, test := range map[string]struct {
+		workerCount, changeCount int
+		runSeconds               float64
+		edits                    []func(*Rehearsal)
+	}{
+		"a short run":         {60, 1, 2, nil},
+		"too few holders":     {14, 1, 12, nil},
+		"a fleet-wide change": {60, 1, 12, []func(*Rehearsal){makeWide}},
+		"a busy cluster":      {24, 24, 12, nil},
+	} {
+		s := newGroupSimulation(t, test.workerCount, test.runSeconds, 1)
+		s.submitBacklog("alice", test.changeCount, 1, test.edits...)
+		s.drainQueue()
+		testsupport.AssertEqual(t, "groups for "+name, len(s.listGroupAssignments()), 0)
+	}
+}
+
+func TestSlowGroupsDelayNothingAndEndUntilTheNextRecording(t *testing.T) {
+	s := newGroupSimulation(t, 60, 12, 60)
+	for index := range 10 {
+		s.mustSubmit(fmt.Sprint(index), "alice", 1)
+		s.drainQueue()
+		s.requireWaitBelow(fmt.Sprint(index), 13*time.Second)
+	}
+	groupCount := len(s.listGroupAssignments())
+	if groupCount == 0 || groupCount > 4 {
+		t.Errorf("%d of 10 runs had a group; expected 1 to 4", groupCount)
+	}
+	s.requireNoReservedCore()
+	s.scheduler.latestSnapshotID = "next"
+	s.mustSubmit("later", "alice", 1)
+	s.drainQueue()
+	testsupport.AssertEqual(t, "groups after a new recording", len(s.listGroupAssignments()), groupCount+1)
+}
+
+func TestLostGroupDelaysNothing(t *testing.T) {
+	s := newGroupSimulation(t, 60, 12, 6)
+	s.mustSubmit("change", "alice", 1)
+	s.advance(3 * time.Second)
+	s.sessions[s.scheduler.groups.active[0].attempt.worker.session].isFrozen = true
+	s.drainQueue()
+	s.requireWaitBelow("change", 13*time.Second)
+	s.requireNoReservedCore()
+}
