@@ -76,6 +76,7 @@ func (s *Server) ensureIssuer(ctx context.Context) (issuer pki.Issuer, index int
 }
 
 func (s *Server) answerEnrollment(conn *link.Conn) {
+	defer time.AfterFunc(trustlink.EnrollmentTimeout, conn.Close).Stop()
 	request, err := trustlink.ReceiveDocument[trustlink.EnrollmentRequest](conn)
 	if err != nil {
 		return

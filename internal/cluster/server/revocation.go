@@ -101,7 +101,7 @@ func (s *Server) serveTrustLink(serve func(*link.Conn)) http.Handler {
 
 func (s *Server) sendTrust(conn *link.Conn) {
 	go func() {
-		_, err := conn.Receive() // The peer sends only heartbeats.
+		_, err := trustlink.ReceiveDocument[struct{}](conn) // The peer sends only heartbeats.
 		conn.Fail(fmt.Errorf("the link for revocations has ended: %w", err))
 	}()
 	ticker := time.NewTicker(leaderlessTrustTimeout)

@@ -44,9 +44,12 @@ func SendDocument(conn *link.Conn, document any) {
 	conn.Send(encoded)
 }
 
-// ReceiveDocument decodes the next frame.
+// ReceiveDocument decodes the next frame that is no heartbeat.
 func ReceiveDocument[Document any](conn *link.Conn) (document Document, err error) {
-	frame, err := conn.Receive()
+	var frame []byte
+	for len(frame) == 0 && err == nil {
+		frame, err = conn.Receive()
+	}
 	if err == nil {
 		err = json.Unmarshal(frame, &document)
 	}
