@@ -91,6 +91,9 @@ func (c *control) findHolder() *worker {
 
 // hasMoreHoldersThan counts the holders that take tasks.
 func (c *control) hasMoreHoldersThan(count int) bool {
+	if len(c.holders) <= count {
+		return false
+	}
 	for _, w := range c.holders {
 		if w.takesTasks() {
 			count--

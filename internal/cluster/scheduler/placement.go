@@ -78,7 +78,7 @@ func (p *placement) placeTask(t *task, needsIdleCore bool) bool {
 	if t.readyAt.After(p.now) {
 		return false
 	}
-	if t.isControl() && t.control != nil && len(t.attempts) == 0 && t.control.hasMoreHoldersThan(t.copyIndex) {
+	if t.isControl() && t.control != nil && len(t.attempts) == 0 && p.hasEnoughHolders(t) {
 		p.stopTask(t, &twinv1.TaskResult{Task: t.identity})
 		p.finishTask(t, "")
 		return true

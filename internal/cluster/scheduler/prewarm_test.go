@@ -1,0 +1,74 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/rpc/workerlink"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+var largeInput = Input{SnapshotID: testSnapshotID, HostCount: 470_000}
+
+// listLargeScenarios returns one scenario without faults, and two with.
+func listLargeScenarios() []Scenario {
+	scenarios := listScenarios(3)
+	scenarios[0].IsFaultFree = true
+	return scenarios
+}
+
+func (s *simulation) countHolders(scenario Scenario, replicate uint64) int {
+	if held := s.scheduler.controls[computeControlKey(&largeInput, scenario)+replicate]; held != nil {
+		return len(held.holders)
+	}
+	return 0
+}
+
+func TestReplicatesOfALargeFleetAreWarmedInParallel(t *testing.T) {
+	s, scenarios := newSimulation(t, 16, 1), listLargeScenarios()
+	s.setPlan(taskPlan{control: 2})
+	s.scheduler.Prewarm(s.now, largeInput, scenarios)
+	s.advance(3 * time.Second)
+	for _, scenario := range scenarios {
+		for replicate := range uint64(prewarmedReplicateCount) {
+			if s.countHolders(scenario, replicate) == 0 {
+				t.Errorf("replicate %d of %s has no holder after the time of one control", replicate, scenario.Name)
+			}
+		}
+	}
+}
+
+func TestEveryWorkerHoldsTheFaultFreeControlOfALargeFleet(t *testing.T) {
+	s := newSimulation(t, 16, 1)
+	s.setPlan(taskPlan{control: 1})
+	s.scheduler.Prewarm(s.now, largeInput, listLargeScenarios())
+	s.workers[3].isFrozen, s.workers[9].isFrozen = true, true
+	s.advance(15 * time.Second)
+	testsupport.AssertEqual(t, "holders", len(s.scheduler.controls[workerlink.ComputeFaultFreeKey(testSnapshotID, 0)].holders), 14)
+	testsupport.AssertEqual(t, "remaining tasks", len(s.scheduler.tasks), 0)
+}
+
+func TestLaterReplicatesArePrewarmedIfEachHasAWorker(t *testing.T) {
+	for workerCount, expectedCount := range map[int]uint64{35: 4, 36: 12, 96: 32} {
+		s, scenarios := newSimulation(t, workerCount, 1), listLargeScenarios()
+		s.setPlan(taskPlan{control: 0.2})
+		s.scheduler.Prewarm(s.now, largeInput, scenarios)
+		s.advance(3 * time.Second)
+		if s.countHolders(scenarios[1], expectedCount-1) == 0 || s.countHolders(scenarios[1], expectedCount) > 0 {
+			t.Errorf("%d workers do not hold exactly %d replicates", workerCount, expectedCount)
+		}
+	}
+}
+
+func TestHoldersFollowTheCostsOfTheScenarios(t *testing.T) {
+	s, scenarios := newSimulation(t, 24, 1), listLargeScenarios()[1:]
+	s.getPlan = func(task *twinv1.TaskIdentity) taskPlan {
+		return taskPlan{control: map[bool]float64{false: 0.2, true: 0.6}[task.GetScenarioDigest() == scenarios[0].Digest]}
+	}
+	s.scheduler.Prewarm(s.now, Input{SnapshotID: "previous", HostCount: largeInput.HostCount}, scenarios)
+	s.advance(5 * time.Second)
+	s.scheduler.Prewarm(s.now, largeInput, scenarios)
+	s.advance(5 * time.Second)
+	testsupport.AssertEqual(t, "holders", [2]int{s.countHolders(scenarios[0], 0), s.countHolders(scenarios[1], 0)}, [2]int{9, 3})
+}
