@@ -90,6 +90,7 @@ func (a *startAttempt) checkServiceHistory(view *ledger.View, service string, mu
 func computeEditDigest(change *spec.Change) string {
 	edited := *change
 	edited.Envelope, edited.ServiceEnvelopes, edited.Rollout, edited.Fitted = spec.Envelope{}, nil, nil, nil
+	edited.Returns = nil
 	return edited.Digest()
 }
 

@@ -140,7 +140,7 @@ func (a *startAttempt) resolveStart(ctx context.Context) error {
 		a.targets, targetsError = a.edits.BuildTargets(func(key string, value spec.Value) (spec.Value, error) { return unsealValue(view, key, value) })
 		return cmp.Or(err, targetsError, a.defineLayout(view, &pinned.Config), a.checkNotRepeated(view))
 	})
-	if err = cmp.Or(err, a.defineDetails(pinned.Snapshot)); err != nil {
+	if err = cmp.Or(err, a.defineDetails(pinned.Snapshot), a.checkReturns(&pinned.Fleet)); err != nil {
 		return err
 	}
 	a.queued.AcceptedServices = mix.ListAcceptedServices(&pinned.Fleet, a.change.Accept, a.targets)

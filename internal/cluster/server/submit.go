@@ -206,7 +206,9 @@ func (s *Server) buildRehearsal(ctx context.Context, request submission, target 
 		return record, err
 	}
 	if request.canFit {
-		request.Change = cached.topology.Config.StartFit(request.Change, policy.Envelope)
+		if request.Change, err = s.startFit(&cached.topology.Fleet, request.Change, policy.Envelope); err != nil {
+			return record, err
+		}
 	} else {
 		request.Change = cached.topology.Config.PinEnvelope(request.Change, policy.Envelope)
 	}

@@ -26,6 +26,8 @@ type Change struct {
 	Envelope Envelope
 	// ServiceEnvelopes narrows Envelope for some services. Read both with GetEnvelope.
 	ServiceEnvelopes map[string]Envelope
+	// Returns replaces the envelope of some services. Only the server sets it.
+	Returns map[string]Return
 	// Fitted holds the sorted names of the values that twin chose, because the author states none.
 	Fitted  []string
 	Accept  []Acceptance
@@ -145,7 +147,8 @@ func (c *Change) computeContentDigest() string {
 	}
 	return computeDigest("twin change 1", Change{
 		Services: c.Services.normalize(), Edits: c.listCanonicalEdits(), Order: c.Order, IsFromFile: c.IsFromFile, Controllers: controllers,
-		Envelope: c.Envelope, ServiceEnvelopes: c.ServiceEnvelopes, Fitted: c.Fitted, Accept: normalizeAcceptances(c.Accept), Rollout: c.GetStages(),
+		Envelope: c.Envelope, ServiceEnvelopes: c.ServiceEnvelopes, Returns: c.Returns, Fitted: c.Fitted,
+		Accept: normalizeAcceptances(c.Accept), Rollout: c.GetStages(),
 	})
 }
 
@@ -164,13 +167,14 @@ func (c Change) MarshalJSON() ([]byte, error) {
 		Controllers      map[ControllerName]ControllerProcess `json:"controllers,omitempty"`
 		Envelope         Envelope                             `json:"envelope,omitzero"`
 		ServiceEnvelopes map[string]Envelope                  `json:"service_envelopes,omitempty"`
+		Returns          map[string]Return                    `json:"returns,omitempty"`
 		Fitted           []string                             `json:"fitted,omitempty"`
 		Accept           []Acceptance                         `json:"accept,omitempty"`
 		Rollout          []Stage                              `json:"rollout,omitempty"`
 		Previous         map[string]Settings                  `json:"previous,omitempty"`
 	}{
 		Name: c.Name, Author: c.Author, PullRequest: c.PullRequest, Order: c.Order, IsFromFile: c.IsFromFile, Controllers: c.Controllers,
-		Envelope: c.Envelope, ServiceEnvelopes: c.ServiceEnvelopes, Fitted: c.Fitted, Accept: c.Accept, Rollout: c.Rollout, Previous: c.Previous,
+		Envelope: c.Envelope, ServiceEnvelopes: c.ServiceEnvelopes, Returns: c.Returns, Fitted: c.Fitted, Accept: c.Accept, Rollout: c.Rollout, Previous: c.Previous,
 	}
 	switch edits := c.listExplicitEdits(); {
 	case len(edits) == 0:

@@ -93,7 +93,8 @@ func (d *decoder) readChangeFields(node *yaml.Node) Change {
 		"service_envelopes": func(name string, node *yaml.Node) {
 			change.ServiceEnvelopes = d.readServiceEnvelopes(name, node, source)
 		},
-		"fitted": bindList(d, &change.Fitted, newChoiceParser(fittedNames...)),
+		"returns": func(name string, node *yaml.Node) { change.Returns = d.readReturns(name, node) },
+		"fitted":  bindList(d, &change.Fitted, newChoiceParser(fittedNames...)),
 		"accept": func(name string, node *yaml.Node) {
 			change.Accept = readList(d, name, node, maxAcceptanceCount, d.readAcceptance)
 		},

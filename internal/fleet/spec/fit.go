@@ -32,6 +32,9 @@ func (c *Change) MarkFitted(name string) {
 
 // GetEnvelope returns the assumed effect of the opaque keys on one service.
 func (c *Change) GetEnvelope(service string) Envelope {
+	if c.IsReturn(service) && c.Envelope != (Envelope{}) {
+		return c.Returns[service].Effect
+	}
 	own := c.ServiceEnvelopes[service]
 	return Envelope{
 		CPUCost:     min(c.Envelope.CPUCost, cmp.Or(own.CPUCost, c.Envelope.CPUCost)),
@@ -41,11 +44,11 @@ func (c *Change) GetEnvelope(service string) Envelope {
 
 // RemoveFit returns the change as its author stated it, without the values that Fitted names.
 func (c *Change) RemoveFit() *Change {
-	if len(c.Fitted) == 0 {
+	if len(c.Fitted)+len(c.Returns) == 0 {
 		return c
 	}
 	stated := *c
-	stated.Fitted = nil
+	stated.Fitted, stated.Returns = nil, nil
 	if c.IsFitted(FittedCPUCost) {
 		stated.Envelope.CPUCost, stated.ServiceEnvelopes = 0, nil
 	}

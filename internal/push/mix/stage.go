@@ -177,7 +177,8 @@ func FindStartControl(recording *snapshot.Snapshot, required *plan.Mix) (control
 func AddWidestEnvelope(fleet *spec.FleetConfig, change *spec.Change, originals []*spec.Change) *spec.Change {
 	var widest spec.Envelope
 	for _, original := range originals {
-		widest.CPUCost, widest.StartupTime = max(widest.CPUCost, original.Envelope.CPUCost), max(widest.StartupTime, original.Envelope.StartupTime)
+		factors := original.GetWidestEnvelope()
+		widest.CPUCost, widest.StartupTime = max(widest.CPUCost, factors.CPUCost), max(widest.StartupTime, factors.StartupTime)
 	}
 	pinned := fleet.PinEnvelope(change, widest)
 	if pinned == change {

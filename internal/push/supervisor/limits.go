@@ -203,7 +203,7 @@ func addRehearsedEffect(limits *evidence.ServiceLimits, service string, rehearsa
 			return err
 		}
 		if edit.Envelope != (spec.Envelope{}) && slices.ContainsFunc(edit.ListKeys(), fleet.IsOpaque) {
-			tolerance = spec.Envelope{}
+			tolerance = change.GetTolerance(service, policy.Envelope)
 			modelled := after.CPUCost * spec.One / cmp.Or(edit.Envelope.CPUCost, spec.One)
 			limits.ModelledCPUCost = max(limits.ModelledCPUCost, scaleFactor(0, int64(modelled), int64(before.CPUCost)))
 		}

@@ -36,7 +36,7 @@ func newSpace(fleet *snapshot.Fleet, change *spec.Change) *space {
 	for index := range fleet.Services {
 		if service := &fleet.Services[index]; change.TargetsService(service.Name) {
 			hostCount += len(service.Slots)
-			if change.HasFittedEnvelope() && fleet.Config.GivesOpaqueKey(change, service.Name) {
+			if change.HasFittedEnvelope() && !change.IsReturn(service.Name) && fleet.Config.GivesOpaqueKey(change, service.Name) {
 				s.services = append(s.services, service.Name)
 			}
 		}

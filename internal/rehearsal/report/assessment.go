@@ -55,7 +55,7 @@ func describeEvidence(rehearsal api.Rehearsal) (lines []string) {
 			fmt.Sprintf("The effect of some keys is unknown. A pass assumes at most %s times the CPU per request and %s times the startup time.",
 				envelope.CPUCost, envelope.StartupTime),
 		)
-		lines = append(append(lines, listServiceEnvelopes(assessment.ServiceEnvelopes)...), describeEnforcement(rehearsal))
+		lines = slices.Concat(lines, listServiceEnvelopes(assessment.ServiceEnvelopes), listReturns(assessment.Returns), []string{describeEnforcement(rehearsal)})
 	}
 	if unverified := ListUnverified(assessment.Unverified); len(unverified) > 0 {
 		lines = append(append(lines, unverified...), approvalNotice)
@@ -69,11 +69,19 @@ func listServiceEnvelopes(envelopes map[string]spec.Envelope) []string {
 	})
 }
 
+func listReturns(returns map[string]spec.Return) []string {
+	return groupByService(slices.Sorted(maps.Keys(returns)), formatNames, func(service string) (_, text string) {
+		own := returns[service]
+		return service, fmt.Sprintf("returns to the values of rollout %s, with their measured effect %s; the stages allow the policy's envelope on top of it",
+			own.Rollout, formatEnvelope(&own.Effect))
+	})
+}
+
 // describeFit says which values twin chose, and what a failure with those means.
 func describeFit(rehearsal api.Rehearsal) (lines []string) {
 	fitsCPU, fitsStartup := slices.Contains(rehearsal.Fitted, spec.FittedCPUCost), slices.Contains(rehearsal.Fitted, spec.FittedStartupTime)
 	switch {
-	case !fitsCPU && !fitsStartup:
+	case !fitsCPU && !fitsStartup || len(rehearsal.Returns) > 0: // The evidence has the effect of each service.
 	case rehearsal.Status == api.StatusFail && fitsCPU && fitsStartup:
 		lines = append(lines, "The change fails even if its unknown keys have no effect.")
 	case rehearsal.Status == api.StatusPass && rehearsal.Envelope != nil:

@@ -48,6 +48,8 @@ type Assessment struct {
 	// Envelope is the effect with which opaque keys were rehearsed, except in the services of ServiceEnvelopes.
 	Envelope         *spec.Envelope           `json:"envelope,omitempty"`
 	ServiceEnvelopes map[string]spec.Envelope `json:"service_envelopes,omitempty"`
+	// Returns holds the services that were rehearsed with the measured effect of an earlier revision instead.
+	Returns map[string]spec.Return `json:"returns,omitempty"`
 	// Rollout holds the stages that were rehearsed.
 	Rollout []spec.Stage `json:"rollout,omitempty"`
 	// Fitted names the values that twin chose, as spec.Change.Fitted does.
@@ -59,7 +61,7 @@ type Assessment struct {
 
 // AddFit adds the stages and the envelopes of the change that the verdicts are for.
 func (a *Assessment) AddFit(change *spec.Change) {
-	a.ServiceEnvelopes, a.Rollout, a.Fitted = change.ServiceEnvelopes, change.GetStages(), change.Fitted
+	a.ServiceEnvelopes, a.Returns, a.Rollout, a.Fitted = change.ServiceEnvelopes, change.Returns, change.GetStages(), change.Fitted
 }
 
 // RequiresApproval reports whether the rollout of a change that has passed with this assessment needs an approval.

@@ -27,7 +27,7 @@ func (e *Evaluation) listUnmeasurableKeys(recipientCounts map[opaqueValue]int) (
 			if group.Edit.Envelope != e.run.Change.Envelope { // The stages compare the hosts of several services only with the widest envelope.
 				hostCount = e.countServiceRecipients(group.Service, value)
 			}
-			if reason := e.describeUnmeasurable(group, hostCount); reason != "" {
+			if reason := e.describeUnmeasurable(group, hostCount); reason != "" && !e.run.Change.IsReturn(e.getServiceName(group.Service)) {
 				unverified.addKeys(e.getServiceName(group.Service), []string{value.key}, reason)
 			}
 		}

@@ -1,0 +1,131 @@
+package plan
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/revision"
+)
+
+const (
+	// maxCompletionAge is how long a revision counts as known.
+	maxCompletionAge = 7 * 24 * time.Hour
+	// maxCompletionCount bounds Service.Completions.
+	maxCompletionCount = 64
+)
+
+// Completion is the revision that a service had after a completed rollout, without the values of single hosts.
+type Completion struct {
+	Rollout string    `json:"rollout"`
+	EndedAt time.Time `json:"ended_at"`
+	// Differences holds a digest of its values of each leaf in which the committed config differs from it. That of an absent leaf is empty.
+	Differences map[revision.Path]string `json:"differences,omitempty"`
+	// CPUCost and StartupTime are those of the rollout's Measurement.
+	CPUCost     spec.Ratio    `json:"cpu_cost,omitempty"`
+	StartupTime spec.Duration `json:"startup_time,omitempty"`
+	// IsWithdrawn is true after the revert of an earlier rollout, whose values it may include.
+	IsWithdrawn bool `json:"withdrawn,omitempty"`
+}
+
+// digestLeaves identifies the default and the zones' values of each leaf.
+func digestLeaves(r revision.Revision) map[revision.Path]string {
+	texts, defaults := map[revision.Path]string{}, r.SelectConfig(revision.Scope{}).ListValues()
+	for _, leaf := range defaults {
+		texts[leaf.Path] = string(leaf.Value)
+	}
+	for _, scope := range r.ListScopes() {
+		if scope.Host == "" {
+			for _, change := range defaults.ListChanges(r.SelectConfig(scope).ListValues()) {
+				texts[change.Path] += fmt.Sprintf(" %q %q", scope.Zone, change.To)
+			}
+		}
+	}
+	for _, path := range slices.Sorted(maps.Keys(texts)) {
+		texts[path] = fmt.Sprintf("%.12x", sha256.Sum256([]byte(texts[path])))
+	}
+	return texts
+}
+
+// listDifferences returns c.Differences for the committed config after, given the digests of the one before.
+func (c *Completion) listDifferences(before, after map[revision.Path]string, isCompared func(revision.Path) bool) map[revision.Path]string {
+	differences := map[revision.Path]string{}
+	for _, path := range slices.Concat(slices.Sorted(maps.Keys(before)), slices.Sorted(maps.Keys(after)), slices.Sorted(maps.Keys(c.Differences))) {
+		own, isDifferent := c.Differences[path]
+		if !isDifferent {
+			own = before[path]
+		}
+		if own != after[path] && (isDifferent || isCompared(path)) {
+			differences[path] = own
+		}
+	}
+	return differences
+}
+
+// updateCompletions precedes the replacement of the committed config. A release changes no host, and a new path has had its value all along.
+func (service *Service) updateCompletions(next revision.Revision, now time.Time) {
+	service.Completions = slices.DeleteFunc(slices.Clone(service.Completions), func(c Completion) bool { return now.Sub(c.EndedAt) > maxCompletionAge })
+	if len(service.Completions) == 0 {
+		return
+	}
+	before, after := digestLeaves(service.Committed), digestLeaves(next)
+	isManaged := func(path revision.Path) bool { return service.Committed.Paths.Covers(path) && next.Paths.Covers(path) }
+	for index := range service.Completions {
+		service.Completions[index].Differences = service.Completions[index].listDifferences(before, after, isManaged)
+	}
+}
+
+// addCompletion follows the commit of target.
+func (d *Decision) addCompletion(rollout *Rollout, target *Target) {
+	if !slices.ContainsFunc(target.Paths, d.state.recording.isOpaque) {
+		return
+	}
+	service, measured := d.editService(target.Service), rollout.Measurements[target.Service]
+	kept := service.Completions[max(0, len(service.Completions)+1-maxCompletionCount):]
+	service.Completions = append(slices.Clip(kept), Completion{Rollout: rollout.ID, EndedAt: d.WallTime, CPUCost: measured.CPUCost, StartupTime: measured.StartupTime})
+}
+
+func (r *Recording) isOpaque(path revision.Path) bool { return !r.IsModelled(path) && !r.isInert(path) }
+
+// removeCompletion follows the revert of an ended rollout. It leaves no later revision to return to, also if the rollout's own has expired.
+func (service *Service) removeCompletion(rollout *Rollout) {
+	service.Completions = slices.DeleteFunc(slices.Clone(service.Completions), func(c Completion) bool { return c.Rollout == rollout.ID })
+	for index := range service.Completions {
+		completion := &service.Completions[index]
+		completion.IsWithdrawn = completion.IsWithdrawn || !completion.EndedAt.Before(rollout.EndedAt)
+	}
+}
+
+// FindReturn returns the latest revision whose opaque values the service would all have after edits, with the factors that stages have
+// measured of it, relative to the committed one. A factor that they have not measured is 1.
+func (s *State) FindReturn(name string, edits []Edit, now time.Time) (found spec.Return, isReturn bool) {
+	service := s.GetService(name)
+	edited := service.Committed
+	for _, edit := range edits {
+		values, err := revision.ParseValues(edit.Path, edit.Value)
+		// The answer must not tell whether a guess of a secret is right.
+		if err != nil || !service.Committed.Paths.Covers(edit.Path) || !s.recording.isOpaque(edit.Path) || s.recording.IsSecretIn(service, edit.Path) {
+			return found, false
+		}
+		edited = edited.SetPath(edit.Zone, edit.Path, values, revision.Source{})
+	}
+	before, after := digestLeaves(service.Committed), digestLeaves(edited)
+	laterCPUCost, currentStartupTime := spec.One, spec.Duration(0)
+	for _, completion := range slices.Backward(service.Completions) {
+		currentStartupTime = cmp.Or(currentStartupTime, completion.StartupTime)
+		differences := slices.Sorted(maps.Keys(completion.listDifferences(before, after, s.recording.isOpaque)))
+		if !completion.IsWithdrawn && now.Sub(completion.EndedAt) <= maxCompletionAge && !slices.ContainsFunc(differences, s.recording.isOpaque) {
+			found = spec.Return{Rollout: completion.Rollout, Effect: spec.Envelope{CPUCost: spec.One * spec.One / laterCPUCost, StartupTime: spec.One}}
+			if completion.StartupTime > 0 {
+				found.Effect.StartupTime = spec.One * spec.Ratio(completion.StartupTime) / spec.Ratio(currentStartupTime)
+			}
+			return found, true
+		}
+		laterCPUCost = min(max(laterCPUCost*cmp.Or(completion.CPUCost, spec.One)/spec.One, spec.One/100), 100*spec.One)
+	}
+	return found, false
+}

@@ -1,0 +1,37 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/revision"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+func TestAReturnHasItsMeasuredEffectForSevenDays(t *testing.T) {
+	state, start := NewState(), time.Unix(1_800_000_000, 0)
+	completeRollout := func(id string, path revision.Path, measured Measurement, endedAt time.Time) {
+		decision, paths := state.BeginDecision(endedAt), revision.Paths{path}
+		committed := state.GetService("api").Committed.CopyPaths(state.GetService("api").Committed, paths)
+		decision.storeCommitted("api", committed)
+		decision.replaceCommitted("api", committed.SetPath("", path, testsupport.RequireValue(revision.ParseValues(path, `"`+id+`"`)), revision.Source{Rollout: id}))
+		decision.addCompletion(&Rollout{Request: Request{ID: id}, Measurements: map[string]Measurement{"api": measured}}, &Target{Service: "api", Paths: paths})
+		state.SetService(decision.Services["api"])
+	}
+	completeRollout("v1", "image", Measurement{CPUCost: 3 * spec.One, StartupTime: 30 * spec.Second}, start)
+	completeRollout("v2", "image", Measurement{CPUCost: spec.One / 2, StartupTime: 20 * spec.Second}, start.Add(time.Hour))
+	completeRollout("v3", "image", Measurement{CPUCost: spec.One * 5 / 4}, start.Add(2*time.Hour))
+	edits := []Edit{{Path: "image", Value: `"v1"`}}
+
+	found, _ := state.FindReturn("api", edits, start.Add(7*24*time.Hour))
+	testsupport.AssertEqual(t, "return", found, spec.Return{Rollout: "v1", Effect: spec.Envelope{CPUCost: spec.One * 8 / 5, StartupTime: spec.One * 3 / 2}})
+	if found, isReturn := state.FindReturn("api", edits, start.Add(7*24*time.Hour+time.Second)); isReturn {
+		t.Errorf("after seven days, the return is %+v; expected none", found)
+	}
+	completeRollout("first", "password", Measurement{}, start.Add(3*time.Hour))
+	completeRollout("second", "password", Measurement{}, start.Add(4*time.Hour))
+	if found, isReturn := state.FindReturn("api", []Edit{{Path: "password", Value: `"first"`}}, start.Add(5*time.Hour)); isReturn {
+		t.Errorf("the return %+v confirms the guess of a secret value", found)
+	}
+}
