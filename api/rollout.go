@@ -82,6 +82,8 @@ type RolloutSummary struct {
 	State string `json:"state,omitempty"`
 	// Reason says why the rollout was reversed, aborted or refused.
 	Reason string `json:"reason,omitempty"`
+	// Harm describes the first that a recording has shown after the completion. GET /v1/outcomes/{id} has all.
+	Harm string `json:"harm,omitempty"`
 	// WaitingFor says what keeps the next stage from starting, other than a bake or a halt.
 	WaitingFor string `json:"waiting_for,omitempty"`
 	Rehearsal  string `json:"rehearsal"`

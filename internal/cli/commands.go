@@ -18,7 +18,7 @@ func newRootCommand() *cobra.Command {
 	addSection("Describe a fleet", newFleetCommand(), snapshots, newControllerCommand(), newSchemaCommand())
 	addSection("Rehearse and push", newReviewCommand(), newChangeCommand(), newRehearseCommand(), newRehearsalCommand(), newExplainCommand(), newReplayCommand(),
 		newSuggestCommand(), newScanCommand(), newApproveCommand(), newApprovalCommand(), newRolloutCommand(),
-		newHaltCommand(), newConfigCommand(), newHistoryCommand())
+		newHaltCommand(), newConfigCommand(), newHistoryCommand(), newOutcomesCommand())
 	addSection("Operate a cluster", newInitCommand(), newStatusCommand(), newPolicyCommand(), newTokenCommand(),
 		newCertificateCommand(), newBackupCommand())
 	addSection("Run one process", newServerCommand(), newWorkerCommand(), newRelayCommand(), newAgentCommand())

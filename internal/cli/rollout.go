@@ -211,6 +211,9 @@ func writeRollout(output io.Writer, r api.Rollout) {
 	if r.Reason != "" {
 		fmt.Fprintf(output, "Reason:\t%s\n", r.Reason)
 	}
+	if r.Harm != "" {
+		fmt.Fprintf(output, "Later harm:\t%s; see `twin outcomes %s`\n", r.Harm, r.ID)
+	}
 	if r.WaitingFor != "" {
 		fmt.Fprintf(output, "Waiting for:\t%s\n", r.WaitingFor)
 	}

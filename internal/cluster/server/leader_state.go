@@ -14,6 +14,7 @@ import (
 	"github.com/kobaltline/twin/internal/base/wakeup"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/push/outcome"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -33,6 +34,7 @@ type leaderState struct {
 	eventTotals     eventTotals
 	searches        searchExecutions
 	bindings        bindingIndex
+	outcomes        *outcome.Monitor
 	// admissionMutex serializes the commits of admitted Kubernetes edits that the model has keys for.
 	admissionMutex sync.Mutex
 
@@ -63,6 +65,7 @@ func newLeaderState(term context.Context, s *Server) *leaderState {
 		sessions:        map[scheduler.SessionID]*workerSession{},
 		unfinished:      map[string]*unfinishedRehearsal{},
 	}
+	l.outcomes = l.newOutcomeMonitor()
 	return l
 }
 
@@ -92,6 +95,7 @@ func (l *leaderState) run() {
 	l.background.Go(func() { l.watchTable(ledger.TableAlarms, l.syncAlarms) })
 	l.background.Go(l.superviseRollouts)
 	l.background.Go(l.runWebhook)
+	l.background.Go(func() { l.outcomes.Run(l.term) })
 	l.background.Go(l.followSearches)
 	<-l.term.Done()
 }

@@ -93,6 +93,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	sink.addPushMetrics(c.server)
 	if leading := c.server.leaderState.Load(); leading != nil {
 		sink.addSchedulerMetrics(leading)
+		sink.addOutcomeMetrics(c.server)
 	}
 }
 

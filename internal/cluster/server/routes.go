@@ -83,6 +83,8 @@ func (s *Server) listGateRoutes() []route {
 		{"POST /v1/rollouts/{id}/revert", ownerAccess, s.requireRolloutOwner(s.serveIntervention(s.revertRollout))},
 		{"POST /v1/rehearsals/{id}/approve", ownerAccess, s.refuseReusedKey(serveOnLeader(s, (*leaderState).approveAsOwner))},
 		{"GET /v1/approvals", viewerAccess, serveOnLeader(s, (*leaderState).listPendingApprovals)},
+		{"GET /v1/outcomes", viewerAccess, serveOnLeader(s, (*leaderState).listOutcomes)},
+		{"GET /v1/outcomes/{id}", viewerAccess, serveOnLeader(s, (*leaderState).getOutcome)},
 		{"GET /v1/history", viewerAccess, serveJSON(s.getHistory)},
 		{"GET /v1/config", viewerAccess, serveOnLeader(s, (*leaderState).getConfig)},
 		{"GET /v1/config/export", viewerAccess, serveOnLeader(s, (*leaderState).exportConfig)},

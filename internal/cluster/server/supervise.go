@@ -16,12 +16,14 @@ func (l *leaderState) superviseRollouts() {
 	}
 	supervisor := supervisor.Supervisor{
 		Hub: l.hub, BuiltIn: getBuiltInReferences(), RehearseStep: l.rehearseStep, LoadRehearsal: l.loadSupervisedRehearsal, OpenPusher: l.openPusher,
-		ReadPolicy: func(view *ledger.View) (*spec.Policy, error) {
-			policy, err := l.readPolicy(view)
-			return &policy.Policy, err
-		},
+		ReadPolicy: l.readPolicyFields,
 	}
 	supervisor.Run(l.term)
+}
+
+func (s *Server) readPolicyFields(view *ledger.View) (*spec.Policy, error) {
+	policy, err := s.readPolicy(view)
+	return &policy.Policy, err
 }
 
 // loadSupervisedRehearsal is for supervisor.Supervisor.LoadRehearsal.

@@ -93,6 +93,9 @@ func (r *Reader) summarizeRollout(record *plan.Rollout, stages []records.StageSu
 	} else if len(haltIDs) > 0 {
 		summary.Status = api.RolloutHalted
 	}
+	if outcome, err := records.ReadOutcome(r.View, record); err == nil && outcome != nil && len(outcome.Harms) > 0 {
+		summary.Harm = outcome.Harms[0].Description
+	}
 	failedStageCount := 0
 	if len(catchUp.Failures) > 0 {
 		failedStageCount = len(stages)

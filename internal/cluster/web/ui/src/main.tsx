@@ -10,6 +10,7 @@ import { ApprovalListPage } from "./rehearsals/ApprovalListPage";
 import { QueuePage } from "./rehearsals/QueuePage";
 import { RehearsalPage } from "./rehearsals/RehearsalPage";
 import { HaltProvider } from "./rollouts/HaltButton";
+import { OutcomeListPage } from "./rollouts/Outcomes";
 import { RolloutListPage } from "./rollouts/RolloutListPage";
 import { RolloutPage } from "./rollouts/RolloutPage";
 import { useRoute, useWindowValue } from "./routing";
@@ -31,6 +32,7 @@ const SECTION_TITLES = {
 function selectPage([section, id, scenario, service = ""]: string[]) {
   if (section === "approvals") return <ApprovalListPage />;
   if (section === "cluster") return <ClusterPage />;
+  if (section === "rollouts" && id === "outcomes") return <OutcomeListPage />;
   if (section === "rollouts") return id ? <RolloutPage id={id} /> : <RolloutListPage />;
   if (section === "services") return id ? <ServicePage name={id} /> : <ServiceListPage />;
   if (section === "scan") return <ScanPage id={id} />;

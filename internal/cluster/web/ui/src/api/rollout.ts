@@ -8,6 +8,7 @@ export interface RolloutSummary {
   state: string;
   direction: "forward" | "reverse";
   reason?: string;
+  harm?: string;
   waiting_for?: string;
   catching_up?: boolean;
   rehearsal: string;

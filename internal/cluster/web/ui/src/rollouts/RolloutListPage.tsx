@@ -13,9 +13,21 @@ import { History } from "./History";
 
 const LIST_LIMIT = 1000;
 
+const renderStatus = (row: RolloutSummary) => (
+  <>
+    <Badge status={row.phase} />
+    {row.harm && (
+      <>
+        {" "}
+        <Badge status="harmed" severity="error" />
+      </>
+    )}
+  </>
+);
+
 const COLUMNS: Column<RolloutSummary>[] = [
   { title: "Change", renderCell: (row) => <a href={getRolloutUrl(row.id)}>{formatChangeName(row)}</a> },
-  { title: "Status", renderCell: (row) => <Badge status={row.phase} /> },
+  { title: "Status", renderCell: renderStatus },
   { title: "Updated hosts", renderCell: (row) => <ProgressBar value={row.updated_host_count} max={row.target_host_count} /> },
   { title: "ID", renderCell: (row) => <code>{formatDigest(row.id)}</code> },
   { title: "Started by", renderCell: (row) => row.started_by },
@@ -48,6 +60,7 @@ export function RolloutListPage() {
         <FilterInput label="Name, starter or ID" value={filter} onChange={setFilter} />
         <FilterInput label="Exact service" value={service} onChange={setService} />
         <StatusSelect statuses={phases} value={phase} onChange={setPhase} />
+        <a href="#/rollouts/outcomes">Outcomes</a>
         <HaltButton />
       </PageHeader>
       <Halts rollouts={unfiltered.data?.rollouts ?? list.data?.rollouts ?? []} />

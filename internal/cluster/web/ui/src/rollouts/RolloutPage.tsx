@@ -8,6 +8,7 @@ import { getRehearsalUrl } from "../routing";
 import { HaltButton } from "./HaltButton";
 import { Halts } from "./Halts";
 import { History } from "./History";
+import { OutcomePanel } from "./Outcomes";
 import { RolloutActions } from "./RolloutActions";
 import { Edits, Health, HostProblems, Stages } from "./tables";
 
@@ -20,6 +21,7 @@ function RolloutDetails({ rollout }: { rollout: Rollout }) {
           <Message text={rollout.reason} />
         </Notice>
       )}
+      {rollout.harm && <Notice severity="error">A recording after the completion shows harm: {rollout.harm}.</Notice>}
       {rollout.waiting_for && (
         <Notice severity="warning">
           The next stage waits for <Message text={rollout.waiting_for} />
@@ -42,6 +44,7 @@ function RolloutDetails({ rollout }: { rollout: Rollout }) {
         <Edits rollout={rollout} />
         <Health rollout={rollout} />
       </div>
+      {(rollout.status === "complete" || rollout.harm) && <OutcomePanel rolloutId={rollout.id} />}
       <HostProblems rollout={rollout} />
       <Stages rollout={rollout} />
       <History rolloutId={rollout.id} />
