@@ -22,9 +22,11 @@ type Halt struct {
 	// Cleared is true after a resume that named the halt.
 	Cleared bool `json:"cleared"`
 	// Overridden is true if a revert has exempted its rollback from the halt.
-	Overridden bool      `json:"overridden,omitempty"`
-	CreatedBy  string    `json:"created_by,omitempty"`
-	CreatedAt  time.Time `json:"created_at,omitzero"`
+	Overridden bool `json:"overridden,omitempty"`
+	// IncidentRollouts holds the rollouts that an incident has exempted from the halt.
+	IncidentRollouts []string  `json:"incident_rollouts,omitempty"`
+	CreatedBy        string    `json:"created_by,omitempty"`
+	CreatedAt        time.Time `json:"created_at,omitzero"`
 }
 
 // HaltProgress is a halt with the confirmations that the answering server has received.

@@ -13,9 +13,11 @@ type Priority string
 
 // Priorities, highest first.
 const (
-	PriorityUrgent Priority = "urgent"
-	PriorityNormal Priority = "normal"
-	PriorityBatch  Priority = "batch"
+	// PriorityIncident is that of the gate's rehearsals for RolloutRequest.Incident. No client may ask for it.
+	PriorityIncident Priority = "incident"
+	PriorityUrgent   Priority = "urgent"
+	PriorityNormal   Priority = "normal"
+	PriorityBatch    Priority = "batch"
 )
 
 // SourceFile is the unparsed text of a YAML file. Errors cite Name and a line.

@@ -18,6 +18,10 @@ type RolloutRequest struct {
 	Queue bool `json:"queue,omitempty"`
 	// SupersedeOnly, if not empty, makes the gate refuse a start that would abort any other rollout.
 	SupersedeOnly []string `json:"supersede_only,omitempty"`
+	// Incident, if set, says why the start is an emergency. It then goes first, with the shortest bakes that pass, and is exempt from Halts.
+	Incident string `json:"incident,omitempty"`
+	// Halts names the fleet-wide halts that an incident overrides. Any other in force refuses the start, as does that of a restore or an alarm.
+	Halts []string `json:"halts,omitempty"`
 }
 
 // RolloutStatus is the state of a rollout.
@@ -80,6 +84,8 @@ type RolloutSummary struct {
 	Phase Phase `json:"phase,omitempty"`
 	// State changes with the outcome, the direction, the halts and each failure of a catch-up. See ExpectedStateParameter.
 	State string `json:"state,omitempty"`
+	// Incident is RolloutRequest.Incident.
+	Incident string `json:"incident,omitempty"`
 	// Reason says why the rollout was reversed, aborted or refused.
 	Reason string `json:"reason,omitempty"`
 	// Harm describes the first that a recording has shown after the completion. GET /v1/outcomes/{id} has all.

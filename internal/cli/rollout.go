@@ -27,7 +27,12 @@ rehearsed together with the other rollouts. A refusal exits with 1.
 
 With --queue, the rollout waits in order for the unfinished rollouts of the same keys,
 and the command returns at once. The gate then rehearses it on the config of that
-time. A refusal ends it as aborted, with the phase refused and the reason.`
+time. A refusal ends it as aborted, with the phase refused and the reason.
+
+With --incident, an operator or the service's owner starts a passing change despite
+the halts of people that are in force. It goes first in every queue, with the shortest
+bakes that pass a rehearsal and that the policy allows. It needs the same verdicts,
+approvals and budgets. A later halt stops it, as does that of a restore or an alarm.`
 
 func newRolloutCommand() *cobra.Command {
 	list := &cobra.Command{
@@ -68,6 +73,11 @@ func newRolloutStartCommand() *cobra.Command {
 				}
 				request.Change = change.Digest()
 			}
+			if command.Flags().Changed("incident") {
+				if err := addIncidentHalts(command, cluster, &request); err != nil {
+					return err
+				}
+			}
 			notice := time.AfterFunc(2*time.Second, func() {
 				printProgress(command, "Waiting for the gate; `twin rehearsal list` shows any rehearsal that it needs.")
 			})
@@ -99,8 +109,24 @@ func newRolloutStartCommand() *cobra.Command {
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "only ask the gate")
 	command.Flags().BoolVar(&request.Supersede, "supersede", false, "abort the unfinished rollouts of the same keys")
 	command.Flags().BoolVar(&request.Queue, "queue", false, "wait in order for the unfinished rollouts of the same keys")
+	command.Flags().StringVar(&request.Incident, "incident", "", "start as an emergency, and record this `text` as the reason")
 	command.Flags().StringVar(&changePath, "change", "", "refuse unless this change file is the rehearsed change")
 	return command
+}
+
+// addIncidentHalts names the fleet-wide halts that are in force now, so that the start overrides no later one.
+func addIncidentHalts(command *cobra.Command, cluster *client.Client, request *api.RolloutRequest) error {
+	if request.Incident == "" {
+		return spec.Errorf("", 0, "--incident needs a text that says what the emergency is")
+	}
+	current, err := cluster.ListHalts(command.Context())
+	for _, halt := range current.Halts {
+		if halt.All {
+			request.Halts = append(request.Halts, halt.ID)
+			printProgress(command, "In force: %s", formatHalt(halt.Halt))
+		}
+	}
+	return err
 }
 
 // writeMissingAgentsWarning reports that no stage can start. The rollout exists either way, so a failed request is ignored.
@@ -204,6 +230,9 @@ func writeRollout(output io.Writer, r api.Rollout) {
 	}
 	for _, edit := range r.Edits {
 		fmt.Fprintf(output, "Edit:\t%v\n", edit)
+	}
+	if r.Incident != "" {
+		fmt.Fprintf(output, "Incident:\t%q, declared by %s\n", r.Incident, r.StartedBy)
 	}
 	if r.Approval != nil {
 		fmt.Fprintf(output, "Approved by:\t%s: %q\n", r.Approval.ApprovedBy, r.Approval.Reason)

@@ -48,6 +48,10 @@ var mutations = []mutation{
 		"!slices.ContainsFunc(write.Sources, func(source Source) bool { return !exceedsBudget(source) })").requireCase("catch-up-uses-other-rollouts-budget"),
 	newMutation("rollbacks-deliver-halted-values", "plan/write.go", "|| view.hasHeldValue(change)", "|| true").requireCase("rollback-of-restoring-fix-writes-halted-value"),
 	newMutation("permits-ignore-halts", "plan/write.go", "if s.isHalted(source) || ", "if ").addEdit("permit/permit.go", "!halt.isCleared && halt.StopsSource(source)", "false"),
+	newMutation("incidents-exempt-all-rollouts", "plan/state.go", "slices.Contains(h.Incidents, source.Rollout) || ", "len(h.Incidents) > 0 || ").
+		addEdit("../store/ledger/schema/halt.go", "slices.Contains(h.IncidentRollouts, rolloutID) || ", "len(h.IncidentRollouts) > 0 || ").
+		requireCase("incident-passes-only-the-halts-in-force"),
+	newMutation("incidents-pass-a-restore", "../store/ledger/schema/halt.go", " && !IsRestoreHalt(h.GetHalt())", "").requireCase("incident-passes-no-halt-of-a-restore"),
 	newMutation("drift-is-overwritten", "plan/desired.go", "return target.SetLeaves(kept...)", "return target.SetLeaves(kept[:0]...)"),
 	newMutation("paths-are-not-locked", "plan/progress.go", "if isAhead && ", "if false && isAhead && "),
 	newMutation("old-values-are-not-captured", "plan/start.go", "committed.Capture(leaves, votes, given)", "committed.Capture(nil, votes, given)").

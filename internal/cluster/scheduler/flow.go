@@ -25,13 +25,14 @@ const (
 
 // A priority is an index into priorityNames.
 const (
-	urgentPriority = iota
+	incidentPriority = iota
+	urgentPriority
 	normalPriority
 	batchPriority
 	priorityCount
 )
 
-var priorityNames = []api.Priority{api.PriorityUrgent, api.PriorityNormal, api.PriorityBatch}
+var priorityNames = []api.Priority{api.PriorityIncident, api.PriorityUrgent, api.PriorityNormal, api.PriorityBatch}
 
 // jobKind separates the capacities of the queue.
 type jobKind int
@@ -106,7 +107,8 @@ func (s *Scheduler) getFlow(key flowKey) *flow {
 func (s *Scheduler) checkAdmission(own *flow, capacity int, jobsName string) error {
 	totalCount, isNewSubmitter := 0, true
 	for _, f := range s.flows {
-		if f.kind == own.kind {
+		// Incidents have a capacity of their own.
+		if f.kind == own.kind && (f.priority == incidentPriority) == (own.priority == incidentPriority) {
 			totalCount += f.countAdmitted()
 			isNewSubmitter = isNewSubmitter && (f.submitter != own.submitter || f.countAdmitted() == 0)
 		}

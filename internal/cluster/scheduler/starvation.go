@@ -19,7 +19,7 @@ type starvationTimer struct {
 // no more urgent one waits for it, but it executes without a core of its own.
 func (s *Scheduler) promoteStarvedTasks(now time.Time) {
 	runningPriority := s.findRunningPriority()
-	for priority := normalPriority; priority < priorityCount; priority++ {
+	for priority := urgentPriority; priority < priorityCount; priority++ {
 		timer, oldest := &s.starvationTimers[priority], s.findOldestRehearsal(priority)
 		switch {
 		case oldest == nil || priority <= runningPriority:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -19,16 +20,17 @@ import (
 // checkAdmission makes all checks of a resolved start that no further rehearsal can satisfy. It changes nothing but a.
 func (a *startAttempt) checkAdmission(reader *document.Reader) error {
 	view, state := reader.View, reader.Mirror.State
-	a.locks = state.ListLocks(a.targets, a.admitted)
+	a.locks = state.ListLocks(a.targets, cmp.Or(a.admitted, &plan.Rollout{Request: a.queued, Sequence: math.MaxUint64}))
 	return cmp.Or(
 		a.listApprovalReasons(reader), a.checkEscapedKeys(view, state), a.checkNamesAreNew(state), a.checkControllerZones(state, &reader.Recording.Config),
-		view.CheckRehearsal(a.details.Rehearsal, a.details.ChangeDigest, getBuiltInReferences()), checkNotHalted(view, &plan.Rollout{Request: a.queued}),
+		view.CheckRehearsal(a.details.Rehearsal, a.details.ChangeDigest, getBuiltInReferences()), a.checkHalts(view),
 		view.CheckUpgradedControllers(a.change.ListControllerDigests()), a.checkLocks(view), a.checkApproval(view, a.drift),
 	)
 }
 
 // checkLocks refuses a start unless it waits for, or may abort, every rollout that locks one of its keys. An abort clears a rollout's halts
 // and ends its revert, which only an operator may do. A halt by the gate is no decision of a person, and the start passes the gate again.
+// A proposer with an incident owns those rollouts, and could abort them.
 func (a *startAttempt) checkLocks(view *ledger.View) error {
 	for _, lock := range a.locks {
 		owner, service := lock.Rollout, cmp.Or(lock.Service, "all")
@@ -45,7 +47,7 @@ func (a *startAttempt) checkLocks(view *ledger.View) error {
 				owner.ID, lock.Path, service)
 		case len(a.request.SupersedeOnly) > 0 && !slices.Contains(a.request.SupersedeOnly, owner.ID):
 			return api.Errorf(api.CodeGateRefused, "This would now abort rollout %s, which the request does not name", owner.ID)
-		case a.details.IsProposer && (isReverting || slices.ContainsFunc(document.ListStoppingHalts(view, owner), isBinding)):
+		case a.details.IsProposer && a.queued.Incident == nil && (isReverting || slices.ContainsFunc(document.ListStoppingHalts(view, owner), isBinding)):
 			return api.Errorf(api.CodeGateRefused, "rollout %s owns key %s of service %s and is halted or reverting; only an operator may supersede it",
 				owner.ID, lock.Path, service)
 		}
@@ -171,7 +173,7 @@ func (a *startAttempt) fillAdmission(reader *document.Reader, admission *api.Adm
 		admission.LockingRollouts, admission.Superseded = append(admission.LockingRollouts, summary.ID), append(admission.Superseded, summary)
 	}
 	haltRefusal := checkNotHalted(view, &plan.Rollout{})
-	admission.Approval, admission.NeedsApproval = (*api.Approval)(a.details.Approval), haltRefusal == nil && a.checkApproval(view, a.drift) != nil
+	admission.Approval, admission.NeedsApproval = (*api.Approval)(a.details.Approval), a.checkApproval(view, a.drift) != nil
 	if len(a.drift) > 0 {
 		if admission.Drift, err = a.drift, cmp.Or(haltRefusal, a.checkLocks(view), a.checkApproval(view, nil)); err != nil {
 			admission.RefusalWithoutDrift = err.Error()

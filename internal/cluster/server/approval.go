@@ -138,7 +138,11 @@ func (a *startAttempt) readEvidence(view *ledger.View, required scenarioSet) (ve
 	if a.hasPassed(view, required) {
 		snapshotID = a.details.Snapshot
 	}
-	saved := view.GetVerdicts(a.details.ChangeDigest, snapshotID)
+	return decodeEvidence(view.GetVerdicts(a.details.ChangeDigest, snapshotID), required)
+}
+
+// decodeEvidence is readEvidence for the saved verdicts of one change on one snapshot.
+func decodeEvidence(saved map[string]ledger.Verdict, required scenarioSet) (verdicts []verdict.Verdict, unverified []verdict.UnverifiedKey, err error) {
 	decodeVerdict := func(digest string) (decoded verdict.Verdict) {
 		if stored, found := saved[digest]; found {
 			err = cmp.Or(err, json.Unmarshal(stored.Canonical, &decoded))

@@ -56,6 +56,10 @@ func (s *Server) createHalt(r *http.Request) (api.Halt, error) {
 		return api.Halt{}, api.Errorf(api.CodeConflict, "a revert has overridden halt %s for rollout %s; halt again with a new ID",
 			halt.ID, strings.Join(saved.RevertedRollouts, ", "))
 	}
+	if !saved.IsCleared && len(saved.IncidentRollouts) > 0 {
+		return api.Halt{}, api.Errorf(api.CodeConflict, "an incident has overridden halt %s for rollout %s; halt again with a new ID",
+			halt.ID, strings.Join(saved.IncidentRollouts, ", "))
+	}
 	s.logger.Info("halt committed", "halt", halt.ID, "rollout", halt.Rollout, "caller", halt.CreatedBy)
 	return document.ConvertHalt(saved), nil
 }

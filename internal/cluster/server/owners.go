@@ -143,6 +143,9 @@ func (l *leaderState) startAsOwner(r *http.Request) (api.Rollout, error) {
 	if err != nil {
 		return api.Rollout{}, err
 	}
+	if caller := convertCaller(getCaller(r)); request.Incident != "" && !rules.HasTeams() && caller.Role != api.RoleOperator {
+		return api.Rollout{}, api.Errorf(api.CodeForbidden, "%q may not declare an incident: that needs an operator, or a team of the policy that owns the service", caller.Name)
+	}
 	ctx := r.Context()
 	// The first attempt of a retry has consumed the approvals.
 	if _, err := l.describeRollout(ctx, getKeyDigest(r)[:rehearsalIDLength], false); err == nil || !rules.HasTeams() {

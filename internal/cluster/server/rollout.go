@@ -145,14 +145,18 @@ func (sink metricSink) addPushMetrics(s *Server) {
 	sink.addGauge("twin_halts", "Halts that this server holds.", float64(len(s.hub.ListHalts())))
 	// A recovering replica reports no rollout metrics.
 	_ = s.push.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) error {
-		open, activeHostCount, unhealthyHostCount := mirror.State.ListRollouts(), 0, 0
+		open, activeHostCount, unhealthyHostCount, incidentCount := mirror.State.ListRollouts(), 0, 0, 0
 		for _, r := range open {
+			if r.Incident != nil {
+				incidentCount++
+			}
 			unhealthyHostCount += mirror.State.CountHosts(r.ID).Unhealthy
 		}
 		for _, stage := range mirror.State.ListStages() {
 			activeHostCount += len(stage.Writes)
 		}
 		sink.addGauge("twin_rollouts", "Rollouts under way.", float64(len(open)))
+		sink.addGauge("twin_incident_rollouts", "Rollouts under way that started with an incident.", float64(incidentCount))
 		sink.addGauge("twin_rollout_active_hosts", "Hosts in the current stages of all rollouts.", float64(activeHostCount))
 		sink.addGauge("twin_rollout_unhealthy_hosts", "Hosts that turned unhealthy in a rollout under way.", float64(unhealthyHostCount))
 		return nil

@@ -40,6 +40,7 @@ type gateRehearsal struct {
 	// attempt is part of the rehearsals' IDs. A retry with the same one, also under a new leader, finds the same rehearsals.
 	attempt       string
 	needsRollback bool
+	isIncident    bool
 }
 
 // submitGateRehearsal starts rehearsals of the scenarios that have no verdict yet, and returns their IDs.
@@ -73,7 +74,7 @@ func (l *leaderState) submitGateRehearsal(ctx context.Context, needed gateRehear
 		if err != nil {
 			return nil, err
 		}
-		request := api.RehearsalRequest{Change: sealed, Snapshot: needed.snapshotID, Priority: api.PriorityUrgent}
+		request := api.RehearsalRequest{Change: sealed, Snapshot: needed.snapshotID, Priority: selectGatePriority(needed.isIncident)}
 		key := needed.attempt + digest + needed.snapshotID
 		for _, required := range group {
 			request.Scenarios, key = append(request.Scenarios, required.definition), key+required.Digest

@@ -27,6 +27,9 @@ func (l *leaderState) startRollout(r *http.Request) (api.Rollout, error) {
 	if request.Queue && request.Supersede {
 		return api.Rollout{}, api.Errorf(api.CodeInvalidInput, "a start either waits for the owners of its keys (queue) or aborts them (supersede)")
 	}
+	if err := checkIncidentText(request); err != nil {
+		return api.Rollout{}, err
+	}
 	ctx, id := r.Context(), getKeyDigest(r)[:rehearsalIDLength]
 	previous, err := l.describeRollout(ctx, id, false)
 	if err == nil && (previous.Rehearsal != request.Rehearsal || request.DryRun) {
@@ -74,7 +77,7 @@ func (l *leaderState) admitRequest(r *http.Request, id string, request api.Rollo
 func (a *startAttempt) describeDryRun() api.Rollout {
 	return api.Rollout{Stages: []api.RolloutStage{}, RolloutSummary: api.RolloutSummary{
 		Direction: api.DirectionForward, Rehearsal: a.details.Rehearsal, Change: a.details.ChangeDigest, ChangeName: a.details.ChangeName,
-		Snapshot: a.details.Snapshot, WaitingFor: a.describeLockWait(), Halts: []api.Halt{},
+		Snapshot: a.details.Snapshot, WaitingFor: a.describeLockWait(), Incident: a.request.Incident, Halts: []api.Halt{},
 	}}
 }
 
@@ -95,7 +98,7 @@ func (a *startAttempt) passGate(ctx context.Context) error {
 		return err
 	}
 	rehearsals, err := a.rehearse(ctx, gateRehearsal{
-		change: a.change, snapshotID: a.details.Snapshot, submitter: a.queued.Actor, attempt: a.queued.ID, needsRollback: true,
+		change: a.change, snapshotID: a.details.Snapshot, submitter: a.queued.Actor, attempt: a.queued.ID, needsRollback: true, isIncident: a.queued.Incident != nil,
 	})
 	if err == nil {
 		err = a.readDocuments(ctx, func(reader *document.Reader) error {
@@ -176,7 +179,10 @@ func (l *leaderState) rehearseStart(ctx context.Context, rolloutID string) gate.
 		err = a.passGateOrRefit(ctx)
 	}
 	if err == nil {
-		return gate.Result{Evidence: []plan.Rehearsed{{Change: a.details.ChangeDigest, Snapshot: a.details.Snapshot}}, Start: a.buildStart()}
+		var evidence []plan.Rehearsed
+		if evidence, err = a.shortenBakes(ctx); err == nil {
+			return gate.Result{Evidence: append(evidence, plan.Rehearsed{Change: a.details.ChangeDigest, Snapshot: a.details.Snapshot}), Start: a.buildStart()}
+		}
 	}
 	if isGateRefusal(err) {
 		return gate.Result{Failure: err.Error()}
@@ -200,6 +206,7 @@ func (l *leaderState) resumeStartAttempt(ctx context.Context, rolloutID string) 
 	a, err := l.newStartAttempt(ctx, api.RolloutRequest{Rehearsal: details.Rehearsal, Supersede: len(record.Supersedes) > 0, SupersedeOnly: record.Supersedes})
 	if err == nil {
 		a.queued.ID, a.queued.Actor, a.details.IsProposer, a.admitted = record.ID, record.Actor, details.IsProposer, record
+		a.queued.Incident = record.Incident
 	}
 	return a, err
 }

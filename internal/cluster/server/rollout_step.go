@@ -69,6 +69,9 @@ func (s *Server) readRolloutChange(details records.Details) (change *spec.Change
 	if err != nil {
 		return nil, err
 	}
+	if details.MaxBake != nil {
+		return change.LimitBakes(*details.MaxBake), nil
+	}
 	return change.WithDigest(details.ChangeDigest), nil
 }
 
@@ -99,7 +102,7 @@ func (l *leaderState) rehearseStage(ctx context.Context, rehearsal *gate.Rehears
 		if err != nil {
 			return nil, err
 		}
-		needed = append(needed, gateRehearsal{change: change, snapshotID: pinned.ID, submitter: gateSubmitter})
+		needed = append(needed, gateRehearsal{change: change, snapshotID: pinned.ID, submitter: gateSubmitter, isIncident: required.Rollout.Incident != nil})
 	}
 	return l.collectEvidence(ctx, needed...)
 }

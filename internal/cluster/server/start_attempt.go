@@ -73,6 +73,7 @@ func (l *leaderState) newStartAttempt(ctx context.Context, request api.RolloutRe
 			record.ID, rehearsed.Manifest.ModelVersion)
 	}
 	a.rehearsedSnapshotID, a.queued.Plan = rehearsed.ID, a.change.GetStages()
+	a.queued.Incident = newIncident(request, a.change)
 	a.details = records.Details{Rehearsal: record.ID, ChangeDigest: record.Change, ChangeName: a.change.Name}
 	a.rehearsedEdits, err = l.resolveEdits(ctx, rehearsed, a.change)
 	return a, err

@@ -83,8 +83,8 @@ func (a *startAttempt) submitRefit(ctx context.Context, attempt string) (id stri
 	if err != nil {
 		return "", err
 	}
-	request := api.RehearsalRequest{Change: sealed.RemoveFit(), Snapshot: a.details.Snapshot, Priority: api.PriorityUrgent}
-	if err := normalizeRequest(&request); err != nil {
+	request := api.RehearsalRequest{Change: sealed.RemoveFit(), Snapshot: a.details.Snapshot, Priority: selectGatePriority(a.queued.Incident != nil)}
+	if err := normalizeGateRequest(&request); err != nil {
 		return "", err
 	}
 	id = fmt.Sprintf("%x", sha256.Sum256([]byte("refit"+attempt+record.ID+a.details.Snapshot)))[:rehearsalIDLength]

@@ -76,7 +76,7 @@ func (l *leaderState) submitRehearsal(r *http.Request) (rehearsalDocument, error
 
 // acceptRehearsal is acceptNormalizedRehearsal for a request that the server itself makes.
 func (l *leaderState) acceptRehearsal(ctx context.Context, id, submitter string, request api.RehearsalRequest) error {
-	if err := normalizeRequest(&request); err != nil {
+	if err := normalizeGateRequest(&request); err != nil {
 		return err
 	}
 	return l.acceptNormalizedRehearsal(ctx, id, submitter, submission{RehearsalRequest: request, isSealed: true})

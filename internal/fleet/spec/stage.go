@@ -77,3 +77,13 @@ func (d *decoder) readStage(node *yaml.Node) Stage {
 	}, "budget")
 	return stage
 }
+
+// LimitBakes returns a copy of the change in which no stage bakes for longer than maxBake.
+func (c *Change) LimitBakes(maxBake Duration) *Change {
+	limited := *c
+	limited.Rollout = nil
+	for _, stage := range c.GetStages() {
+		limited.Rollout = append(limited.Rollout, Stage{stage.Budget, min(stage.Bake, maxBake)})
+	}
+	return &limited
+}

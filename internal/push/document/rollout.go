@@ -40,7 +40,7 @@ func ComputeState(values ...any) string {
 func ConvertHalt(record ledger.HaltRecord) api.Halt {
 	return api.Halt{
 		HaltRequest: api.HaltRequest{ID: record.ID, Rollout: record.Rollout, All: record.Rollout == "", Reason: record.Reason},
-		Committed:   true, Cleared: record.IsCleared, Overridden: len(record.RevertedRollouts) > 0,
+		Committed:   true, Cleared: record.IsCleared, Overridden: len(record.RevertedRollouts) > 0, IncidentRollouts: record.IncidentRollouts,
 		CreatedBy: record.CreatedBy, CreatedAt: record.CreatedAt,
 	}
 }
@@ -48,7 +48,7 @@ func ConvertHalt(record ledger.HaltRecord) api.Halt {
 // ListStoppingHalts returns the halts that stop a rollout in its current direction.
 func ListStoppingHalts(view *ledger.View, stopped *plan.Rollout) []ledger.HaltRecord {
 	return slices.DeleteFunc(view.ListHalts(), func(halt ledger.HaltRecord) bool {
-		return halt.Rollout != "" && halt.Rollout != stopped.ID || stopped.IsReversed && slices.Contains(halt.RevertedRollouts, stopped.ID)
+		return !halt.StopsRollout(stopped.ID, stopped.IsReversed)
 	})
 }
 
@@ -83,6 +83,9 @@ func (r *Reader) summarizeRollout(record *plan.Rollout, stages []records.StageSu
 		Snapshot: cmp.Or(record.Snapshot, details.Snapshot), StartedBy: record.Actor, StartedAt: record.StartedAt, StageCount: len(stages),
 		TargetHostCount: max(cmp.Or(record.TargetHostCount, details.TargetHostCount), counts.Updated), UpdatedHostCount: counts.Updated, UnhealthyHostCount: counts.Unhealthy,
 		Halts: []api.Halt{},
+	}
+	if record.Incident != nil {
+		summary.Incident = record.Incident.Text
 	}
 	var haltIDs []string
 	for _, halt := range ListStoppingHalts(r.View, record) {

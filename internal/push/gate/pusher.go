@@ -31,7 +31,7 @@ func (g *Gate) callPusher(e *entry) bool {
 	reserved := e.step
 	e.step = nil
 	rollout, _ := g.state.GetRollout(e.claim.Rollout)
-	offer := g.state.BuildOffer(rollout.ID, g.deferUsage()())
+	offer := g.state.BuildOffer(rollout.ID, g.deferEntryUsage(e)())
 	input := &controller.PusherInput{
 		Now: g.clock.Milliseconds(), Seed: uint32(rollout.Sequence), State: rollout.PusherState,
 		Observation: controller.PusherObservation{Rollout: &offer.Observed},

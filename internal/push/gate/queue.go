@@ -42,6 +42,8 @@ type Result struct {
 type entry struct {
 	claim    plan.Claim
 	queuedAt time.Duration
+	// isIncident is true for the start and the forward steps of a rollout with a plan.Incident.
+	isIncident bool
 	// step is nil until the claim has reserved its hosts and budgets. rehearsal is nil until its turn.
 	step        *plan.Step
 	rehearsal   *rehearsal
@@ -125,6 +127,7 @@ func (g *Gate) updateClaims() {
 			g.queue = append(g.queue, &entry{claim: claim, queuedAt: g.clock})
 		}
 	}
+	g.moveIncidentsForward()
 }
 
 func (g *Gate) isDeferred(e *entry) bool {
@@ -135,19 +138,18 @@ func (g *Gate) isDeferred(e *entry) bool {
 // deferUsage returns a function that counts the open stages and the reserved steps at its first call.
 func (g *Gate) deferUsage() func() *plan.Usage {
 	return sync.OnceValue(func() *plan.Usage {
-		var reserved []*plan.Step
-		for _, e := range g.queue {
-			if e.step != nil {
-				reserved = append(reserved, e.step)
-			}
-		}
-		return g.state.NewUsage(reserved...)
+		return g.state.NewUsage(g.listReservedSteps(func(*entry) bool { return true })...)
 	})
 }
 
 // reserveSteps offers what is free of the budgets to the entries in their order. The oldest rollout to a single service may go first
 // at every other turn of that service. It would otherwise wait, before each of its stages, for a bake of every fleet-wide rollout.
 func (g *Gate) reserveSteps() {
+	for _, e := range g.queue {
+		if e.step == nil && e.isIncident && !g.isDeferred(e) {
+			g.planStep(e, g.deferEntryUsage(e))
+		}
+	}
 	getUsage := g.deferUsage()
 	for _, e := range g.queue {
 		if e.step == nil && e.claim.Status == plan.StatusForward && e.claim.Service != "" && !g.hasOvertaken[e.claim.Service] && !g.isDeferred(e) {
@@ -185,7 +187,7 @@ func (g *Gate) planStep(e *entry, getUsage func() *plan.Usage) {
 func (g *Gate) isBlocked(index int) bool {
 	for otherIndex, other := range g.queue {
 		isAhead := otherIndex < index && other.step != nil || otherIndex > index && other.rehearsal != nil
-		if isAhead && other.step.Footprint.ConflictsWith(g.queue[index].step.Footprint) {
+		if isAhead && !g.canPreempt(g.queue[index], other) && other.step.Footprint.ConflictsWith(g.queue[index].step.Footprint) {
 			return true
 		}
 	}
@@ -196,7 +198,7 @@ func (g *Gate) isBlocked(index int) bool {
 func (g *Gate) startRehearsal(index int) {
 	e := g.queue[index]
 	e.step = nil
-	if g.planStep(e, g.deferUsage()); e.step == nil || g.isBlocked(index) {
+	if g.planStep(e, g.deferEntryUsage(e)); e.step == nil || g.isBlocked(index) {
 		return
 	}
 	if e.step.Kind == plan.StepStage && (!g.callPusher(e) || g.isBlocked(index)) {
@@ -206,6 +208,7 @@ func (g *Gate) startRehearsal(index int) {
 }
 
 func (g *Gate) requestRehearsal(e *entry) {
+	g.preemptSteps(e)
 	g.lastRehearsalID++
 	e.rehearsal = &rehearsal{id: g.lastRehearsalID, startedAt: g.clock, recording: g.state.GetRecordingID(), interventionCount: g.state.GetProgress().InterventionCount}
 	e.rehearsal.supersededCount = g.countSuperseded(e)
@@ -262,7 +265,7 @@ func (g *Gate) reduceEntry(e *entry) {
 	if e.isReduced {
 		maxWriteCount /= 2
 	}
-	if reduced := g.state.ReduceStep(e.step, maxWriteCount); reduced != nil {
+	if reduced := g.state.ReduceStep(e.step, maxWriteCount, g.clock); reduced != nil {
 		e.step, e.isReduced = reduced, true
 		g.requestRehearsal(e)
 	} else {

@@ -64,14 +64,14 @@ type heldHalt struct {
 // resolveHalts tells the agent which of its halts are cleared or overridden, and returns all halts that a permit must pass.
 func (g *Grant) resolveHalts(view *ledger.View, request Request) (halts []heldHalt) {
 	for _, record := range view.ListHalts() {
-		halts = append(halts, heldHalt{Halt: plan.Halt{ID: record.ID, Rollout: record.Rollout, OverriddenBy: record.RevertedRollouts}})
+		halts = append(halts, heldHalt{Halt: records.ConvertHalt(record)})
 	}
 	for index, halt := range slices.Concat(request.GetHalts(), request.PathHalts) {
 		record, found := view.GetHalt(halt.GetId())
 		if !found {
-			record.Rollout, g.UnknownHalts = halt.GetRollout(), append(g.UnknownHalts, halt)
+			record.ID, record.Rollout, g.UnknownHalts = halt.GetId(), halt.GetRollout(), append(g.UnknownHalts, halt)
 		}
-		halts = append(halts, heldHalt{plan.Halt{ID: halt.GetId(), Rollout: record.Rollout, OverriddenBy: record.RevertedRollouts}, record.IsCleared})
+		halts = append(halts, heldHalt{records.ConvertHalt(record), record.IsCleared})
 		if index >= len(request.GetHalts()) {
 			continue
 		}

@@ -18,6 +18,8 @@ type Footprint struct {
 	readGroups, writtenGroups []string
 	// changesCommitted is true for a commit or a revert. readsCommitted is also true if a write delivers committed values.
 	changesCommitted, readsCommitted bool
+	// plannedNumber is the Progress.Number at which a stage was planned.
+	plannedNumber uint64
 }
 
 // ConflictsWith reports whether taking one of two steps would change the rehearsal of the other.
@@ -58,7 +60,7 @@ func (s *State) computeFootprint(step *Step) Footprint {
 	if !step.isStage() {
 		return s.computeCommitFootprint(s.rollouts[step.Rollout].targets)
 	}
-	var footprint Footprint
+	footprint := Footprint{plannedNumber: s.progress.Number}
 	for _, write := range step.Writes {
 		footprint.readsCommitted = footprint.readsCommitted || step.Kind == StepCatchUp || len(write.Sources) > 1
 		for _, change := range write.Changes {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 )
 
 // ErrOutdated means that a step is no longer the one that was rehearsed.
@@ -39,9 +40,12 @@ func (d *Decision) TakeStep(step *Step, recordingID string, evidence []Rehearsed
 		d.commitRollout(rollout)
 		return d.requireNotHalted(newForwardSource(rollout.ID))
 	}
-	builder := state.replanStage(step)
+	builder := state.replanStage(step, d.Progress.Clock)
 	if len(builder.writes) < len(step.Writes) {
 		return ErrOutdated
+	}
+	if rollout != nil && rollout.Incident != nil {
+		d.beginIncidentStage(rollout, step)
 	}
 	if d.startStage(builder); rollout != nil {
 		d.Rollouts[rollout.ID].PusherState = step.PusherState
@@ -51,8 +55,12 @@ func (d *Decision) TakeStep(step *Step, recordingID string, evidence []Rehearsed
 
 // replanStage returns those of a step's writes that are unchanged and still fit, or none if all their hosts are disconnected.
 // A disconnected host keeps its write and its share, because it may return while the stage has permits.
-func (s *State) replanStage(step *Step) *stageBuilder {
-	builder, hasConnectedHost := s.NewUsage().newStageBuilder(s.rollouts[step.Rollout]), false
+func (s *State) replanStage(step *Step, clock time.Duration) *stageBuilder {
+	rollout, usage := s.rollouts[step.Rollout], s.NewUsage()
+	if rollout != nil && rollout.Incident != nil {
+		usage = s.NewIncidentUsage(clock)
+	}
+	builder, hasConnectedHost := usage.newStageBuilder(rollout), false
 	for index := range step.Writes {
 		write, host := &step.Writes[index], s.hosts[step.Writes[index].Host]
 		if host != nil && s.replanWrite(s.getView(host), step.Rollout, write) != nil && builder.tryWrite(write) {
@@ -67,8 +75,8 @@ func (s *State) replanStage(step *Step) *stageBuilder {
 
 // ReduceStep returns a stage or a catch-up without the writes that have changed or no longer fit, and with at most maxWriteCount.
 // It returns nil if that leaves all writes or none.
-func (s *State) ReduceStep(step *Step, maxWriteCount int) *Step {
-	writes := s.replanStage(step).writes
+func (s *State) ReduceStep(step *Step, maxWriteCount int, clock time.Duration) *Step {
+	writes := s.replanStage(step, clock).writes
 	if len(writes) == 0 || len(writes) == len(step.Writes) {
 		return nil
 	}
@@ -138,14 +146,19 @@ func (d *Decision) StartRollback() bool {
 		}
 	}
 	for _, stage := range yielded {
-		if stage.YieldedAt.IsZero() && !stage.IsReleased {
-			next := *stage
-			next.YieldedAt = d.WallTime
-			d.Stages = append(d.Stages, &next)
-		}
+		d.yieldShare(stage)
 	}
 	d.startStage(builder)
 	return true
+}
+
+// yieldShare frees the ledger's charge of a stage, whose bake goes on.
+func (d *Decision) yieldShare(stage *Stage) {
+	if stage.YieldedAt.IsZero() && !stage.IsReleased {
+		next := *stage
+		next.YieldedAt = d.WallTime
+		d.Stages = append(d.Stages, &next)
+	}
 }
 
 // FormatStageID returns the ID of the stage that the decision with the given number starts. IDs sort as their numbers do.

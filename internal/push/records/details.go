@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 
 	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/internal/store/ledger/legacy"
@@ -24,6 +25,8 @@ type Details struct {
 	ApprovalKey string           `json:"approval_key,omitempty"`
 	// IsVerified is true if the change has no `accept` and no unverified key. Approval then covers no harm.
 	IsVerified bool `json:"verified,omitempty"`
+	// MaxBake, unless it is nil, shortens the bakes of the change. The start of an incident has then rehearsed that too.
+	MaxBake *spec.Duration `json:"max_bake,omitempty"`
 	// IsUnmodelled is true if the change has only opaque and inert keys.
 	IsUnmodelled bool `json:"unmodelled,omitempty"`
 	// IsProposer is true if the submitter is no operator.

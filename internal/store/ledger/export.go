@@ -94,6 +94,7 @@ func (tx *transaction) renewHaltIDs(clusterID storage.ClusterID) {
 	for index, halt := range tx.ListHalts() {
 		renewed := halt
 		renewed.ID, halt.IsCleared = fmt.Sprintf("%s%x-%d", schema.RestoreHaltPrefix, clusterID[:8], index), true
+		renewed.IncidentRollouts = nil
 		tx.putHalt(renewed)
 		tx.putHalt(halt)
 	}

@@ -47,7 +47,9 @@ type Decision struct {
 	// OverriddenHalts no longer stop the reverse direction of their Rollout. GateHalts are new.
 	OverriddenHalts []HaltReference `json:"overridden_halts,omitempty"`
 	GateHalts       []HaltReference `json:"gate_halts,omitempty"`
-	Events          []Event         `json:"events,omitempty"`
+	// IncidentHalts stop neither direction of their Rollout from now on.
+	IncidentHalts []HaltReference `json:"incident_halts,omitempty"`
+	Events        []Event         `json:"events,omitempty"`
 }
 
 // RecordList is compressed in a command, because a fleet-wide decision writes a similar record for each service.
@@ -160,8 +162,7 @@ func applyCommitDecision(tx *transaction, decision Decision) (none struct{}, err
 func (v *View) checkDirections(directions []Direction) error {
 	for _, halt := range v.ListHalts() {
 		for _, direction := range directions {
-			isOverridden := direction.IsReverse && slices.Contains(halt.RevertedRollouts, direction.Rollout)
-			if (halt.Rollout == "" || halt.Rollout == direction.Rollout) && !isOverridden {
+			if halt.StopsRollout(direction.Rollout, direction.IsReverse) {
 				return newRefusal(ErrGateRefused, "halt %s is in force until `twin rollout resume %s`", halt.ID, cmp.Or(halt.Rollout, "--all"))
 			}
 		}
@@ -211,6 +212,14 @@ func (tx *transaction) updateHalts(decision *Decision) error {
 			halt.RevertedRollouts = append(halt.RevertedRollouts, reference.Rollout)
 			tx.putHalt(halt)
 		}
+	}
+	for _, reference := range decision.IncidentHalts {
+		halt, found := tx.GetHalt(reference.Halt)
+		if !found || !halt.AdmitsIncident() {
+			return newRefusal(ErrGateRefused, "no incident is exempt from halt %.80q", reference.Halt)
+		}
+		halt.IncidentRollouts = append(halt.IncidentRollouts, reference.Rollout)
+		tx.putHalt(halt)
 	}
 	for _, reference := range decision.GateHalts {
 		halt, _ := tx.GetHalt(reference.Halt)

@@ -43,6 +43,9 @@ type Change struct {
 	Services []string
 	Edits    []Edit
 	Plan     []PlanStep
+	// IsIncident is true for an emergency. SeenHalts holds the IDs of the halts that its request names.
+	IsIncident bool
+	SeenHalts  []string
 }
 
 type changeState struct {
@@ -74,6 +77,9 @@ type halt struct {
 	time        int
 	// overriddenBy holds the rollouts whose revert was sent under the halt.
 	overriddenBy []string
+	// incidents holds the rollouts that were requested as incidents under the halt, and have named it. isRestored is true from a restore on.
+	incidents  []string
+	isRestored bool
 }
 
 type pathValue struct{ service, leaf, value string }
@@ -254,10 +260,10 @@ func (c *Checker) CreateBackup() Backup { return Backup{maps.Clone(c.managed), c
 func (c *Checker) RecordRestore(backup Backup) {
 	c.managed, c.limits, c.hasRestored, c.halts, c.stages, c.writes = maps.Clone(backup.managed), backup.limits, true, nil, nil, nil
 	for _, h := range backup.halts {
-		h.time = c.Now
+		h.time, h.incidents, h.isRestored = c.Now, nil, true
 		c.halts = append(c.halts, h)
 	}
-	c.RecordHalt("restore", "")
+	c.halts = append(c.halts, halt{id: "restore", time: c.Now, isRestored: true})
 	for _, host := range c.hosts {
 		host.editTimes, host.isNew = map[string]int{}, true
 		for held := range host.hasHeld {

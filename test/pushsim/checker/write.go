@@ -44,7 +44,7 @@ func (c *Checker) CheckWrite(w Write) {
 	if c.options.HasUniqueValues && !c.hasRestored {
 		record.delivered, record.withdrawn = c.identifyRollouts(host, changed, w.File)
 	}
-	c.checkHalts(w, &record)
+	c.checkHalts(w, changed, &record)
 	if !isExempt && len(stages) > 0 {
 		record.stagedRollout, record.isRollback = stages[0].Rollout, stages[0].IsReverse
 		c.checkBudgets(&record, changed)
@@ -143,7 +143,7 @@ func (c *Checker) checkSecrets(host *Host, changed []string, file Document) {
 		if isCovered(leaf, c.options.SecretPaths) && file[leaf] != "" && (host.IsController || isUnverified) {
 			c.Failf("secret: %s got a value of %s", host.Name, leaf)
 		}
-		if change := c.changes[file[leaf]]; host.IsController && change != nil && !change.wasEverCommitted && c.isPushedOnly(host.Service, leaf, file[leaf]) &&
+		if change := c.changes[file[leaf]]; host.IsController && change != nil && !change.wasEverCommitted && !change.mayServeControllers() && c.isPushedOnly(host.Service, leaf, file[leaf]) &&
 			slices.Contains(change.Services, host.Service) && !isRelated(leaf, c.touchedPaths) {
 			c.Failf("controller: %s got %s of rollout %s, which has not completed", host.Name, leaf, change.ID)
 		}
@@ -170,14 +170,14 @@ func (c *Checker) identifyRollouts(host *Host, changed []string, file Document) 
 }
 
 // checkHalts applies promise 4: a halt stops a host that has received it at once, and any other within the lifetime of a permit.
-func (c *Checker) checkHalts(w Write, record *write) {
+func (c *Checker) checkHalts(w Write, changed []string, record *write) {
 	for _, h := range c.halts {
 		if c.Now-h.time < permitLifetime && !slices.Contains(w.ReceivedHalts, h.id) {
 			continue
 		}
 		isExempt := slices.ContainsFunc(h.overriddenBy, func(id string) bool { return slices.Contains(c.changes[id].Services, w.Host.Service) })
 		switch {
-		case h.rollout == "" && !isExempt:
+		case h.rollout == "" && !isExempt && !c.isIncidentWrite(h, w.Host.Service, changed, record):
 			c.Failf("halt: %s wrote under the fleet-wide halt %s", w.Host.Name, h.id)
 		case slices.Contains(record.delivered, h.rollout) && c.Now-h.time >= permitLifetime:
 			c.Failf("halt: %s got the value of the halted rollout %s", w.Host.Name, h.rollout)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -51,7 +52,18 @@ type HaltRecord struct {
 	IsCleared bool      `json:"cleared,omitempty"`
 	// RevertedRollouts holds the rollouts whose reverse direction a revert has exempted.
 	RevertedRollouts []string `json:"reverted_rollouts,omitempty"`
+	// IncidentRollouts holds the rollouts that an incident has exempted, in both directions.
+	IncidentRollouts []string `json:"incident_rollouts,omitempty"`
 }
+
+// StopsRollout reports whether the halt, while it is in force, stops one direction of a rollout.
+func (h *HaltRecord) StopsRollout(rolloutID string, isReverse bool) bool {
+	isExempt := slices.Contains(h.IncidentRollouts, rolloutID) || isReverse && slices.Contains(h.RevertedRollouts, rolloutID)
+	return (h.Rollout == "" || h.Rollout == rolloutID) && !isExempt
+}
+
+// AdmitsIncident reports whether an incident may be exempt from the halt. That of a restore or an alarm means that the ledger may misjudge the hosts.
+func (h *HaltRecord) AdmitsIncident() bool { return h.Rollout == "" && !IsRestoreHalt(h.GetHalt()) }
 
 // GetHalt returns the record's wire form.
 func (h *HaltRecord) GetHalt() *twinv1.Halt {

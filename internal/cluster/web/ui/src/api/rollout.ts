@@ -9,6 +9,7 @@ export interface RolloutSummary {
   direction: "forward" | "reverse";
   reason?: string;
   harm?: string;
+  incident?: string;
   waiting_for?: string;
   catching_up?: boolean;
   rehearsal: string;
@@ -86,6 +87,7 @@ export interface Halt {
   committed: boolean;
   cleared: boolean;
   overridden?: boolean;
+  incident_rollouts?: string[];
   reason?: string;
   created_by?: string;
   created_at?: string;

@@ -1,7 +1,7 @@
 import type { Admission, Rehearsal } from "../api/rehearsal";
 import { encodeUrl } from "../api/request";
 import { useResource } from "../api/resource";
-import type { Rollout, RolloutSummary } from "../api/rollout";
+import type { Halt, Rollout, RolloutSummary } from "../api/rollout";
 import { ActionButton } from "../components/ActionButton";
 import { Badge, Loaded, Message, Notice } from "../components/feedback";
 import { Lines } from "../components/layout";
@@ -49,12 +49,50 @@ function StartButton({ rehearsal, edits, admission: { superseded = [], state } }
     >
       <p>This pushes {formatChangeName(rehearsal)} to live hosts, stage by stage.</p>
       <Lines lines={edits} />
-      {superseded.map((rollout) => (
+      {superseded.map(renderAbort)}
+    </ActionButton>
+  );
+}
+
+function renderAbort(rollout: RolloutSummary) {
+  return (
+    <p>
+      It aborts rollout {rollout.id} of {formatChangeName(rollout)}, which is <Badge status={rollout.phase} />. Its values stay on
+      its hosts until a stage reaches them.
+    </p>
+  );
+}
+
+/** The request names the halts that the dialog shows, so it overrides no later one. */
+function IncidentButton({ rehearsal, edits, admission: { superseded = [], state } }: AdmissionProps) {
+  const halts = useResource<{ halts: Halt[] }>("/v1/halts", { intervalMilliseconds: 2000 }).data?.halts.filter(({ all }) => all);
+  if (!halts) return null;
+  return (
+    <ActionButton<Rollout>
+      label="Declare incident"
+      requiredRole="owner"
+      path={encodeUrl`/v1/rollouts?expected_state=${state}`}
+      body={{
+        rehearsal: rehearsal.id,
+        supersede: superseded.length > 0,
+        supersede_only: superseded.map(({ id }) => id),
+        halts: halts.map(({ id }) => id),
+      }}
+      getNextUrl={({ id }) => getRolloutUrl(id)}
+    >
+      <p>
+        This pushes {formatChangeName(rehearsal)} to live hosts before all other work, with the shortest bakes that pass. The
+        history keeps your name and your text.
+      </p>
+      <Lines lines={edits} />
+      {halts.map((halt) => (
         <p>
-          It aborts rollout {rollout.id} of {formatChangeName(rollout)}, which is <Badge status={rollout.phase} />. Its values
-          stay on its hosts until a stage reaches them.
+          It overrides the halt of all rollouts by {halt.created_by}
+          {halt.reason && `: ${halt.reason}`}.
         </p>
       ))}
+      {superseded.map(renderAbort)}
+      <input name="incident" aria-label="Incident" placeholder="Incident" required />
     </ActionButton>
   );
 }
@@ -96,6 +134,7 @@ function AdmissionDetails(props: AdmissionProps) {
       <div class="toolbar">
         {(needsApproval || awaitedTeams) && mayApprove && <ApproveButton {...props} />}
         {mayStart && !isReview && (!refusal || (superseded.length > 0 && !needsApproval)) && <StartButton {...props} />}
+        {mayStart && !needsApproval && <IncidentButton {...props} />}
         {superseded.map(({ id }) => (
           <a href={getRolloutUrl(id)}>Open rollout {id}</a>
         ))}

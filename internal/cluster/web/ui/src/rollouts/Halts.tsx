@@ -54,6 +54,7 @@ function isExempt(rollout: RolloutSummary, halt: Halt): boolean {
 function HaltPanel({ halt, rollouts, isInitiallyOpen }: { halt: Halt; rollouts: RolloutSummary[]; isInitiallyOpen: boolean }) {
   const [isOpen, setIsOpen] = useState(isInitiallyOpen);
   const exemptNames = rollouts.filter((rollout) => isExempt(rollout, halt)).map(formatChangeName);
+  const incidents = rollouts.filter(({ id, status }) => status === "running" && halt.incident_rollouts?.includes(id));
   return (
     <Panel
       title={halt.rollout ? `Halt of rollout ${formatDigest(halt.rollout)}` : "Halt of all rollouts"}
@@ -63,6 +64,11 @@ function HaltPanel({ halt, rollouts, isInitiallyOpen }: { halt: Halt; rollouts: 
       {exemptNames.length > 0 && (
         <Notice severity="warning">
           This halt does not stop the rollback of {exemptNames.join(", ")}: those hosts are changing. A new halt would stop it.
+        </Notice>
+      )}
+      {incidents.length > 0 && (
+        <Notice severity="warning">
+          This halt does not stop the incident {incidents.map(formatChangeName).join(", ")}. A new halt would stop it.
         </Notice>
       )}
       <div class="toolbar">

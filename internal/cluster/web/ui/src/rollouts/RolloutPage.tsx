@@ -21,6 +21,7 @@ function RolloutDetails({ rollout }: { rollout: Rollout }) {
           <Message text={rollout.reason} />
         </Notice>
       )}
+      {rollout.incident && <Notice severity="warning">Started as an incident: {rollout.incident}</Notice>}
       {rollout.harm && <Notice severity="error">A recording after the completion shows harm: {rollout.harm}.</Notice>}
       {rollout.waiting_for && (
         <Notice severity="warning">
