@@ -29,48 +29,44 @@ const (
 // noticeSet has one bit for each notice.
 type noticeSet uint8
 
-func (p *platform) addNotice(m *machine, added notice) {
+// addNotice takes the next state of the machine at a position.
+func (p *platform) addNotice(zone, position int, m *machine, added notice) {
 	if m.instanceCount > 0 {
 		m.notices, p.hasNotices = m.notices|1<<added, true
+		p.noticedMachines = append(p.noticedMachines, placeOnMachine(zone, position))
 	}
 }
 
-// sendNotices tells each instance the notices of its machine. Those arise in few ticks, so no machine lists its instances.
+func (p *platform) getMachine(at placement) *machine {
+	zone, position := at.split()
+	return &p.poolStates[zone].machines[position]
+}
+
+// sendNotices tells each instance the notices of its machine.
 func (p *platform) sendNotices() {
 	if !p.hasNotices {
 		return
 	}
-	p.hasNotices = false
-	p.visitPlacedInstances(func(service, slot int, m *machine) {
+	for _, key := range p.listResidents(p.noticedMachines) {
+		service, slot := key.split()
+		m := p.getMachine(p.placements[service][slot])
 		for sent := notice(0); m.notices>>sent != 0; sent++ {
 			if m.notices>>sent&1 != 0 {
-				p.replies = append(p.replies, message{int32(service), messageNotice, uint16(sent), int32(slot), int32(m.lostUntil)})
-			}
-		}
-	})
-	for zone := range p.poolStates {
-		for position := range p.poolStates[zone].machines {
-			p.poolStates[zone].machines[position].notices = 0
-		}
-	}
-}
-
-func (p *platform) visitPlacedInstances(visit func(service, slot int, m *machine)) {
-	for service, placements := range p.placements {
-		for slot, at := range placements {
-			if at > 0 {
-				zone, position := at.split()
-				visit(service, slot, &p.poolStates[zone].machines[position])
+				p.replies = append(p.replies, message{service, messageNotice, uint16(sent), slot, int32(m.lostUntil)})
 			}
 		}
 	}
+	for _, at := range p.noticedMachines {
+		p.getMachine(at).notices = 0
+	}
+	p.hasNotices, p.noticedMachines = false, p.noticedMachines[:0]
 }
 
 // startDrain takes a ready machine, and the state machineRemoving or machineDraining.
 func (p *platform) startDrain(zone, position int, next machineState, cause reimageCause, config *spec.PlatformConfig) {
 	m := p.poolStates[zone].machines[position]
 	m.state, m.cause, m.drainsAt = next, cause, p.now
-	p.addNotice(&m, noticeRemoval+notice(next-machineRemoving))
+	p.addNotice(zone, position, &m, noticeRemoval+notice(next-machineRemoving))
 	p.poolStates[zone].setMachine(position, m)
 	p.finishDrain(zone, position, config)
 }
@@ -98,16 +94,22 @@ func (p *platform) advanceWave(zone int, config *spec.PlatformConfig) {
 		laneCount := max(int32(spec.Ratio(len(p.layout.pools[zone].machines))*fraction/spec.One), encodeBool(fraction > 0))
 		isBusy[cause] = make([]bool, laneCount)
 	}
+	var waiting []int
 	for position := range state.machines {
 		m := &state.machines[position]
-		if lanes := isBusy[m.cause]; m.state >= machineDraining && len(lanes) > 0 {
-			lanes[position%len(lanes)] = true
+		if m.state > machineReady {
+			if lanes := isBusy[m.cause]; m.state >= machineDraining && len(lanes) > 0 {
+				lanes[position%len(lanes)] = true
+			}
+			if m.state != machineReimaging {
+				p.handleLateDrain(zone, position, config)
+			}
 		}
-		if m.state == machineRemoving || m.state == machineDraining {
-			p.handleLateDrain(zone, position, config)
+		if m.needsReimage != [causeCount]bool{} {
+			waiting = append(waiting, position)
 		}
 	}
-	for position := range state.machines {
+	for _, position := range waiting {
 		for cause, lanes := range isBusy {
 			if m := &state.machines[position]; m.needsReimage[cause] && m.getGroup() == groupReady && len(lanes) > 0 && !lanes[position%len(lanes)] {
 				lanes[position%len(lanes)] = true
@@ -122,12 +124,12 @@ func (p *platform) handleLateDrain(zone, position int, config *spec.PlatformConf
 	switch age := p.now - m.drainsAt; {
 	case m.state == machineRemoving && age >= blockedTicks:
 		m.state, m.drainsAt = machineReady, 0
-		p.addNotice(&m, noticeCancel)
+		p.addNotice(zone, position, &m, noticeCancel)
 	case m.state == machineRemoving:
 	case age >= ceilTicks(config.DrainTimeout):
-		p.addNotice(&m, noticeForced)
+		p.addNotice(zone, position, &m, noticeForced)
 	case age > blockedTicks && age%blockedTicks == 0:
-		p.addNotice(&m, noticeBlocked)
+		p.addNotice(zone, position, &m, noticeBlocked)
 	}
 	p.poolStates[zone].setMachine(position, m)
 }

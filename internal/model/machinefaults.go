@@ -48,7 +48,7 @@ func (p *platform) injectMachineFaults(zone int) {
 				m.needsReimage[causeMaintenance] = true
 			} else {
 				m.lostUntil = max(m.lostUntil, fault.end)
-				p.addNotice(&m, noticeLoss)
+				p.addNotice(zone, position, &m, noticeLoss)
 			}
 			state.setMachine(position, m)
 		}

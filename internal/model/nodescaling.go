@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"container/heap"
 	"slices"
 
 	"github.com/kobaltline/twin/controller"
@@ -102,31 +103,44 @@ func (p *platform) launchMachines(zone, count int, config *spec.PlatformConfig) 
 func (p *platform) removeMachines(zone, count int, config *spec.PlatformConfig) {
 	state, random := &p.poolStates[zone], p.getPoolRandomSource(zone)
 	isProtected := p.markProtectedMachines(zone)
-	type candidate struct {
-		launchedAt    tick
-		recordedCount int32
-		draw          fixed.Value
-		position      int
-	}
-	var candidates []candidate
+	candidates := make(removalQueue, 0, state.machineCounts[groupReady])
 	for position := range state.machines {
 		if m := &state.machines[position]; m.getGroup() == groupReady && !isProtected[position] {
-			next := candidate{launchedAt: m.launchedAt, draw: random.drawFraction(position, purposeMachine, 0), position: position}
+			next := removalCandidate{launchedAt: m.launchedAt, draw: int32(random.drawFraction(position, purposeMachine, 0)), position: int32(position)}
 			if m.launchedAt == 0 {
 				next.recordedCount = p.layout.pools[zone].instanceCounts[position]
 			}
 			candidates = append(candidates, next)
 		}
 	}
-	slices.SortFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(b.launchedAt, a.launchedAt), cmp.Compare(a.recordedCount, b.recordedCount), cmp.Compare(a.draw, b.draw), a.position-b.position)
-	})
-	for _, next := range candidates {
-		if count > 0 && state.capacity-spec.Ratio(state.machines[next.position].capacity) >= state.placedCharge {
-			p.startDrain(zone, next.position, machineRemoving, 0, config)
+	for heap.Init(&candidates); count > 0 && len(candidates) > 0; heap.Pop(&candidates) {
+		if position := int(candidates[0].position); state.capacity-spec.Ratio(state.machines[position].capacity) >= state.placedCharge {
+			p.startDrain(zone, position, machineRemoving, 0, config)
 			count--
 		}
 	}
+}
+
+type removalCandidate struct {
+	launchedAt                    tick
+	recordedCount, draw, position int32
+}
+
+// removalQueue is a heap.Interface whose Pop returns nothing.
+type removalQueue []removalCandidate
+
+func (q *removalQueue) Len() int       { return len(*q) }
+func (q *removalQueue) Swap(a, b int)  { (*q)[a], (*q)[b] = (*q)[b], (*q)[a] }
+func (q *removalQueue) Push(added any) { *q = append(*q, added.(removalCandidate)) }
+
+func (q *removalQueue) Pop() any {
+	*q = (*q)[:len(*q)-1]
+	return nil
+}
+
+func (q *removalQueue) Less(first, second int) bool {
+	a, b := &(*q)[first], &(*q)[second]
+	return cmp.Or(int32(b.launchedAt)-int32(a.launchedAt), a.recordedCount-b.recordedCount, a.draw-b.draw, a.position-b.position) < 0
 }
 
 // markProtectedMachines returns, by position, whether a machine of a pool has an instance of a protected service.

@@ -37,20 +37,33 @@ type pendingInstance struct {
 	since   tick
 }
 
-// computeCharge returns what count instances of a service count against a pool, apart from a constant. In a large pool
-// that is a multiple of one machine, rounded without bias, so most instances change no shared counter.
-func (p *platform) computeCharge(service int32, zone int, count int32) spec.Ratio {
-	recorded, exact := &p.layout.pools[zone], spec.Ratio(count)*p.layout.requests[service]
-	if len(recorded.machines) < minRoundedMachineCount {
-		return exact
+// chargeRule gives what the instances of a service count against a pool. In a large pool their sum is a multiple of one
+// machine, rounded without bias, so most instances change no shared counter.
+type chargeRule struct {
+	request spec.Ratio
+	// unit is 0 if charges are exact. Otherwise offset is added to the sum before that is rounded down.
+	unit, offset spec.Ratio
+}
+
+func (p *platform) getChargeRule(service int32, zone int) chargeRule {
+	recorded, rule := &p.layout.pools[zone], chargeRule{request: p.layout.requests[service]}
+	if len(recorded.machines) >= minRoundedMachineCount {
+		rule.unit = recorded.machineSize
+		rule.offset = spec.Ratio(p.getRandomSource(service).drawIndex(zone, purposeCharge, 0, int(rule.unit)))
 	}
-	exact += spec.Ratio(p.getRandomSource(service).drawIndex(zone, purposeCharge, 0, int(recorded.machineSize)))
-	return exact - exact%recorded.machineSize
+	return rule
 }
 
 // computeAddedCharge returns the charge of the instance that follows count others.
-func (p *platform) computeAddedCharge(service int32, zone int, count int32) spec.Ratio {
-	return p.computeCharge(service, zone, count+1) - p.computeCharge(service, zone, count)
+func (r chargeRule) computeAddedCharge(count int32) spec.Ratio {
+	if r.unit == 0 {
+		return r.request
+	}
+	sum := (spec.Ratio(count)*r.request+r.offset)%r.unit + r.request
+	if sum < r.unit {
+		return 0
+	}
+	return sum - sum%r.unit
 }
 
 func (p *platform) getInstanceCounts(service int32, zone int) *instanceCounts {
@@ -66,6 +79,7 @@ func (p *platform) setPlacement(service, slot int32, next placement) {
 	p.countInstance(service, (*placements)[slot], -1)
 	p.countInstance(service, next, 1)
 	(*placements)[slot] = next
+	p.addResident(service, slot)
 }
 
 // countInstance takes a delta of 1 or -1.
@@ -74,11 +88,11 @@ func (p *platform) countInstance(service int32, at placement, delta int32) {
 		return
 	}
 	zone, position := at.split()
-	state, counts := &p.poolStates[zone], p.getInstanceCounts(service, zone)
-	state.totalCharge += spec.Ratio(delta) * p.computeAddedCharge(service, zone, counts.total+min(delta, 0))
+	state, counts, rule := &p.poolStates[zone], p.getInstanceCounts(service, zone), p.getChargeRule(service, zone)
+	state.totalCharge += spec.Ratio(delta) * rule.computeAddedCharge(counts.total+min(delta, 0))
 	counts.total += delta
 	if at > 0 {
-		state.placedCharge += spec.Ratio(delta) * p.computeAddedCharge(service, zone, counts.placed+min(delta, 0))
+		state.placedCharge += spec.Ratio(delta) * rule.computeAddedCharge(counts.placed+min(delta, 0))
 		counts.placed += delta
 		state.machines[position].instanceCount += delta
 	}
@@ -112,7 +126,11 @@ func (p *platform) fitsMachine(service int32, zone int) bool {
 
 func (p *platform) hasCapacity(service int32, zone int) bool {
 	state := &p.poolStates[zone]
-	return state.machineCounts[groupReady] > 0 && state.placedCharge+p.computeAddedCharge(service, zone, p.getInstanceCounts(service, zone).placed) <= state.capacity
+	free := state.capacity - state.placedCharge
+	// Rounding adds less than one machine to a charge.
+	isAmple := free >= p.layout.requests[service]+p.layout.pools[zone].machineSize
+	return state.machineCounts[groupReady] > 0 && free >= 0 &&
+		(isAmple || p.getChargeRule(service, zone).computeAddedCharge(p.getInstanceCounts(service, zone).placed) <= free)
 }
 
 // servePendingInstances places a pool's pending instances in order, until one does not fit. The others time out after
@@ -182,6 +200,9 @@ func (p *pool) isImpaired() bool { return 3*p.machineCounts[groupUnreachable] > 
 
 func (p *platform) grantInstance(request *message, zone int, hasWaited bool) {
 	p.setPlacement(request.service, request.first, placeOnMachine(zone, p.selectMachine(request, zone, hasWaited)))
+	if !p.answersService(request.service) {
+		return
+	}
 	granted := message{request.service, messageGrant, uint16(zone), request.first, 0}
 	duration := multiplyDuration(p.getConfig(request.second&requestHasChange != 0).ProvisionTime, p.getSlowdown(&granted))
 	granted.second = int32(min(p.now+p.getRandomSource(request.service).drawDuration(int(request.first), purposePlatformTime, p.now, duration, durationSpread), neverTick))
@@ -195,9 +216,10 @@ func (p *platform) selectMachine(request *message, zone int, hasWaited bool) int
 	random := randomSource(sim.Seed(p.getRandomSource(request.service)).Derive(uint64(request.first)))
 	position := 0
 	for probe := range maxMachineProbeCount {
-		position = random.drawIndex(probe, purposeMachine, p.now, p.layout.pools[zone].countPositions())
 		if hasWaited && len(state.arrivals) > 0 {
 			position = int(state.arrivals[random.drawConsistentIndex(probe, p.now, len(state.arrivals))])
+		} else {
+			position = random.drawIndex(probe, purposeMachine, p.now, p.layout.pools[zone].countPositions())
 		}
 		if position < len(state.machines) && state.machines[position].getGroup() == groupReady &&
 			(probe >= antiAffinityProbeCount || len(own) > maxAntiAffinitySlotCount || !slices.Contains(own, placeOnMachine(zone, position))) {

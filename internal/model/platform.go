@@ -38,6 +38,7 @@ type platform struct {
 	deliveries    []delivery
 	rolloutStates []rollout
 	pools
+	residentIndex residentIndex
 
 	// The remaining fields are valid during one step.
 	now            tick
@@ -45,6 +46,8 @@ type platform struct {
 	// An element of requests has a random priority in its high word, and an index into inbox in its low word.
 	requests  []uint64
 	scaleDown scaleDownBuffers
+	// noticedMachines lists the machines that have notices.
+	noticedMachines []placement
 }
 
 // delivery is a message that the push queue delays.

@@ -25,9 +25,9 @@ func CheckPools(target sim.Shard) error {
 					}
 				}
 			}
-			initial := p.computeCharge(int32(service), zone, p.layout.instanceCounts[service*len(p.poolStates)+zone])
-			expected.placedCharge += p.computeCharge(int32(service), zone, counts.placed) - initial
-			expected.totalCharge += p.computeCharge(int32(service), zone, counts.total) - initial
+			initial := p.computeWholeCharge(int32(service), zone, p.layout.instanceCounts[service*len(p.poolStates)+zone])
+			expected.placedCharge += p.computeWholeCharge(int32(service), zone, counts.placed) - initial
+			expected.totalCharge += p.computeWholeCharge(int32(service), zone, counts.total) - initial
 		}
 		for position, m := range state.machines {
 			expected.machineCounts[m.getGroup()]++
@@ -85,4 +85,11 @@ func ListServicesReachedThroughPools(candidate, control *Log) (services []int) {
 		}
 	}
 	return services
+}
+
+// computeWholeCharge rounds the sum of count instances' requests at once, as the documentation defines it.
+func (p *platform) computeWholeCharge(service int32, zone int, count int32) spec.Ratio {
+	rule := p.getChargeRule(service, zone)
+	sum := spec.Ratio(count)*rule.request + rule.offset
+	return sum - sum%max(rule.unit, 1)
 }

@@ -73,6 +73,8 @@ func (p *platform) exchangeMachines(releases []readyRelease) {
 		if !freed.isReleased {
 			kept = kept[slices.IndexFunc(kept, func(other scaleDownCandidate) bool { return other.isReleased }):]
 			placements[freed.slot], placements[kept[0].slot] = placements[kept[0].slot], placements[freed.slot]
+			p.addResident(releases[0].service, freed.slot)
+			p.addResident(releases[0].service, kept[0].slot)
 			kept = kept[1:]
 		}
 	}
@@ -81,12 +83,13 @@ func (p *platform) exchangeMachines(releases []readyRelease) {
 // listScaleDownCandidates returns the released instances, and those that share a ready machine of the pool.
 func (p *platform) listScaleDownCandidates(releases []readyRelease) []scaleDownCandidate {
 	buffers, service, ownZone := &p.scaleDown, releases[0].service, int(releases[0].zone)
-	if positionCount := len(p.poolStates[ownZone].machines); len(buffers.countByPosition) < positionCount {
-		buffers.countByPosition = make([]int32, 2*positionCount)
+	machines := p.poolStates[ownZone].machines
+	if len(buffers.countByPosition) < len(machines) {
+		buffers.countByPosition = make([]int32, 2*len(machines))
 	}
 	candidates := buffers.candidates[:0]
 	for slot, at := range p.placements[service] {
-		if zone, position, isReady := p.findReadyMachine(at); isReady && zone == ownZone {
+		if zone, position := at.split(); at > 0 && zone == ownZone && machines[position].getGroup() == groupReady {
 			isReleased := len(releases) > 0 && int(releases[0].slot) == slot
 			releases = releases[encodeBool(isReleased):]
 			candidates = append(candidates, scaleDownCandidate{slot: int32(slot), position: int32(position), isReleased: isReleased})

@@ -127,6 +127,7 @@ func (s *service) copyState(c *stateCopier) {
 
 func (p *platform) copyState(c *stateCopier) {
 	p.pools.copyState(c)
+	p.residentIndex.isBuilt = p.residentIndex.isBuilt && !c.isRestoring
 	copyValue(c, &p.pushQueue)
 	copySlice(c, &p.deliveries)
 	for index := range p.zoneStates {
