@@ -3,11 +3,13 @@ package gate
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 const slowPlan = "rollout: [{budget: 1, bake: 1h}]"
@@ -21,7 +23,7 @@ func TestAnIncidentPassesAHaltWithShortBakes(t *testing.T) {
 	c.assertRefusal("resume --all", "rollout", "start", fix, "--supersede")
 	c.assertRefusal("--supersede aborts it", "rollout", "start", fix, "--incident", "4711")
 	clustertest.RunJSON[api.ErrorDocument](t, c.Cluster, 2, "rollout", "start", fix, "--incident", "")
-	c.newMember("pipeline").expectExit(4, "rollout", "start", fix, "--incident", "4711", "--supersede")
+	c.newMember("pipeline", "--role", "proposer").expectExit(4, "rollout", "start", fix, "--incident", "4711", "--supersede")
 	c.applyPolicy(teamsPolicy)
 	c.newMember("bob", "--team", "frontend").expectExit(4, "rollout", "start", fix, "--incident", "4711", "--supersede")
 
@@ -75,10 +77,17 @@ func TestAnIncidentKeepsTheGateAndLaterHalts(t *testing.T) {
 func TestAnIncidentKeepsBakesThatItsVerdictsNeed(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	c.runCommand("policy", "apply", c.writeFile("policy.yaml", "{min_bake: 0s, max_service_percent: 100, scenarios: [{name: push, change: staged}]}"))
-	// Without a bake, the pusher would give a crashing image to a second host.
-	id := c.startRollout(c.rehearseChange("services: [api], set: {image: v2}, rollout: [{budget: 1, bake: 20m}]").ID, "--incident", "4711")
+	testsupport.RequireValue(c.Client.UploadSnapshot(t.Context(), snapshottest.New(t, snapshottest.Fleet{
+		ConfigYAML: "defaults: {autoscaler.enabled: false, reload: restart, warmup_time: 10m, cold_call_factor: 6}", End: time.Now(),
+		Services: []snapshottest.Service{{Name: "api", HostCount: hostsPerService, CPU: 0.2}, {Name: "web", HostCount: hostsPerService, CPU: 0.25}},
+		Calls:    []snapshottest.Call{{Caller: "api", Callee: "web", Share: 1}},
+	})))
+	// web bears the calls of one cold host of api, and not those of three.
+	fix := c.rehearseChange("services: [api], set: {call_factor: 1.01}, rollout: [{budget: 1, bake: 40m}]").ID
+	c.runCommand("approve", fix, "--reason", "test")
+	id := c.startRollout(fix, "--incident", "4711")
 	c.waitUntil("a stage has started", func() bool { return len(c.getRollout(id).Stages) > 0 })
-	testsupport.AssertEqual(t, "bake", c.getRollout(id).Stages[0].BakeSeconds, 300.0)
+	testsupport.AssertEqual(t, "bake", c.getRollout(id).Stages[0].BakeSeconds, 600.0)
 }
 
 func TestAnIncidentGivesALiveControllerItsSettingAtOnce(t *testing.T) {
