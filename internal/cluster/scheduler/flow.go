@@ -23,7 +23,7 @@ const (
 	backlogWeight = 3
 )
 
-// A priority is an index into priorityNames.
+// Priorities, most urgent first.
 const (
 	incidentPriority = iota
 	urgentPriority
@@ -32,7 +32,11 @@ const (
 	priorityCount
 )
 
-var priorityNames = []api.Priority{api.PriorityIncident, api.PriorityUrgent, api.PriorityNormal, api.PriorityBatch}
+// priorityNames holds those that a client may ask for, and allPriorityNames the name of each priority.
+var (
+	priorityNames    = []api.Priority{api.PriorityUrgent, api.PriorityNormal, api.PriorityBatch}
+	allPriorityNames = append([]api.Priority{api.PriorityIncident}, priorityNames...)
+)
 
 // jobKind separates the capacities of the queue.
 type jobKind int
@@ -54,7 +58,7 @@ type flowKey struct {
 }
 
 func newRehearsalFlowKey(submitter string, priority api.Priority) flowKey {
-	return flowKey{rehearsalJob, submitter, slices.Index(priorityNames, priority)}
+	return flowKey{rehearsalJob, submitter, slices.Index(allPriorityNames, priority)}
 }
 
 // flow is the unit of fairness: one submitter's jobs of one kind and priority.
@@ -117,7 +121,7 @@ func (s *Scheduler) checkAdmission(own *flow, capacity int, jobsName string) err
 		return nil
 	}
 	refusal := api.Errorf(api.CodeOverloaded, "the queue is full for submitter %q at priority %s: it has %d of the %d unfinished %s",
-		own.submitter, priorityNames[own.priority], own.countAdmitted(), totalCount, jobsName)
+		own.submitter, allPriorityNames[own.priority], own.countAdmitted(), totalCount, jobsName)
 	refusal.RetryAfterSeconds = own.estimateRetrySeconds()
 	return refusal
 }
