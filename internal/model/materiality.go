@@ -198,17 +198,6 @@ func (c *LogComparison) AffectsPlatform(services []int) bool {
 		isMaterial(candidatePushes, controlPushes, spec.One, pushMargin, relativeMargin)
 }
 
-// HasShortage reports whether the platform denies or queues a request of one of services in either run.
-func (c *LogComparison) HasShortage(services []int) bool {
-	isDenial := func(e event) bool {
-		return e.kind == messageDenial || e.kind == messagePending || e.kind == messagePushTimeout
-	}
-	return slices.ContainsFunc(services, func(service int) bool {
-		return slices.ContainsFunc(c.candidate.services[service].streams[topicReplies], isDenial) ||
-			slices.ContainsFunc(c.control.services[service].streams[topicReplies], isDenial)
-	})
-}
-
 // ListCauses returns the sorted services, and every other one from which a chain of material differences leads to one of them.
 // It may stop once the result is no small cone.
 func (c *LogComparison) ListCauses(services []int) []int {

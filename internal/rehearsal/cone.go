@@ -79,9 +79,6 @@ func (p *conePair) executeCauses(ctx context.Context, boundary model.RunSpec) er
 	}
 	p.candidateBoundary = stored.log
 	comparison := p.fleet.Prepared.CompareLogs(p.candidateBoundary, p.controlBoundary)
-	if comparison.HasShortage(p.scope) { // Every service that competes is then a cause.
-		return errNeedsExactPair
-	}
 	stopMeter := p.startMeter()
 	p.scope = comparison.ListCauses(p.scope)
 	stopMeter()

@@ -1,10 +1,7 @@
 package verdict
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -12,15 +9,15 @@ import (
 )
 
 // The first pair of every kind is exact, unless the change is an outage in itself. The later pairs of a narrow change are cones that grow from its targets and from
-// the subjects that are still open. Those of a wide change are exact during the screening, and then cones of the open subjects.
-// journal/cone-pairs.md has the alternatives that were measured.
+// the subjects that are still open. Those of a wide change are exact up to the first decision, and then cones of the open subjects.
+// journal/cone-pairs.md and journal/wide-changes.md have the alternatives that were measured.
 
 const (
 	// suspectScore is the score in the first pair above which a subject is inside the cones of the first look.
 	suspectScore = spec.One / 2
-	// causeScore is the score from which a callee may cause its callers' errors.
+	// causeScore is the score from which a pair counts as having some harm, such as that of a callee which may cause its callers' errors.
 	causeScore = spec.One / 8
-	// maxConfirmedCount bounds the services that a fixed cone has beside the targets.
+	// maxConfirmedCount bounds the subjects' services in a cone that only confirms a failure.
 	maxConfirmedCount = 4
 	// exactCone is the PairKey.Cone of an exact pair.
 	exactCone = 0
@@ -41,6 +38,8 @@ type plannedCone struct {
 	model.Cone
 	// sharesBoundaries is false if each replicate's boundary is its own control.
 	sharesBoundaries bool
+	// addsExposed adds the result of listExposedServices to each replicate's cone.
+	addsExposed bool
 }
 
 // selectBoundary returns the replicate whose exact runs are the boundary of a replicate's cone.
@@ -83,7 +82,7 @@ func (t *trial) planFirstPair() {
 		m = t.applyAcceptance(t.applyChangeTerms(m))
 		return m.Check.measuresErrors() && m.ComputeScore() >= maxScore
 	}
-	cone := t.addCone(plannedCone{model.Cone{IsFixed: true}, true})
+	cone := t.addCone(plannedCone{Cone: model.Cone{IsFixed: true}, sharesBoundaries: true})
 	switch pair := t.findPair(PairKey{Kind: PairFaultFreeChange, Cone: cone}); {
 	case pair == missingPair:
 	case slices.ContainsFunc(pair.Measurements, isOutage):
@@ -98,7 +97,7 @@ func (t *trial) startsWithCone() bool { return t.cones[0] != exactCone }
 
 // NewFirstConeRequest returns the request for the first pair of a verdict with the note NoteTargetsOnly.
 func (e *Evaluation) NewFirstConeRequest() PairRequest {
-	return e.NewRequest(PairKey{Cone: e.addCone(plannedCone{model.Cone{IsFixed: true}, true})})
+	return e.NewRequest(PairKey{Cone: e.addCone(plannedCone{Cone: model.Cone{IsFixed: true}, sharesBoundaries: true})})
 }
 
 // describeCones says if no pair of the verdict is exact.
@@ -122,35 +121,32 @@ func (t *trial) countConePairs() (count int) {
 
 // resetCones plans the batches that are exact whatever their earlier pairs show. A wide cone saves nothing in a small fleet.
 func (t *trial) resetCones() {
-	exactCount := 1
-	if !t.isNarrow && t.test.tenfoldCount == 0 {
+	exactCount := firstDecisionCount
+	switch {
+	case t.isNarrow:
+		exactCount = 1
+	case t.test.tenfoldCount == 0:
 		exactCount = maxReplicateCount
-	} else if _, isNamed := t.listSampledServices(); !t.isNarrow && isNamed {
-		exactCount = firstDecisionCount
-	} else if !t.isNarrow {
-		exactCount = max(firstDecisionCount, t.test.minCount)
+	case t.hasIntermittentDelay():
+		exactCount = intermediateCount
 	}
 	t.cones = slices.Repeat([]int{exactCone}, 1+findBatch(exactCount-1))
 }
 
-// listSampledServices returns the services of which a fault selects a fraction. isNamed is true if a small cone of those
-// contains all that only some replicates test.
-func (e *Evaluation) listSampledServices() (services []int, isNamed bool) {
-	for _, fault := range e.run.Faults {
-		if fault.Fraction > 0 && fault.Services == nil {
-			return nil, false
-		} else if fault.Fraction > 0 {
-			services = model.MergeServices(services, fault.Services)
-		}
-	}
-	return services, !e.hasIntermittentDelay() && e.prepared.IsSmallCone(services)
-}
-
 // planCone sets the cone of the next look's batch, unless that has one. The first pair must have a result.
 func (t *trial) planCone() {
-	if findBatch(findNextLook(t.test.replicateCount)-1) < len(t.cones) {
-		return
+	switch {
+	case findBatch(findNextLook(t.test.replicateCount)-1) < len(t.cones):
+	case t.isConfirming && len(t.cones) > 1:
+		t.cones = append(t.cones, t.cones[len(t.cones)-1])
+	case t.isNarrow:
+		t.planNarrowCone()
+	default:
+		t.planWideCone()
 	}
+}
+
+func (t *trial) planNarrowCone() {
 	subjects := t.test.open
 	if len(t.cones) == 1 {
 		suspects := t.listSuspects()
@@ -163,54 +159,83 @@ func (t *trial) planCone() {
 			subjects = append(subjects, m.Subject)
 		}
 	}
-	// A shared boundary repeats the times and strengths of its faults. That suffices while only the choice of hosts is in question.
-	isSampleOfHosts := len(t.test.open) == 0 && !t.hasIntermittentDelay()
-	cone := plannedCone{model.Cone{IsWide: !t.isNarrow, IsFixed: t.isConfirming}, !t.isNarrow || t.isConfirming || isSampleOfHosts}
-	for _, subject := range subjects {
-		switch {
-		case subject.Service == NoService && cone.IsWide: // The stages of a wide cone are those of its boundary.
-			t.cones = append(t.cones, exactCone)
-			return
-		case subject.Service == NoService, cone.IsFixed && (len(cone.Services) == maxConfirmedCount || slices.Contains(cone.Services, subject.Service)):
-		default:
-			cone.Services = append(cone.Services, subject.Service)
-		}
-	}
-	if cone.IsFixed && len(t.cones) > 1 {
-		t.cones = append(t.cones, t.cones[1])
-		return
-	}
-	if cone.Services = model.MergeServices(cone.Services); !cone.IsFixed {
-		cone.Services = t.addDifferingCallees(cone.Services)
-	}
-	if sampled, _ := t.listSampledServices(); cone.IsWide && t.test.isScreening() {
-		cone.Services = model.MergeServices(cone.Services, sampled)
+	cone := plannedCone{Cone: model.Cone{IsFixed: t.isConfirming}, sharesBoundaries: t.isConfirming || !t.needsOwnBoundaries()}
+	if cone.IsFixed {
+		cone.Services = listServices(subjects, maxConfirmedCount)
+	} else {
+		cone.Services = t.addFailingCallees(listServices(subjects, len(subjects)))
 	}
 	t.cones = append(t.cones, t.addCone(cone))
 }
 
-// addDifferingCallees adds the direct and indirect callees whose errors differ in some earlier pair. They may cause the errors
-// of services only under a load that no boundary has.
-func (t *trial) addDifferingCallees(services []int) []int {
-	differs := map[int]bool{}
+// needsOwnBoundaries reports whether the harm in question may depend on the times and strengths of the faults, which a shared
+// boundary repeats. That of an open subject does not if the pair of each shared boundary has some.
+func (t *trial) needsOwnBoundaries() bool {
+	isSporadic := func(subject Subject) bool {
+		measurements := t.test.findEstimate(subject).measurements
+		return slices.ContainsFunc(sharedBoundaries[:], func(replicate int) bool { return measurements[replicate].ComputeScore() < causeScore })
+	}
+	return t.hasRejectedBoundaries || t.hasIntermittentDelay() || slices.ContainsFunc(t.test.open, isSporadic)
+}
+
+func (t *trial) planWideCone() {
+	open := t.test.open
+	if slices.ContainsFunc(open, func(subject Subject) bool { return subject.Service == NoService }) {
+		t.cones = append(t.cones, exactCone) // The stages of a wide cone are those of its boundary.
+		return
+	}
+	cone := plannedCone{Cone: model.Cone{IsWide: true, Services: t.addFailingCallees(listServices(open, len(open)))}, sharesBoundaries: true}
+	if t.test.isScreening() {
+		sampled, isComplete := t.listSampledServices()
+		cone.Services, cone.addsExposed = model.MergeServices(cone.Services, sampled), !isComplete
+	}
+	// A failure needs only one of the subjects, which together would take exact pairs.
+	if !t.hasConfirmed && !t.prepared.IsSmallCone(cone.Services) {
+		if recurring := t.listRecurringSubjects(); len(recurring) > 0 {
+			t.isConfirming, cone.addsExposed, cone.Services = true, false, t.addFailingCallees(listServices(recurring, maxConfirmedCount))
+		}
+	}
+	t.cones = append(t.cones, t.addCone(cone))
+}
+
+// listServices returns the first maxCount distinct services of subjects, sorted.
+func listServices(subjects []Subject, maxCount int) (services []int) {
+	for _, subject := range subjects {
+		index, isListed := slices.BinarySearch(services, subject.Service)
+		if !isListed && subject.Service != NoService && len(services) < maxCount {
+			services = slices.Insert(services, index, subject.Service)
+		}
+	}
+	return services
+}
+
+// addFailingCallees adds the direct and indirect callees that fail more requests in an earlier pair in which one of the sorted
+// services is worse. They may cause its errors only under a load that no boundary has.
+func (t *trial) addFailingCallees(services []int) []int {
+	all := slices.Clone(services)
 	for replicate := range batchEnds[len(t.cones)-1] {
+		failsMore, reached := map[int]bool{}, []int(nil)
 		for _, m := range t.getPair(PairChange, replicate).Measurements {
-			if score := m.ComputeScore(); m.Check.measuresErrors() && max(score, -score) >= causeScore {
-				differs[m.Service] = true
+			_, isListed := slices.BinarySearch(services, m.Service)
+			switch {
+			case m.getExcess() < multiply(m.ChangedMargin, causeScore):
+			case isListed:
+				reached = append(reached, m.Service)
+			case m.Check.measuresErrors():
+				failsMore[m.Service] = true
 			}
 		}
-	}
-	for _, service := range services {
-		delete(differs, service)
-	}
-	for index := 0; index < len(services); index++ {
-		for _, call := range listOutgoingCalls(t.prepared.Snapshot.Calls, services[index]) {
-			if differs[call.Callee] && call.Kind != snapshot.CallAsync {
-				services, differs[call.Callee] = append(services, call.Callee), false
+		reached = slices.Compact(reached)
+		for index := 0; index < len(reached); index++ {
+			for _, call := range listOutgoingCalls(t.prepared.Snapshot.Calls, reached[index]) {
+				if failsMore[call.Callee] && call.Kind != snapshot.CallAsync {
+					reached, failsMore[call.Callee] = append(reached, call.Callee), false
+				}
 			}
 		}
+		all = append(all, reached...)
 	}
-	return model.MergeServices(services)
+	return model.MergeServices(all)
 }
 
 // listSuspects returns the measurements of the first pair that exceed suspectScore, the highest first.
@@ -230,56 +255,12 @@ func (t *trial) listSuspects() (suspects []Measurement) {
 // addCone returns the PairKey.Cone of a cone. Trials with equal cones share their pairs.
 func (e *Evaluation) addCone(cone plannedCone) int {
 	index := slices.IndexFunc(e.plannedCones, func(other plannedCone) bool {
-		return other.IsFixed == cone.IsFixed && other.sharesBoundaries == cone.sharesBoundaries && slices.Equal(other.Services, cone.Services)
+		return other.IsFixed == cone.IsFixed && other.sharesBoundaries == cone.sharesBoundaries && other.addsExposed == cone.addsExposed && slices.Equal(other.Services, cone.Services)
 	})
 	if index < 0 {
 		index, e.plannedCones = len(e.plannedCones), append(e.plannedCones, cone)
 	}
 	return index + 1
-}
-
-// reviewConfirmation follows each look on fixed cones. Severe harm in the exact pair needs only a confirmation, for which its
-// further victims do not matter. Such cones clear nothing, so the test starts again unless they confirm it.
-func (t *trial) reviewConfirmation() {
-	isInFirstPair := func(subject Subject) bool {
-		return t.test.findEstimate(subject).measurements[0].ComputeScore() > spec.One
-	}
-	recurs := func(subject Subject) bool {
-		current := t.test.findEstimate(subject)
-		return isInFirstPair(subject) && current.sideEffect == noSideEffect && 2*current.countViolations() > len(current.measurements)
-	}
-	switch {
-	case slices.ContainsFunc(t.test.failed, isInFirstPair):
-	case t.test.result == "" && t.test.replicateCount == screeningCount:
-	case t.test.result == "" && t.test.replicateCount == firstDecisionCount && slices.ContainsFunc(t.test.open, recurs):
-	default:
-		t.test, t.isConfirming, t.hasConfirmed = t.newTest(), false, !t.startsWithCone()
-		t.resetCones()
-	}
-}
-
-// reviewBoundaries follows each look of a wide change. An accident in one boundary can recur in a third of the cones. So unless
-// some harm that decides the result has half of its mean on every boundary, the test starts again with exact pairs.
-func (t *trial) reviewBoundaries() {
-	recurs := func(subject Subject) bool {
-		current := t.test.findEstimate(subject)
-		var groups [len(sharedBoundaries)][]Measurement
-		for replicate := firstDecisionCount; replicate < len(current.measurements); replicate++ {
-			if t.getPair(PairChange, replicate).ConeSize > 0 {
-				groups[replicate%len(groups)] = append(groups[replicate%len(groups)], current.measurements[replicate])
-			}
-		}
-		return !slices.ContainsFunc(groups[:], func(group []Measurement) bool {
-			return len(group) > 1 && 2*newEstimate(subject, group).mean < current.mean
-		})
-	}
-	deciding := t.test.failed
-	if len(deciding) == 0 {
-		deciding = t.test.probable
-	}
-	if t.test.result != "" && len(deciding) > 0 && !slices.ContainsFunc(deciding, recurs) {
-		t.test, t.cones = t.newTest(), make([]int, len(batchEnds))
-	}
 }
 
 // buildCone returns the Cone of the run of a key, or nil if that pair is exact.
@@ -292,6 +273,11 @@ func (e *Evaluation) buildCone(key PairKey, run *model.RunSpec) *model.Cone {
 	key.Cone, key.Replicate = exactCone, planned.selectBoundary(key.Replicate)
 	boundary := e.NewRequest(key).Run
 	cone.Replicate, cone.Faults, cone.PushDelay = boundary.Replicate, boundary.Faults, boundary.PushDelay
+	if planned.addsExposed {
+		scoped := *run
+		scoped.Cone = &cone
+		cone.Services = model.MergeServices(cone.Services, e.listExposedServices(run.Replicate, scoped.GetScopedRun().Faults))
+	}
 	if !cone.IsWide {
 		targets, isNarrow := e.listConeTargets(run.Change)
 		if !isNarrow {
@@ -319,52 +305,4 @@ func listFaultTargets(faults []model.Fault) (targets []int) {
 		targets = append(targets, fault.Services...)
 	}
 	return targets
-}
-
-// PairSummary describes one pair of an Evaluation.
-type PairSummary struct {
-	Kind      string `json:"kind"`
-	Replicate int    `json:"replicate"`
-	// Variant says how the pair's change or runs differ from those of Kind. It is empty if they do not.
-	Variant string `json:"variant,omitempty"`
-	// ConeSize counts the executed services. It is 0 for an exact pair.
-	ConeSize int `json:"cone_size"`
-	// Score is the highest one before any allowance. Service and Check are empty unless it is above 0.
-	Score   spec.Ratio `json:"score"`
-	Service string     `json:"service,omitempty"`
-	Check   Check      `json:"check,omitempty"`
-}
-
-// ListPairs describes the pairs that Add has received, by kind and replicate.
-func (e *Evaluation) ListPairs() (pairs []PairSummary) {
-	for _, key := range e.addedKeys {
-		summary := PairSummary{Kind: pairKindNames[key.Kind], Replicate: key.Replicate, Variant: e.describeVariant(key), ConeSize: e.results[key].ConeSize}
-		for _, m := range e.results[key].Measurements {
-			if score := m.ComputeScore(); score > summary.Score {
-				summary.Score, summary.Service, summary.Check = score, e.getServiceName(m.Service), m.Check
-			}
-		}
-		pairs = append(pairs, summary)
-	}
-	slices.SortFunc(pairs, func(a, b PairSummary) int {
-		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Variant, b.Variant), a.Replicate-b.Replicate, a.ConeSize-b.ConeSize, cmp.Compare(a.Score, b.Score))
-	})
-	return pairs
-}
-
-func (e *Evaluation) describeVariant(key PairKey) string {
-	var parts []string
-	if key.EnvelopeStep == noEnvelopeStep {
-		parts = append(parts, "without the envelope")
-	} else if key.EnvelopeStep > 0 {
-		narrower := e.envelopes[key.EnvelopeStep]
-		parts = append(parts, fmt.Sprintf("with the envelope {cpu_cost: %s, startup_time: %s}", narrower.CPUCost, narrower.StartupTime))
-	}
-	if key.OmitsControllerKeys {
-		parts = append(parts, "without live controller keys")
-	}
-	if key.HasUnrecordedCosts {
-		parts = append(parts, "with measured costs")
-	}
-	return strings.Join(parts, " and ")
 }

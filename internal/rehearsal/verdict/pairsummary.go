@@ -1,0 +1,58 @@
+package verdict
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
+
+// PairSummary describes one pair of an Evaluation.
+type PairSummary struct {
+	Kind      string `json:"kind"`
+	Replicate int    `json:"replicate"`
+	// Variant says how the pair's change or runs differ from those of Kind. It is empty if they do not.
+	Variant string `json:"variant,omitempty"`
+	// ConeSize counts the executed services. It is 0 for an exact pair.
+	ConeSize int `json:"cone_size"`
+	// Score is the highest one before any allowance. Service and Check are empty unless it is above 0.
+	Score   spec.Ratio `json:"score"`
+	Service string     `json:"service,omitempty"`
+	Check   Check      `json:"check,omitempty"`
+}
+
+// ListPairs describes the pairs that Add has received, by kind and replicate.
+func (e *Evaluation) ListPairs() (pairs []PairSummary) {
+	for _, key := range e.addedKeys {
+		summary := PairSummary{Kind: pairKindNames[key.Kind], Replicate: key.Replicate, Variant: e.describeVariant(key), ConeSize: e.results[key].ConeSize}
+		for _, m := range e.results[key].Measurements {
+			if score := m.ComputeScore(); score > summary.Score {
+				summary.Score, summary.Service, summary.Check = score, e.getServiceName(m.Service), m.Check
+			}
+		}
+		pairs = append(pairs, summary)
+	}
+	slices.SortFunc(pairs, func(a, b PairSummary) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Variant, b.Variant), a.Replicate-b.Replicate, a.ConeSize-b.ConeSize, cmp.Compare(a.Score, b.Score))
+	})
+	return pairs
+}
+
+func (e *Evaluation) describeVariant(key PairKey) string {
+	var parts []string
+	if key.EnvelopeStep == noEnvelopeStep {
+		parts = append(parts, "without the envelope")
+	} else if key.EnvelopeStep > 0 {
+		narrower := e.envelopes[key.EnvelopeStep]
+		parts = append(parts, fmt.Sprintf("with the envelope {cpu_cost: %s, startup_time: %s}", narrower.CPUCost, narrower.StartupTime))
+	}
+	if key.OmitsControllerKeys {
+		parts = append(parts, "without live controller keys")
+	}
+	if key.HasUnrecordedCosts {
+		parts = append(parts, "with measured costs")
+	}
+	return strings.Join(parts, " and ")
+}

@@ -1,0 +1,115 @@
+package rehearsal
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
+)
+
+// evaluateWithScores returns the verdict for the scores of getScore on the first victimCount services, and the count of the
+// replicates that need an exact run of their own.
+func evaluateWithScores(t *testing.T, changeFields string, victimCount int, getScore func(replicate int) spec.Ratio) (_ *verdict.Verdict, exactCount int) {
+	t.Helper()
+	const margin = spec.One / 1000
+	fleet := newConeFleet(t, "")
+	change, source := parseInput(t, changeFields, "faults: [{kind: traffic_surge, services: [web], factor: 1.1, at: 1h, duration: 1h}]")
+	rule := testsupport.RequireValue(verdict.NewEvaluation(fleet.Prepared, fleet.resolver, change, source))
+	first, _, err := Executor{}.ExecutePair(t.Context(), fleet, rule.NewRequest(verdict.PairKey{}).Run)
+	testsupport.RequireNoError(t, err)
+	isExact := map[int]bool{}
+	step := rule.Next()
+	for ; step.Verdict == nil; step = rule.Next() {
+		for _, request := range step.Needed {
+			pair, boundary, cone := *first, request.Run.Replicate, request.Run.Cone
+			if pair.Measurements = nil; cone != nil {
+				pair.ConeSize, boundary = len(cone.Services), cone.Replicate
+			}
+			isExact[boundary] = true
+			for service := range victimCount {
+				if request.Key.Kind == verdict.PairChange && (cone == nil || slices.Contains(cone.Services, service)) {
+					pair.Measurements = append(pair.Measurements, verdict.Measurement{
+						Subject:   verdict.Subject{Service: service, Check: verdict.CheckFailedRequests},
+						Candidate: getScore(boundary) * margin / spec.One, Margin: margin, ChangedMargin: margin,
+					})
+				}
+			}
+			rule.Add(request, &pair)
+		}
+	}
+	return step.Verdict, len(isExact)
+}
+
+func TestOnlyHarmThatRecursWithoutTheSharedBoundariesFails(t *testing.T) {
+	const wide, narrow = "services: all, multiply: {cpu_cost: 1.01}", "services: [api], multiply: {cpu_cost: 1.01}"
+	for _, test := range []struct {
+		name, change string
+		victimCount  int
+		// scores is indexed by the replicate of the boundary. Its last element is that of all later ones too.
+		scores     []float64
+		result     verdict.Result
+		exactCount int
+	}{
+		{"an accident in the stress pair", wide, 1, []float64{0, 9, 0}, verdict.Pass, 4},
+		{"an accident in one boundary", wide, 1, []float64{0, 0, 9, 0}, verdict.Pass, 12},
+		{"an accident in each boundary", wide, 1, []float64{2, 0, 4, 3, 0}, verdict.Pass, 12},
+		{"mild harm", wide, 1, []float64{2, 0, 4, 3, 2}, verdict.Fail, 7},
+		{"mild harm to most services", wide, 90, []float64{2, 0, 4, 3, 2}, verdict.Fail, 7},
+		{"severe harm", wide, 1, []float64{6, 0, 9, 7}, verdict.Fail, 4},
+		{"harm that most services have only in the first pairs", wide, 90, []float64{2, 0, 4, 3, 0}, verdict.Pass, 12},
+		{"steady harm below the margin", narrow, 1, []float64{0.6, 1.5, 0.9, 0.7, 0.8}, verdict.Pass, 4},
+		{"steady harm above it", narrow, 1, []float64{2, 0, 4, 3, 2}, verdict.Fail, 7},
+		{"an accident in each boundary", narrow, 1, []float64{2, 0, 4, 3, 0}, verdict.Pass, 12},
+		{"harm that no shared boundary has", narrow, 1, []float64{0, 3, 0, 0, 3}, verdict.Fail, 32},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			actual, exactCount := evaluateWithScores(t, test.change, test.victimCount, func(replicate int) spec.Ratio {
+				return spec.Ratio(test.scores[min(replicate, len(test.scores)-1)] * float64(spec.One))
+			})
+			testsupport.AssertEqual(t, "result of "+test.change, actual.Result, test.result)
+			testsupport.AssertEqual(t, "replicates with an exact run", exactCount, test.exactCount)
+		})
+	}
+}
+
+func TestAWideChangeFindsACollapseThatOnlyALaterChoiceOfHostsCauses(t *testing.T) {
+	// With the change, a service collapses if it loses one of its two hosts.
+	const serviceCount = 120
+	description := snapshottest.Fleet{ConfigYAML: "defaults: {autoscaler.enabled: false, repair.enabled: false}"}
+	for index := range serviceCount {
+		description.Services = append(description.Services, snapshottest.Service{Name: fmt.Sprintf("api-%03d", index), HostCount: 2, CPU: 0.1})
+	}
+	const change, scenario = "services: all, multiply: {cpu_cost: 1.6}", "faults: [{kind: host_loss, fraction: 0.1, at: 2h, duration: 1h}]"
+	fleet := testsupport.RequireValue(NewFleet(snapshottest.New(t, description)))
+	parsed, source := parseInput(t, change, scenario)
+	rule := testsupport.RequireValue(verdict.NewEvaluation(fleet.Prepared, fleet.resolver, parsed, source))
+	lossCounts := [2][serviceCount]int{} // in the exact pairs, and in the other screening pairs
+	for replicate := range 12 {
+		for service, share := range fleet.Prepared.ComputeSampledShares(rule.NewRequest(verdict.PairKey{Replicate: replicate}).Run.Faults[0]) {
+			if share > 0 {
+				lossCounts[min(replicate/4, 1)][service]++
+			}
+		}
+	}
+	victim := 0
+	for lossCounts[0][victim] > 0 || lossCounts[1][victim] < 3 {
+		victim++
+	}
+	description.Services[victim].CPU = 0.45
+	fleet = testsupport.RequireValue(NewFleet(snapshottest.New(t, description)))
+	actual := testsupport.RequireValue(Executor{Cache: NewControlCache(1 << 30)}.Evaluate(t.Context(), fleet, parsed, source))
+	estimate := actual.Verdict.Estimate
+	if estimate == nil || estimate.Service != description.Services[victim].Name || estimate.Mean <= spec.One {
+		t.Errorf("the estimate is %+v; expected a violation of %s", estimate, description.Services[victim].Name)
+	}
+	if !slices.ContainsFunc(actual.Pairs, func(pair verdict.PairSummary) bool {
+		return pair.Replicate < 12 && pair.ConeSize > 0 && pair.Score > spec.One
+	}) {
+		t.Errorf("no screening cone has a violation: %+v", actual.Pairs)
+	}
+}
