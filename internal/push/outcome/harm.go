@@ -17,6 +17,8 @@ const (
 	errorMargin = 0.01
 	// maxDemandFactor is the request rate, relative to the baseline's highest, above which the demand may explain errors and restarts.
 	maxDemandFactor = 1.1
+	// From minBusyUtilization on, some hosts or some seconds of an interval may be saturated.
+	minBusyUtilization = 0.7
 	// Restarts are harm if they are at least restartFactor times as frequent as before, and chance gives as many with at most restartProbability.
 	restartFactor      = 3
 	restartProbability = 1e-6
@@ -82,7 +84,9 @@ func (p *Prediction) measureErrors(c *comparedInterval) (recorded, allowed float
 // mayBeOverloaded reports whether the demand is beyond the one that the rehearsal had without a fault, or may be.
 func (p *Prediction) mayBeOverloaded(c *comparedInterval) bool {
 	if p.Baseline.hasMetrics && hasMetrics(c.interval) {
-		return c.requestRate > maxDemandFactor*p.Baseline.maxRequestRate
+		// Retries raise the request rate, so the failed requests count only if the service is busy.
+		limit := maxDemandFactor * p.Baseline.maxRequestRate
+		return c.requestRate*(1-c.errorRate) > limit || c.requestRate > limit && c.getUtilization() > minBusyUtilization
 	}
 	return c.getUtilization() > maxHealthyUtilization
 }
