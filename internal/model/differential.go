@@ -77,7 +77,6 @@ func ExecuteDifferential(prepared *Prepared, runSpec RunSpec, base *Log, options
 	}
 	d := newDifferential(compiled, base, options)
 	defer passBufferPool.Put(d.buffers)
-	d.isPlatformStale = !compiled.hasEqualCommonParameters(&base.runParameters) || !reflect.DeepEqual(compiled.platform, base.platform)
 	for _, service := range compiled.listDifferingServices(&base.runParameters) {
 		d.progress[service].isStale = true
 	}
@@ -93,7 +92,8 @@ func newDifferential(compiled *plan, base *Log, options DifferentialOptions) *di
 	options.Options = Options{Controllers: options.Controllers, Caller: options.Caller}.withDefaults()
 	return &differential{
 		plan: compiled, options: options, buffers: passBufferPool.Get().(*passBuffers),
-		progress: make([]serviceProgress, len(base.services)),
+		progress:        make([]serviceProgress, len(base.services)),
+		isPlatformStale: !compiled.hasEqualCommonParameters(&base.runParameters) || !reflect.DeepEqual(compiled.platform, base.platform),
 		log: &Log{
 			runParameters: compiled.runParameters, services: slices.Clone(base.services),
 			rolloutRecords: base.rolloutRecords, eventCount: base.eventCount, base: base,

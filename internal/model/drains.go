@@ -32,7 +32,7 @@ type noticeSet uint8
 // addNotice takes the next state of the machine at a position.
 func (p *platform) addNotice(zone, position int, m *machine, added notice) {
 	if m.instanceCount > 0 {
-		m.notices, p.hasNotices = m.notices|1<<added, true
+		m.notices |= 1 << added
 		p.noticedMachines = append(p.noticedMachines, placeOnMachine(zone, position))
 	}
 }
@@ -44,7 +44,7 @@ func (p *platform) getMachine(at placement) *machine {
 
 // sendNotices tells each instance the notices of its machine.
 func (p *platform) sendNotices() {
-	if !p.hasNotices {
+	if len(p.noticedMachines) == 0 {
 		return
 	}
 	for _, key := range p.listResidents(p.noticedMachines) {
@@ -59,7 +59,7 @@ func (p *platform) sendNotices() {
 	for _, at := range p.noticedMachines {
 		p.getMachine(at).notices = 0
 	}
-	p.hasNotices, p.noticedMachines = false, p.noticedMachines[:0]
+	p.noticedMachines = p.noticedMachines[:0]
 }
 
 // startDrain takes a ready machine, and the state machineRemoving or machineDraining.

@@ -125,8 +125,7 @@ func (p *pass) allowsNextPass(now tick) bool {
 // answerRequests is the shard's answerRequests.
 func (p *pass) answerRequests(now tick, requests []message) ([]message, error) {
 	if !p.hasPlatform {
-		slices.SortStableFunc(requests, func(a, b message) int { return cmp.Compare(a.service, b.service) })
-		if !p.run.isPlatformStale && slices.Equal(requests, p.ownRequests.getMessages(now)) {
+		if !p.run.isPlatformStale && p.repeatsLoggedRequests(now, requests) {
 			return p.loggedReplies.getMessages(now), nil
 		}
 		if err := p.startPlatform(now); err != nil {
@@ -134,6 +133,12 @@ func (p *pass) answerRequests(now tick, requests []message) ([]message, error) {
 		}
 	}
 	return p.stepPlatform(now, requests)
+}
+
+// repeatsLoggedRequests sorts requests by service.
+func (p *pass) repeatsLoggedRequests(now tick, requests []message) bool {
+	slices.SortStableFunc(requests, func(a, b message) int { return cmp.Compare(a.service, b.service) })
+	return slices.Equal(requests, p.ownRequests.getMessages(now))
 }
 
 // startPlatform executes the platform's ticks before end.

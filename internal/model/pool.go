@@ -30,8 +30,6 @@ type pools struct {
 	instanceCounts []instanceCounts
 	// isProtected is true for a service whose disruption budget permits no eviction.
 	isProtected []bool
-	// hasNotices is true within a step in which some machine has notices.
-	hasNotices bool
 }
 
 // pool is the machines of one zone.

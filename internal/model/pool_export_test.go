@@ -93,3 +93,9 @@ func (p *platform) computeWholeCharge(service int32, zone int, count int32) spec
 	sum := spec.Ratio(count)*rule.request + rule.offset
 	return sum - sum%max(rule.unit, 1)
 }
+
+// MarkPlatformStale makes every later run on log execute the platform, instead of reading its replies.
+func MarkPlatformStale(log *Log) *Log {
+	log.common.upgradeDigest = "other"
+	return log
+}

@@ -71,15 +71,40 @@ func (p *scopedPass) isReplayedStage(m *message) bool {
 	return m.kind >= messageStageStart && p.isReplayed[m.second]
 }
 
-// answerRequests is the shard's answerRequests. The platform starts at the scope's first request, unless it has a rollout or pools.
+// hasLoggedPlatform reports whether the platform answers as in the boundary, for as long as the scope sends the same requests.
+func (p *scopedPass) hasLoggedPlatform() bool {
+	return !p.run.isPlatformStale && len(p.run.platform.rollouts) == 0
+}
+
+// needsPlatform reports whether the replies to a tick's requests are neither the logged ones nor none.
+func (p *scopedPass) needsPlatform(now tick, requests []message) bool {
+	if p.hasLoggedPlatform() {
+		return !p.repeatsLoggedRequests(now, requests)
+	}
+	return len(requests)+len(p.run.platform.rollouts) > 0 || p.run.common.hasMachines
+}
+
+// startPlatform executes the platform's ticks before end.
+func (p *scopedPass) startPlatform(end tick) error {
+	boundary := p.run.log.base
+	p.hasPlatform, p.shard.platform.boundary = true, &boundaryRequests{boundary.getRequestIndex(), boundary.common.seed, p.isInScope}
+	for now := range end {
+		var requests []message
+		if p.hasLoggedPlatform() {
+			requests = p.ownRequests.getMessages(now)
+		}
+		if _, err := p.stepPlatform(now, requests); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// answerRequests is the shard's answerRequests.
 func (p *scopedPass) answerRequests(now tick, requests []message) ([]message, error) {
-	if !p.hasPlatform && (len(requests)+len(p.run.platform.rollouts) > 0 || p.run.common.hasMachines) {
-		boundary := p.run.log.base
-		p.hasPlatform, p.shard.platform.boundary = true, &boundaryRequests{boundary.getRequestIndex(), boundary.common.seed, p.isInScope}
-		for earlier := range now {
-			if _, err := p.stepPlatform(earlier, nil); err != nil {
-				return nil, err
-			}
+	if !p.hasPlatform && p.needsPlatform(now, requests) {
+		if err := p.startPlatform(now); err != nil {
+			return nil, err
 		}
 	}
 	p.answers = p.answers[:0]
@@ -96,7 +121,7 @@ func (p *scopedPass) answerRequests(now tick, requests []message) ([]message, er
 	}
 	logged := p.loggedReplies.getMessages(now)
 	for index := range logged {
-		if m := &logged[index]; p.isInScope[m.service] && p.isReplayedStage(m) {
+		if m := &logged[index]; p.isInScope[m.service] && (p.isReplayedStage(m) || !p.hasPlatform && p.hasLoggedPlatform()) {
 			p.answers = append(p.answers, *m)
 		}
 	}

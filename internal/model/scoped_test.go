@@ -36,13 +36,32 @@ func TestAScopedRunOnItsOwnLogEqualsTheFullRun(t *testing.T) {
 		runSpec, serviceCount := drawRunSpec(t, random, fleet), len(fleet.Snapshot.Services)
 		expected := fleet.executeSimulation(fleet.newSimulation(runSpec, model.Options{}))
 		scope := model.MergeServices(random.Perm(serviceCount)[:1+random.IntN(serviceCount)])
-		for _, boundary := range []*model.Log{fleet.recordRun(runSpec, model.Options{}, nil), fleet.buildLog(runSpec, 1+random.IntN(3))} {
+		stale := model.MarkPlatformStale(fleet.recordRun(runSpec, model.Options{}, nil))
+		for _, boundary := range []*model.Log{fleet.recordRun(runSpec, model.Options{}, nil), fleet.buildLog(runSpec, 1+random.IntN(3)), stale} {
 			log := fleet.executeScoped(runSpec, boundary, scope)
 			expectEqualRuns(t, expected, testRun{testFleet: fleet, Result: log.GetResult(), eventCount: log.CountEvents()})
 			if comparison := fleet.CompareLogs(log, boundary); comparison.AffectsPlatform(scope) || !slices.Equal(comparison.ListCauses(scope), scope) {
 				t.Error("equal runs differ materially")
 			}
 		}
+	})
+}
+
+func TestLoggedRepliesEqualThoseOfAnExecutedPlatform(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 4))
+		fleet := newRandomFleet(t, seed, drawFleet(random, 24, pickOne(random, 2, 8, 20)))
+		runSpec, serviceCount := drawRunSpec(t, random, fleet), len(fleet.Snapshot.Services)
+		runSpec.Mode = ""
+		control := runSpec
+		control.Change = nil
+		boundary, scope := fleet.recordRun(control, model.Options{}, nil), model.MergeServices(random.Perm(serviceCount)[:1+random.IntN(serviceCount)])
+		execute := func(boundary *model.Log) testRun {
+			log := fleet.executeScoped(runSpec, boundary, scope)
+			return testRun{testFleet: fleet, Result: log.GetResult(), eventCount: log.CountEvents()}
+		}
+		actual := execute(boundary)
+		expectEqualRuns(t, execute(model.MarkPlatformStale(boundary)), actual)
 	})
 }
 
