@@ -145,7 +145,9 @@ func (d *Decision) SetPhase(stage *Stage, phase Phase) {
 func (s *State) isVoid(stage *Stage) bool {
 	mayHaveValues := func(write Write) bool {
 		host := s.hosts[write.Host]
-		return write.IsApplied || host == nil || s.HasApplied(&write) || slices.Equal(host.Permitted, write.Changes)
+		// An edit or a reimage can follow a write before its report.
+		isChanged := func(change revision.Change) bool { return host.Observed.GetValue(change.Path) != change.From }
+		return write.IsApplied || host == nil || host.GetScope() != write.Scope || slices.ContainsFunc(write.Changes, isChanged) || slices.Equal(host.Permitted, write.Changes)
 	}
 	return stage.Phase == PhaseBaking && stage.IsInterrupted && !s.getFindings(stage).IsRepeat && !slices.ContainsFunc(stage.Writes, mayHaveValues)
 }

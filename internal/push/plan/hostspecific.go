@@ -15,7 +15,7 @@ const maxPushedDigestCount = 256
 
 // ListHostSpecificPaths returns those of the captured paths that have no default, although no majority of votes lacks them.
 func ListHostSpecificPaths(paths revision.Paths, votes []revision.Vote, captured revision.Revision) revision.Paths {
-	defaults := captured.SelectConfig(revision.Scope{})
+	defaults := captured.SelectConfig(revision.Scope{}).ListValues()
 	return paths.Select(func(path revision.Path) bool {
 		balance := 0
 		for _, vote := range votes {
@@ -27,7 +27,7 @@ func ListHostSpecificPaths(paths revision.Paths, votes []revision.Vote, captured
 				balance--
 			}
 		}
-		return balance <= 0 && defaults.GetValue(path) == ""
+		return balance <= 0 && len(defaults.SelectPaths(revision.Paths{path})) == 0
 	})
 }
 
@@ -83,7 +83,8 @@ func (s *State) captureImageValues(name string, r revision.Revision) revision.Re
 	for _, host := range service.hosts {
 		view := s.getView(host)
 		vote := view.castVote(nil)
-		vote.Values = view.addOwnValues(r.SelectConfig(host.GetScope())).ListValues()
+		// A host-specific path gets no default, even if only one host is left.
+		vote.Values, vote.IsCounted = view.addOwnValues(r.SelectConfig(host.GetScope())).ListValues(), false
 		votes = append(votes, vote)
 	}
 	return r.Capture(leaves, votes, nil)
