@@ -194,9 +194,9 @@ func (r *Rollout) requiresHost(host *Host) bool {
 	return r.FirstStagePosition == 0 || host.Incarnation <= r.FirstStagePosition
 }
 
-// hasCandidate reports whether a rollout needs another stage. Any host can supply the evidence that the last one lacks.
+// hasCandidate reports whether a rollout needs another stage. Any host can supply the evidence that the last one lacks, or the first evidence.
 func (s *State) hasCandidate(rollout *rolloutState) bool {
-	needsEvidence := s.needsEvidence(rollout)
+	needsEvidence := s.needsEvidence(rollout) || s.countPassedStages(rollout) == 0
 	for host := range s.scanCandidates(rollout) {
 		if needsEvidence || rollout.requiresHost(host.Host) {
 			return true
