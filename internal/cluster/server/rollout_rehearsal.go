@@ -43,6 +43,14 @@ type gateRehearsal struct {
 	isIncident    bool
 }
 
+// selectPriority gives the gate only a submitter's fair share for the steps that no person waits for, because they can fill all cores.
+func (g *gateRehearsal) selectPriority() api.Priority {
+	if g.submitter == gateSubmitter && !g.isIncident {
+		return api.PriorityNormal
+	}
+	return selectGatePriority(g.isIncident)
+}
+
 // submitGateRehearsal starts rehearsals of the scenarios that have no verdict yet, and returns their IDs.
 func (l *leaderState) submitGateRehearsal(ctx context.Context, needed gateRehearsal) (ids []string, err error) {
 	digest := needed.change.Digest()
@@ -74,7 +82,7 @@ func (l *leaderState) submitGateRehearsal(ctx context.Context, needed gateRehear
 		if err != nil {
 			return nil, err
 		}
-		request := api.RehearsalRequest{Change: sealed, Snapshot: needed.snapshotID, Priority: selectGatePriority(needed.isIncident)}
+		request := api.RehearsalRequest{Change: sealed, Snapshot: needed.snapshotID, Priority: needed.selectPriority()}
 		key := needed.attempt + digest + needed.snapshotID
 		for _, required := range group {
 			request.Scenarios, key = append(request.Scenarios, required.definition), key+required.Digest
