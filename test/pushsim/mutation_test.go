@@ -67,6 +67,9 @@ var mutations = []mutation{
 	newMutation("controllers-join-stages", "plan/desired.go", "if !host.IsController {\n\t\t\tsummary.connected", "if true {\n\t\t\tsummary.connected"),
 	newMutation("reimaged-hosts-join", "plan/report.go", "host.Own = previous.JoinNumber,", "host.Own = service.Number+1,"),
 	newMutation("stages-start-without-rehearsed-hosts", "plan/stage.go", "if len(builder.writes) < len(step.Writes) {", "if len(builder.writes) == 0 {"),
+	newMutation("mixes-omit-earlier-stages", "gate/queue.go", "e.rehearsal.listAssumedSteps()...)", "e.rehearsal.listAssumedSteps()[:0]...)"),
+	newMutation("steps-rely-on-stages-that-never-started", "gate/pipeline.go", "return !predecessor.hasStartedStage })", "return false })").
+		addEdit("gate/pipeline.go", "return !predecessor.hasStartedStage && ", "return false && "),
 	newMutation("bakes-are-skipped", "plan/health.go", "d.Progress.Clock-stage.PhaseStart-bake", "0*bake"),
 	newMutation("bakes-start-before-permits-expire", "gate/gate.go", "case g.state.IsSettled(stage) || ", "case true || "),
 	newMutation("service-limit-is-ignored", "plan/state.go", "MaxServicePercent: p.MaxServicePercent}", "MaxServicePercent: 100 * spec.One}").
@@ -76,7 +79,7 @@ var mutations = []mutation{
 	newMutation("new-scenarios-are-ignored", "../store/ledger/push_decision.go", "v.checkVerdicts(rehearsed.Change, rehearsed.Snapshot, required)",
 		"v.checkVerdicts(rehearsed.Change, rehearsed.Snapshot, nil)"),
 	newMutation("coupled-steps-are-rehearsed-side-by-side", "plan/footprint.go", "return sharesModel || ", "return false && sharesModel || "),
-	newMutation("commits-of-one-service-are-rehearsed-side-by-side", "plan/footprint.go", " || sharesCommitted && ", " || false && sharesCommitted && ").
+	newMutation("commits-of-one-service-are-rehearsed-side-by-side", "plan/footprint.go", "return (f.changesCommitted && ", "return false && (f.changesCommitted && ").
 		requireCase("completions-starve-no-revert"),
 	newMutation("recordings-void-rehearsals-without-a-bound", "gate/queue.go", "const maxRepeatCount = 1", "const maxRepeatCount = 1000").requireCase("slow-stage-blocks-all-rollouts"),
 	newMutation("new-disks-lose-host-specific-values", "plan/hostspecific.go", "balance <= 0 && ", "false && balance <= 0 && ").

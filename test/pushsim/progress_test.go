@@ -68,6 +68,20 @@ func (f fleet) queueValues(id, values string, request plan.Request) {
 	testsupport.RequireNoError(f.t, f.queueRollout(newChange(id, values, atOnce, ""), request))
 }
 
+// newCoupledRollouts returns a halted fleet in which the slow first stages of A and B change a modelled key of two services that affect each other.
+func newCoupledRollouts(t *testing.T) fleet {
+	f := newFleet(t, "", 2)
+	f.addHost(checker.Host{Name: "a0", Service: "api", Zone: zones[0]}, nil)
+	f.getRehearsalDuration = func(rehearsal gate.Rehearsal) int { return slowDuration * min(1, len(rehearsal.Step.Writes)) }
+	second := newChange("B", "mode=B", serial, "")
+	second.Services = []string{"api"}
+	f.startValues("A", "mode=A", serial)
+	f.startChange(second)
+	f.haltRollout("")
+	f.advanceTime(1)
+	return f
+}
+
 func TestEveryRolloutMakesProgress(t *testing.T) { runCases(t, progressCases) }
 
 var progressCases = map[string]func(*testing.T){
@@ -114,6 +128,24 @@ var progressCases = map[string]func(*testing.T){
 		f.waitForHolders("mode=new", 4)
 		testsupport.AssertEqual(t, "value of the host that has returned", absent.file["mode"], "new")
 		f.requireRehearsalCount("A", plan.StepStage, 1)
+	},
+	"conflicting-stages-are-rehearsed-side-by-side": func(t *testing.T) {
+		f := newCoupledRollouts(t)
+		f.resumeRollout("")
+		f.advanceTime(slowDuration + 5)
+		f.requireHolders("mode=A", 1)
+		f.requireHolders("mode=B", 1)
+	},
+	"failure-on-a-stage-that-never-started-does-not-count": func(t *testing.T) {
+		f := newCoupledRollouts(t)
+		f.failsStep = func(step *plan.Step) bool {
+			return step.Rollout == "A" || f.getState().ListRollouts()[0].Failure == nil
+		}
+		f.getRehearsalDuration = func(rehearsal gate.Rehearsal) int { return map[string]int{"A": 10, "B": 1}[rehearsal.Step.Rollout] }
+		f.resumeRollout("")
+		f.advanceTime(15)
+		f.requireHolders("mode=A", 0)
+		f.requireHolders("mode=B", 1)
 	},
 	"rollback-waits-for-no-bake-of-a-halted-stage": func(t *testing.T) {
 		f := newFleet(t, "", 3)

@@ -33,10 +33,11 @@ type server struct {
 	rehearsedSteps map[plan.Rehearsed]*rehearsedStep
 }
 
-// rehearsedStep holds checker.CountSteps at the start of a rehearsal, and the hosts of its writes.
+// rehearsedStep holds checker.CountSteps at the start of a rehearsal, the hosts of its writes, and the configs of all hosts in its live mix.
 type rehearsedStep struct {
 	precedingCount int
 	hosts          []string
+	configs        map[string]checker.Document
 }
 
 func (w *world) startServers() {
@@ -264,10 +265,24 @@ func listConfigs(fleet plan.FleetConfig) (configs []checker.Config) {
 	return configs
 }
 
+func listHostConfigs(fleet plan.FleetConfig) map[string]checker.Document {
+	configs := map[string]checker.Document{}
+	for _, config := range fleet {
+		for _, host := range config.Members {
+			values, isDifferent := config.Hosts[host.Name]
+			if !isDifferent {
+				values = config.Revision.SelectConfig(host.GetScope()).ListValues()
+			}
+			configs[host.Name] = convertValues(values)
+		}
+	}
+	return configs
+}
+
 // startRehearsal stands for the workers. A mix fails if its candidate has a failing config that its control lacks.
 func (s *server) startRehearsal(requester *gate.Gate, rehearsal gate.Rehearsal) {
 	s.recordEvent("rehearsal", rehearsal.Step.Rollout, rehearsal.Step.Kind, rehearsal.Step.Footprint.Services)
-	scenarios, step := slices.Clone(s.limits.Scenarios), &rehearsedStep{precedingCount: s.check.CountSteps()}
+	scenarios, step := slices.Clone(s.limits.Scenarios), &rehearsedStep{precedingCount: s.check.CountSteps(), configs: listHostConfigs(rehearsal.Mixes[0].Candidate)}
 	for _, write := range rehearsal.Step.Writes {
 		step.hosts = append(step.hosts, write.Host)
 	}

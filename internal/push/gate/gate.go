@@ -1,8 +1,8 @@
 // Package gate orders the steps of the live push, and has their mixes rehearsed. It is a step function for the leader, without I/O or a clock.
 //
-// Claims wait in one queue, in the order in which they became due, and get budgets in that order. A step is rehearsed once no earlier
-// step conflicts with it, and no conflicting step is taken during its rehearsal. So steps never void each other's verdicts,
-// and a slow rehearsal delays only the steps that conflict with it. Rollbacks wait in no queue.
+// Claims wait in one queue, in the order in which they became due, and get budgets in that order. A step's mixes have the writes
+// of the earlier stages that conflict with it, and it is taken only after them. It waits for any other conflicting step. So the first step in
+// the queue never loses its verdicts to another, and a slow rehearsal delays only the steps that conflict with it. Rollbacks wait in no queue.
 package gate
 
 import (
@@ -101,9 +101,9 @@ type Gate struct {
 	lastRehearsalID uint64
 	// hasOvertaken holds the services whose last turn was out of order.
 	hasOvertaken map[string]bool
-	// isProposing is true until FinishProposal. proposed is the entry that the decision ends, if any.
-	isProposing bool
-	proposed    *entry
+	// isProposing is true until FinishProposal. proposed is the entry that the decision ends, if any, and proposesStage true if it starts its stage.
+	isProposing, proposesStage bool
+	proposed                   *entry
 }
 
 // New returns a gate that has yet to claim the leadership.
@@ -154,11 +154,13 @@ func (g *Gate) GetClock(now time.Duration) (clock time.Duration, isLeader bool) 
 // FinishProposal ends the last Output.Decision. The state of the next Step must be read afterwards.
 func (g *Gate) FinishProposal(outcome Outcome) {
 	if g.proposed != nil && outcome == OutcomeCommitted {
-		g.removeEntry(g.proposed)
+		if g.removeEntry(g.proposed); g.proposesStage {
+			g.proposed.rehearsal.hasStartedStage = true
+		}
 	} else if g.proposed != nil && outcome == OutcomeNeedsVerdicts {
 		g.proposed.rehearsal = nil
 	}
-	g.isProposing, g.proposed = false, nil
+	g.isProposing, g.proposesStage, g.proposed = false, false, nil
 }
 
 func (g *Gate) beginDecision() *plan.Decision {

@@ -55,10 +55,8 @@ func (g *Gate) preemptSteps(e *entry) {
 		}
 		footprint := other.step.Footprint
 		if competes := len(other.step.Writes) > 0 && (lacksActiveHosts || footprint.SharesService(e.step.Footprint)); competes || footprint.ConflictsWith(e.step.Footprint) {
-			if other.rehearsal != nil && other.rehearsal.result == nil {
-				g.output.Canceled = append(g.output.Canceled, other.rehearsal.id)
-			}
-			other.step, other.rehearsal = nil, nil
+			g.cancelRehearsal(other)
+			other.step = nil
 		}
 	}
 }

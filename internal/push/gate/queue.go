@@ -64,6 +64,7 @@ type entry struct {
 
 type rehearsal struct {
 	id                uint64
+	step              *plan.Step
 	recording         string
 	interventionCount uint64
 	startedAt         time.Duration
@@ -71,6 +72,9 @@ type rehearsal struct {
 	supersededCount int
 	// result is nil while the rehearsal runs.
 	result *Result
+	// predecessors are the rehearsals of the stages that its mixes assume. hasStartedStage is true once the ledger has its own stage.
+	predecessors    []*rehearsal
+	hasStartedStage bool
 }
 
 // FinishRehearsal records the result of a rehearsal. It ignores a canceled one.
@@ -89,10 +93,12 @@ func (g *Gate) removeEntry(removed *entry) {
 // advanceQueue starts the rehearsals whose turn has come, and returns the decision that follows from the first finished one, or nil.
 func (g *Gate) advanceQueue() (decision *plan.Decision) {
 	g.updateClaims()
+	g.cancelOrphanedRehearsals()
 	for _, e := range slices.Clone(g.queue) {
-		if decision == nil && e.rehearsal != nil && e.rehearsal.result != nil {
+		if decision == nil && e.rehearsal != nil && e.rehearsal.isConclusive() {
 			if decision = g.concludeRehearsal(e); decision != nil {
 				g.proposed, g.output.WaitTime, g.output.TurnTime = e, g.clock-e.queuedAt, g.clock-e.rehearsal.startedAt
+				g.proposesStage = decision.Charge != nil
 			}
 		}
 		if decision == nil && e.pusher.hasReversed {
@@ -117,8 +123,8 @@ func (g *Gate) updateClaims() {
 	}
 	g.queue = slices.DeleteFunc(g.queue, func(e *entry) bool {
 		exists := isUnqueued[e.claim]
-		if delete(isUnqueued, e.claim); !exists && e.rehearsal != nil && e.rehearsal.result == nil {
-			g.output.Canceled = append(g.output.Canceled, e.rehearsal.id)
+		if delete(isUnqueued, e.claim); !exists {
+			g.cancelRehearsal(e)
 		}
 		return !exists
 	})
@@ -183,17 +189,6 @@ func (g *Gate) planStep(e *entry, getUsage func() *plan.Usage) {
 	})
 }
 
-// isBlocked reports whether the step at index conflicts with an earlier one, with one whose rehearsal has begun, or with a stage that hosts are applying.
-func (g *Gate) isBlocked(index int) bool {
-	for otherIndex, other := range g.queue {
-		isAhead := otherIndex < index && other.step != nil || otherIndex > index && other.rehearsal != nil
-		if isAhead && !g.canPreempt(g.queue[index], other) && other.step.Footprint.ConflictsWith(g.queue[index].step.Footprint) {
-			return true
-		}
-	}
-	return g.state.EndsPermits(g.queue[index].step)
-}
-
 // startRehearsal plans the step at index again, because the steps before it have changed the hosts.
 func (g *Gate) startRehearsal(index int) {
 	e := g.queue[index]
@@ -204,15 +199,16 @@ func (g *Gate) startRehearsal(index int) {
 	if e.step.Kind == plan.StepStage && (!g.callPusher(e) || g.isBlocked(index)) {
 		return
 	}
-	g.requestRehearsal(e)
+	predecessors, _ := g.findPredecessors(index)
+	g.requestRehearsal(e, predecessors...)
 }
 
-func (g *Gate) requestRehearsal(e *entry) {
+func (g *Gate) requestRehearsal(e *entry, predecessors ...*rehearsal) {
 	g.preemptSteps(e)
 	g.lastRehearsalID++
 	e.rehearsal = &rehearsal{id: g.lastRehearsalID, startedAt: g.clock, recording: g.state.GetRecordingID(), interventionCount: g.state.GetProgress().InterventionCount}
-	e.rehearsal.supersededCount = g.countSuperseded(e)
-	mixes, err := g.state.ListRequiredMixes(e.step)
+	e.rehearsal.step, e.rehearsal.predecessors, e.rehearsal.supersededCount = e.step, predecessors, g.countSuperseded(e)
+	mixes, err := g.state.ListRequiredMixes(e.step, e.rehearsal.listAssumedSteps()...)
 	if err != nil {
 		e.rehearsal.result = &Result{Failure: err.Error()}
 		return

@@ -24,9 +24,17 @@ type Footprint struct {
 
 // ConflictsWith reports whether taking one of two steps would change the rehearsal of the other.
 func (f Footprint) ConflictsWith(other Footprint) bool {
-	sharesCommitted := f.changesCommitted && other.readsCommitted || other.changesCommitted && f.readsCommitted
 	sharesModel := sharesGroup(f.writtenGroups, other.readGroups) || sharesGroup(f.readGroups, other.writtenGroups)
-	return sharesModel || sharesCommitted && intersectSorted(f.Services, other.Services)
+	return sharesModel || f.sharesCommitted(other)
+}
+
+func (f Footprint) sharesCommitted(other Footprint) bool {
+	return (f.changesCommitted && other.readsCommitted || other.changesCommitted && f.readsCommitted) && intersectSorted(f.Services, other.Services)
+}
+
+// CanAssume reports whether the mixes of s can include an earlier step that has yet to be taken. The server builds those of a revert again from the records.
+func (s *Step) CanAssume(earlier *Step) bool {
+	return earlier.isStage() && s.Kind != StepRevert && !s.Footprint.sharesCommitted(earlier.Footprint)
 }
 
 // EndsPermits reports whether taking a step would change the committed values that an open stage is still delivering.

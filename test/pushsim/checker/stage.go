@@ -1,6 +1,9 @@
 package checker
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // Stage is the start of a stage.
 type Stage struct {
@@ -24,16 +27,21 @@ type Step struct {
 	Paths map[string][]string
 	// PrecedingCount is the result of CountSteps when its rehearsal began.
 	PrecedingCount int
+	// Written holds the changed leaves by host, and is empty unless the step is a stage. Rehearsed holds each host's config in the live mix.
+	Written, Rehearsed map[string]Document
 }
 
-type step struct{ readGroups, writtenGroups []string }
+type step struct {
+	readGroups, writtenGroups []string
+	written                   map[string]Document
+}
 
 // CountSteps returns the number of steps so far.
 func (c *Checker) CountSteps() int { return len(c.steps) }
 
-// RecordStep checks that the rehearsal of a step has included every earlier step that can affect it.
+// RecordStep checks that the rehearsal of a step has included every earlier step that can affect it, and no stage that has not started.
 func (c *Checker) RecordStep(taken Step) {
-	var current step
+	current := step{written: taken.Written}
 	for service, paths := range taken.Paths {
 		for _, path := range paths {
 			if !isCovered(path, c.options.InertPaths) {
@@ -45,11 +53,39 @@ func (c *Checker) RecordStep(taken Step) {
 		}
 	}
 	for _, earlier := range c.steps[taken.PrecedingCount:] {
-		if earlier.affectsStep(current) || current.affectsStep(earlier) {
+		if (earlier.affectsStep(current) || current.affectsStep(earlier)) && !earlier.isIncludedIn(taken.Rehearsed) {
 			c.Failf("gate: a step of %v was rehearsed without an earlier one that it depends on or affects", taken.Paths)
 		}
 	}
 	c.steps = append(c.steps, current)
+	if c.options.HasUniqueValues && !c.hasRestored {
+		c.checkAssumedValues(taken.Rehearsed)
+	}
+}
+
+// isIncludedIn is false for a step that is no stage.
+func (s step) isIncludedIn(rehearsed map[string]Document) bool {
+	for name, written := range s.written {
+		for leaf, value := range written {
+			if rehearsed[name][leaf] != value {
+				return false
+			}
+		}
+	}
+	return len(s.written) > 0
+}
+
+// checkAssumedValues requires that each value of a running rollout in a mix is one that its host has had, or has got a stage for.
+func (c *Checker) checkAssumedValues(rehearsed map[string]Document) {
+	for _, name := range slices.Sorted(maps.Keys(rehearsed)) {
+		for leaf, value := range rehearsed[name] {
+			isStaged := func(s step) bool { return s.written[name][leaf] == value }
+			change, host := c.changes[value], c.hosts[name]
+			if change != nil && change.status == "forward" && c.isPushedOnly(host.Service, leaf, value) && !host.hasHeld[pathValue{leaf: leaf, value: value}] && !slices.ContainsFunc(c.steps, isStaged) {
+				c.Failf("gate: a step was rehearsed with rollout %s on %s, which no stage has listed", value, name)
+			}
+		}
+	}
 }
 
 func (s step) affectsStep(other step) bool {
