@@ -43,6 +43,12 @@ func (c *Checker) AddHost(host *Host, file Document) {
 // RecordImage follows a reimage.
 func (c *Checker) RecordImage(host *Host, file Document) {
 	host.file, host.written = file, Document{}
+	// Nothing tells an image with the values of the host's stage from their write and the loss of the agent's data.
+	for leaf, value := range file {
+		if c.wasStaged(host.Name, leaf, value) {
+			host.wasWritten[pathValue{leaf: leaf, value: value}] = true
+		}
+	}
 	c.RecordNewIdentity(host)
 	c.recordOwnValues(host)
 }

@@ -79,13 +79,16 @@ func (s step) isIncludedIn(rehearsed map[string]Document) bool {
 func (c *Checker) checkAssumedValues(rehearsed map[string]Document) {
 	for _, name := range slices.Sorted(maps.Keys(rehearsed)) {
 		for leaf, value := range rehearsed[name] {
-			isStaged := func(s step) bool { return s.written[name][leaf] == value }
 			change, host := c.changes[value], c.hosts[name]
-			if change != nil && change.status == "forward" && c.isPushedOnly(host.Service, leaf, value) && !host.hasHeld[pathValue{leaf: leaf, value: value}] && !slices.ContainsFunc(c.steps, isStaged) {
+			if change != nil && change.status == "forward" && c.isPushedOnly(host.Service, leaf, value) && !host.hasHeld[pathValue{leaf: leaf, value: value}] && !c.wasStaged(name, leaf, value) {
 				c.Failf("gate: a step was rehearsed with rollout %s on %s, which no stage has listed", value, name)
 			}
 		}
 	}
+}
+
+func (c *Checker) wasStaged(name, leaf, value string) bool {
+	return slices.ContainsFunc(c.steps, func(s step) bool { return s.written[name][leaf] == value })
 }
 
 func (s step) affectsStep(other step) bool {
