@@ -243,7 +243,7 @@ func (a *assessment) hasUnresolvedDoubt() bool {
 	getSurprise := func(check health.Check) int64 {
 		return a.stage.Suspects[health.Suspect{Service: health.AllServices, Check: check}]
 	}
-	return !a.latestRemaining.isSufficient() || getSurprise(health.CheckCPU)+getSurprise(health.CheckStartupTime) > 0
+	return !a.latestRemaining.isSufficient() || max(getSurprise(health.CheckCPU), getSurprise(health.CheckStartupTime)) > 0
 }
 
 // describeChecks sets checks and reason.

@@ -18,7 +18,7 @@ func decodeSuspects(suspects []plan.Suspect, watched []*watchedService) map[heal
 	for _, suspect := range suspects {
 		if index, found := indexes[suspect.Service]; found {
 			key := health.Suspect{Service: index, Check: suspect.Check}
-			surprises[key] = max(surprises[key], suspect.Surprise)
+			surprises[key] = max(cmp.Or(surprises[key], suspect.Surprise), suspect.Surprise)
 		}
 	}
 	return surprises
@@ -32,6 +32,9 @@ func (a *assessment) collectFindings(judgement plan.Judgement) plan.Findings {
 		return a.Findings
 	}
 	for key, surprise := range a.Suspects {
+		if surprise < 0 && a.isCatchUp() { // The next catch-up may have other values.
+			continue
+		}
 		suspect := plan.Suspect{Check: key.Check, Surprise: surprise}
 		if key.Service != health.AllServices {
 			suspect.Service = a.watched[key.Service].name

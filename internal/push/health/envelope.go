@@ -9,15 +9,19 @@ import (
 const (
 	maxCPUSurprise     = 10 * bit
 	maxStartupSurprise = 7 * bit
-	// minLastSurprise replaces the usual threshold if no further stage can confirm an excess.
+	// minLastSurprise is the threshold of a stage after which no host lacks the value.
 	minLastSurprise = 6 * bit
+	// maxCredit limits the evidence of stages within the envelope, so that two later hosts can outweigh it.
+	maxCredit = 6 * bit
+	// cpuBaseSurprise is factorCheck.baseSurprise for the CPU of all changed hosts.
+	cpuBaseSurprise = 3 * bit
 	// minSecondSampleSurprise exceeds what one host can give.
 	minSecondSampleSurprise = 11 * bit
 	// From minDoubtSurprise on, the next stage is no larger than this one.
 	minDoubtSurprise = 4 * bit
 )
 
-// Suspect is a group that failed a check in the last stage that measured it, with too little evidence to reverse.
+// Suspect is a check of a group whose evidence adds up over the stages.
 type Suspect struct {
 	// Service is an index into the argument of JudgeStage, or AllServices.
 	Service int
@@ -29,14 +33,17 @@ func (j *judge) checkEnvelope(group *comparison) {
 	envelope := group.limits.Envelope
 	cpu := factorCheck{Check: CheckCPU, updated: group.updated.CPU, control: group.control.CPU, allowed: envelope.CPUCost, maxHostSurprise: maxCPUSurprise}
 	// Among many services are some so noisy that a small excess is the rule.
-	if cpu.needsSecondSample = group.service != AllServices && group.family.serviceCount > 1; !cpu.needsSecondSample {
-		cpu.baseSurprise = 3 * bit
+	if cpu.needsSecondSample = !group.hasAllHosts(); !cpu.needsSecondSample {
+		cpu.baseSurprise = cpuBaseSurprise
 	}
 	j.checkFactor(group, cpu)
 	j.checkFactor(group, factorCheck{
 		Check: CheckStartupTime, updated: group.updated.StartupTime, allowed: envelope.StartupTime, baseSurprise: bit, maxHostSurprise: maxStartupSurprise,
 	})
 }
+
+// hasAllHosts reports whether the group covers every changed service.
+func (c *comparison) hasAllHosts() bool { return c.service == AllServices || c.family.serviceCount <= 1 }
 
 type factorCheck struct {
 	Check
@@ -54,24 +61,17 @@ func (j *judge) checkFactor(group *comparison, check factorCheck) {
 		j.addSuspect(suspect, j.stage.Suspects[suspect])
 		return
 	}
-	factor, earlier, threshold := check.updated.getMean()-check.control.getMean(), &j.all.Cohorts[CohortEarlier], group.getServiceThreshold()
+	factor := check.updated.getMean() - check.control.getMean()
 	if check.needsSecondSample {
 		// A decrease on other hosts is no evidence. One host's spike would otherwise count twice: first as its own
-		// excess, and at its end as that of the next host. Two independent excesses are rare enough for a lower threshold.
-		factor, earlier = min(factor, check.updated.getMean()), &j.services[group.service].Cohorts[CohortEarlier]
-		threshold = min(threshold, minSecondSampleSurprise+computeLog2(group.family.serviceCount)/2)
+		// excess, and at its end as that of the next host.
+		factor = min(factor, check.updated.getMean())
 	}
-	result := Measurement{Service: group.service, Allowed: check.allowed}
-	if excess := factor - convertFactorToLog(check.allowed); excess > 0 {
-		// Earlier stages count for at most twice this one, or a noisy service would add up many small excesses.
-		surprise := check.computeSurprise(excess)
-		surprise += min(j.stage.Suspects[suspect], 2*surprise)
-		if check.updated.Count == 1 && j.stage.Suspects[suspect] == 0 && earlier.HealthyCount > 0 {
-			// One host does not outweigh the earlier ones, which stayed within the limit.
-			surprise = min(surprise, minLastSurprise)
-		}
-		j.addSuspect(suspect, surprise)
-		result.Decision = j.decideFactor(group, surprise, threshold)
+	result, excess := Measurement{Service: group.service, Allowed: check.allowed}, factor-convertFactorToLog(check.allowed)
+	if group.hasAllHosts() {
+		result.Decision = j.testPooledExcess(group, &check, excess)
+	} else if excess > 0 {
+		result.Decision = j.testRepeatedExcess(group, &check, excess)
 	}
 	if result.Decision != DecisionBake || !j.Measurements[check.Check].IsMeasured {
 		result.Measured = convertLogToFactor(factor)
@@ -79,32 +79,26 @@ func (j *judge) checkFactor(group *comparison, check factorCheck) {
 	}
 }
 
-func (j *judge) addSuspect(suspect Suspect, surprise int64) {
-	if surprise <= 0 {
-		return
+// testPooledExcess sums the evidence of all stages, for and against an excess. The threshold falls with the share of the hosts
+// that can still confirm it.
+func (j *judge) testPooledExcess(group *comparison, check *factorCheck, excess int64) Decision {
+	suspect, cohorts := Suspect{group.service, check.Check}, &j.all.Cohorts
+	previous := j.stage.Suspects[suspect]
+	if excess <= 0 {
+		j.addSuspect(suspect, max(previous-check.computeSurprise(-excess), -maxCredit))
+		return DecisionBake
 	}
-	if j.Suspects == nil {
-		j.Suspects = map[Suspect]int64{}
+	remainingCount := cohorts[CohortOther].HostCount
+	hostCount := remainingCount + cohorts[CohortEarlier].HostCount + cohorts[CohortStage].HostCount
+	threshold := minLastSurprise + (group.getServiceThreshold()-minLastSurprise)*remainingCount/max(hostCount-1, 1)
+	surprise := check.baseSurprise + previous + check.computeSurprise(excess)
+	if check.updated.Count == 1 && previous <= 0 && cohorts[CohortEarlier].HealthyCount > 0 {
+		// One host does not outweigh the earlier ones, which stayed within the limit.
+		surprise = min(surprise, minLastSurprise-1)
 	}
-	j.Suspects[suspect] = surprise
-}
-
-// computeSurprise estimates -log2 of the probability that noise puts the mean logarithm excess above the limit.
-// One host's noise has a tail that falls like a power, and the mean of many hosts has a normal one.
-func (c *factorCheck) computeSurprise(excess int64) int64 {
-	count, variance := c.updated.Count, estimateVariance(c.updated, c.control, factorDeviation)
-	score := min(excess*bit/computeSquareRoot(variance), 1000*bit)
-	hostScore := excess * bit / computeSquareRoot(variance*count)
-	normalTail := 2*score + score*score/bit*3/4
-	powerTail := 3 * count * (computeLog2(bit+hostScore) - computeLog2(bit))
-	return min(c.baseSurprise+min(normalTail, powerTail), count*c.maxHostSurprise)
-}
-
-// decideFactor takes the sum of the surprise over the consecutive stages that exceeded the limit.
-func (j *judge) decideFactor(group *comparison, surprise, threshold int64) Decision {
-	isLastStage := group.control.HostCount == 0 && group.family.serviceCount == 1
+	j.addSuspect(suspect, surprise-check.baseSurprise)
 	switch {
-	case surprise >= threshold || isLastStage && surprise >= minLastSurprise:
+	case surprise >= threshold:
 		return j.decideExcess()
 	case surprise < minDoubtSurprise || group.service != AllServices:
 		return DecisionBake
@@ -114,16 +108,57 @@ func (j *judge) decideFactor(group *comparison, surprise, threshold int64) Decis
 	return DecisionPause
 }
 
-// GetMinEnvelope returns the narrowest factors that the stages of a rollout to hostCount hosts
-// can tell from noise: two standard errors of a stage with a quarter of those hosts, or
-// multiStageFactor if that is lower and the rollout has enough stages.
+// testRepeatedExcess sums the evidence against one among several services, over consecutive stages with a positive excess.
+func (j *judge) testRepeatedExcess(group *comparison, check *factorCheck, excess int64) Decision {
+	suspect, earlier, threshold := Suspect{group.service, check.Check}, &j.all.Cohorts[CohortEarlier], group.getServiceThreshold()
+	if check.needsSecondSample {
+		// Two independent excesses are rare enough for a lower threshold.
+		earlier, threshold = &j.services[group.service].Cohorts[CohortEarlier], min(threshold, minSecondSampleSurprise+computeLog2(group.family.serviceCount)/2)
+	}
+	// Earlier stages count for at most twice this one, or a noisy service would add up many small excesses.
+	surprise := check.baseSurprise + check.computeSurprise(excess)
+	surprise += min(j.stage.Suspects[suspect], 2*surprise)
+	if check.updated.Count == 1 && j.stage.Suspects[suspect] == 0 && earlier.HealthyCount > 0 {
+		surprise = min(surprise, minLastSurprise)
+	}
+	if j.addSuspect(suspect, surprise); surprise >= threshold {
+		return j.decideExcess()
+	}
+	return DecisionBake
+}
+
+func (j *judge) addSuspect(suspect Suspect, surprise int64) {
+	if surprise == 0 {
+		return
+	}
+	if j.Suspects == nil {
+		j.Suspects = map[Suspect]int64{}
+	}
+	j.Suspects[suspect] = surprise
+}
+
+// computeSurprise estimates -log2 of the probability that noise moves the mean logarithm by excess, without baseSurprise.
+// One host's noise has a tail that falls like a power, and the mean of many hosts has a normal one.
+func (c *factorCheck) computeSurprise(excess int64) int64 {
+	count, variance := c.updated.Count, estimateVariance(c.updated, c.control, factorDeviation)
+	score := min(excess*bit/computeSquareRoot(variance), 1000*bit)
+	hostScore := excess * bit / computeSquareRoot(variance*count)
+	normalTail := 2*score + score*score/bit*3/4
+	powerTail := 3 * count * (computeLog2(bit+hostScore) - computeLog2(bit))
+	return min(normalTail, powerTail, count*c.maxHostSurprise-c.baseSurprise)
+}
+
+// GetMinEnvelope returns the narrowest factors that the stages of a rollout to hostCount hosts can tell from noise:
+// two standard errors of a stage with a quarter of those hosts, or less where the evidence of several stages adds up.
 func GetMinEnvelope(hostCount int) spec.Envelope {
 	variance := factorDeviation * factorDeviation * 2 / int64(max(1, hostCount/4))
 	factor := max(convertLogToFactor(2*computeSquareRoot(variance)), spec.One+spec.One/100)
-	// Evidence adds up over the stages. journal/fitting.md has the rates of detection and of false reversals.
-	const minMultiStageHostCount, multiStageFactor = 4, spec.One * 107 / 100
-	if hostCount >= minMultiStageHostCount {
-		factor = min(factor, multiStageFactor)
+	// TestStagesEnforceTheNarrowestEnvelope in test/stagesim measures the rates of detection and of false reversals.
+	switch {
+	case hostCount >= 24:
+		factor = min(factor, spec.One*102/100)
+	case hostCount >= 3:
+		factor = spec.One * 104 / 100
 	}
 	return spec.Envelope{CPUCost: factor, StartupTime: factor}
 }

@@ -16,6 +16,7 @@ var testHosts = map[rune]Host{
 	'.': {State: StateHealthy, CPU: Reading{true, 100, 100}, ErrorRate: Reading{true, 0, 0}},
 	'C': {State: StateHealthy, CPU: Reading{true, 100, 200}},
 	'c': {State: StateHealthy, CPU: Reading{true, 200, 100}},
+	's': {State: StateHealthy, CPU: Reading{true, 100, 128}},
 	'E': {State: StateHealthy, ErrorRate: Reading{true, 0, one / 5}},
 	'r': {State: StateHealthy, RestartCount: 1},
 	'R': {State: StateHealthy, RestartCount: 2},
@@ -124,6 +125,21 @@ func TestSecondSampleDecidesOnTheCPUOfOneServiceAmongThousands(t *testing.T) {
 		stage.Suspects, services[7] = first.Suspects, newEvidence(test.second[0], test.second[1], test.second[2])
 		if second := JudgeStage(stage, services); first.Decision != DecisionPass || second.Decision != test.expected {
 			t.Errorf("%s: decisions %v and %v; expected pass and %v", name, first.Decision, second.Decision, test.expected)
+		}
+	}
+}
+
+func TestCPUEvidenceOfAllStagesAddsUp(t *testing.T) {
+	// Each stage has one host, and 's' exceeds the envelope by less than the noise.
+	for hosts, expected := range map[string]Decision{"sss": DecisionReverse, ".ss": DecisionPass, "..sss": DecisionPass, "....CC": DecisionReverse} {
+		stage, decision := Stage{Elapsed: 2 * testBake, Bake: testBake}, DecisionPass
+		for index := 0; index < len(hosts) && decision != DecisionReverse; index++ {
+			evidence := newEvidence(hosts[index:index+1], strings.Repeat(".", index), strings.Repeat(".", len(hosts)-index-1))
+			judgment := JudgeStage(stage, []Evidence{evidence})
+			stage.Suspects, decision = judgment.Suspects, judgment.Decision
+		}
+		if (decision == DecisionReverse) != (expected == DecisionReverse) {
+			t.Errorf("stages %q: decision %v; expected %v", hosts, decision, expected)
 		}
 	}
 }

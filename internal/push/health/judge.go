@@ -76,7 +76,7 @@ type Judgment struct {
 	Cause Check
 	// Measurements holds the worst result of each check.
 	Measurements [CheckCount]Measurement
-	// Suspects holds each suspect's surprise, summed over consecutive stages.
+	// Suspects holds each suspect's surprise, summed over stages. It is negative if they measured less than the envelope.
 	Suspects map[Suspect]int64
 }
 
@@ -181,7 +181,7 @@ func (j *judge) checkEvidence() {
 		// The cause is not the value if most other hosts vanished too. If only vanished hosts are missing and
 		// earlier ones run the value without suspicion, checkSurvival decides.
 		isScaleDown := staged.LostCount-staged.ReimagedCount == expectedCount-staged.HealthyCount &&
-			earlier.HealthyCount > earlier.LostCount && j.stage.Suspects[Suspect{AllServices, CheckCPU}] < minDoubtSurprise
+			earlier.HealthyCount > earlier.LostCount && j.stage.Suspects[Suspect{AllServices, CheckCPU}]+cpuBaseSurprise < minDoubtSurprise
 		if j.stage.IsRepeat && 2*others.LostCount <= others.HostCount && !isScaleDown {
 			result.Decision = DecisionReverse
 		}
