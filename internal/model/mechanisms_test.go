@@ -167,7 +167,10 @@ func TestStartNeedsAProbeBeforeTheDeadline(t *testing.T) {
 	expectBetween(t, "restarts with a period to spare", countRestarts("startup_time: 20s, repair.startup_grace: 14s"), 0, 0)
 	expectBetween(t, "restarts with a second to spare", countRestarts("startup_time: 20s, repair.startup_grace: 4s"), 6, 1000)
 	expectBetween(t, "restarts by a kubelet, within the deadline", countRestarts("startup_time: 20s, repair.startup_grace: 4s, probes_before_restart: true"), 0, 0)
+	// The kubelet's deciding probe is up to a period after the deadline, so a boot of about 25 s often survives, and one of 40 s never.
+	expectBetween(t, "restarts by a kubelet, within a period of the deadline", countRestarts("startup_time: 25s, repair.startup_grace: 0s, probes_before_restart: true"), 3, 40)
 	expectBetween(t, "restarts by a kubelet, beyond the deadline", countRestarts("startup_time: 29s, repair.startup_grace: 4s, probes_before_restart: true"), 12, 10000)
+	expectBetween(t, "restarts by a kubelet, beyond that period", countRestarts("startup_time: 40s, repair.startup_grace: 4s, probes_before_restart: true"), 4*12, 10000)
 }
 
 func TestStartupTimeoutRestartsOnlySlowStarts(t *testing.T) {

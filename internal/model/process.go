@@ -102,16 +102,22 @@ func (s *service) drawBootTicks(slot int) tick {
 	factor := s.random.drawFactor(slot, purposeMachineSpeed, 0, machineSpread).Mul(s.random.drawFactor(slot, purposeBootTime, now, bootSpread))
 	bootTime := multiplyDuration(s.applySlowStarts(slot, config.StartupTime), factor)
 	probeWait := multiplyDuration(config.Repair.ProbePeriod, s.random.drawFraction(slot, purposeFirstProbe, now))
-	if config.ProbesBeforeRestart && config.Repair.StartupTimeout == 0 {
-		probeWait = 0 // The deadline is the earliest time of the deciding probe. StartupTimeout is the latest.
-	}
 	// Rounding up adds half a tick, which is the mean wait for a probe at the default period. It must not reorder that
 	// probe and repair's deadline, though, and within one tick a boot ends before repair decides.
-	duration := max(ceilTicks(bootTime), 1)
-	if deadline := config.Repair.GetStartupDeadline(); config.Repair.Enabled && !config.LiveBeforeReady && bootTime+probeWait > deadline {
-		return max(duration, ceilTicks(deadline)+1)
+	duration, deadline := max(ceilTicks(bootTime), 1), config.Repair.GetStartupDeadline()
+	if !config.Repair.Enabled || config.LiveBeforeReady {
+		return duration
 	}
-	return duration
+	if config.ProbesBeforeRestart && config.Repair.StartupTimeout == 0 {
+		// The deciding probe follows the deadline by probeWait, and a boot that ends before it survives. Repair decides
+		// at the deadline, so such a boot ends then, which is at most one tick early.
+		if bootTime <= deadline+min(probeWait, spec.Duration(TickLength)) {
+			return min(duration, max(ceilTicks(deadline), 1))
+		}
+	} else if bootTime+probeWait <= deadline {
+		return duration
+	}
+	return max(duration, ceilTicks(deadline)+1)
 }
 
 // restartProcess drains the host, kills its process and starts another after delay. It follows the traffic of this
