@@ -32,7 +32,7 @@ func TestStagesEnforceTheNarrowestEnvelope(t *testing.T) {
 	for hostCount, minDetectedPercent := range map[int]float64{3: 70, 6: 90, 24: 98} {
 		t.Run(fmt.Sprint(hostCount, " hosts"), func(t *testing.T) {
 			t.Parallel()
-			narrowest, widest := health.GetMinEnvelope(hostCount), spec.NewDefaultPolicy().Envelope
+			narrowest, widest := health.GetMinEnvelope(hostCount, hostCount), spec.NewDefaultPolicy().Envelope
 			exceeding := excess * narrowest.CPUCost.Float64()
 			cpu := spec.Envelope{CPUCost: narrowest.CPUCost, StartupTime: widest.StartupTime}
 			startup := spec.Envelope{CPUCost: widest.CPUCost, StartupTime: narrowest.StartupTime}

@@ -148,17 +148,19 @@ func (c *factorCheck) computeSurprise(excess int64) int64 {
 	return min(normalTail, powerTail, count*c.maxHostSurprise-c.baseSurprise)
 }
 
-// GetMinEnvelope returns the narrowest factors that the stages of a rollout to hostCount hosts can tell from noise:
+// GetMinEnvelope returns the narrowest factors that the stages can tell from noise on hostCount of a rollout's targetCount hosts:
 // two standard errors of a stage with a quarter of those hosts, or less where the evidence of several stages adds up.
-func GetMinEnvelope(hostCount int) spec.Envelope {
+func GetMinEnvelope(hostCount, targetCount int) spec.Envelope {
 	variance := factorDeviation * factorDeviation * 2 / int64(max(1, hostCount/4))
 	factor := max(convertLogToFactor(2*computeSquareRoot(variance)), spec.One+spec.One/100)
-	// TestStagesEnforceTheNarrowestEnvelope in test/stagesim measures the rates of detection and of false reversals.
-	switch {
-	case hostCount >= 24:
+	// Only the evidence about all targets is pooled. TestStagesEnforceTheNarrowestEnvelope in test/stagesim measures its error rates.
+	switch isPooled := hostCount >= targetCount; {
+	case isPooled && hostCount >= 24:
 		factor = min(factor, spec.One*102/100)
-	case hostCount >= 3:
+	case isPooled && hostCount >= 3:
 		factor = spec.One * 104 / 100
+	case hostCount >= 4:
+		factor = min(factor, spec.One*107/100)
 	}
 	return spec.Envelope{CPUCost: factor, StartupTime: factor}
 }

@@ -46,7 +46,7 @@ func (e *Evaluation) countServiceRecipients(service int, value opaqueValue) (hos
 
 // describeUnmeasurable returns "" if the stages can measure the group's envelope on hostCount hosts.
 func (e *Evaluation) describeUnmeasurable(group *scenario.Effect, hostCount int) string {
-	envelope, narrowest, change := group.Edit.Envelope, health.GetMinEnvelope(hostCount), e.run.Change
+	envelope, narrowest, change := group.Edit.Envelope, health.GetMinEnvelope(hostCount, e.effects.TargetHostCount), e.run.Change
 	lacksCPU, lacksStartup := envelope.CPUCost < narrowest.CPUCost, envelope.StartupTime < narrowest.StartupTime
 	if !lacksCPU && !lacksStartup {
 		return ""
