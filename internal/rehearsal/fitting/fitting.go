@@ -105,14 +105,17 @@ func Fit(input Input) (*spec.Change, error) {
 		if isCausedByPush {
 			smallest.stageStep = len(f.plans) - 1
 		}
-		if own := f.listObjections(f.removeEffect(smallest), probes); len(own) > 0 {
-			if f.tolerated = getSeverity(own[0].Verdict); f.tolerated == severityFailure {
-				current = f.removeEffect(current)
+		isCausedByCPU := len(f.listObjections(f.removeCPUCost(smallest), probes)) == 0
+		if !isCausedByCPU {
+			if own := f.listObjections(f.removeEffect(smallest), probes); len(own) > 0 {
+				if f.tolerated = getSeverity(own[0].Verdict); f.tolerated == severityFailure {
+					current = f.removeEffect(current)
+				}
+				continue
 			}
-			continue
 		}
 		// Smaller stages cost only time, so the envelope is fitted to the smallest.
-		current = f.widenStages(f.narrowEnvelopes(smallest, probes), current.stageStep, probes)
+		current = f.widenStages(f.narrowEnvelopes(smallest, probes, isCausedByCPU), current.stageStep, probes)
 	}
 	return f.evaluated, f.err
 }
@@ -163,95 +166,6 @@ func (f *fitter) selectProbes(current candidate, objections []objection) (probes
 		probes = staged
 	}
 	return probes[:min(len(probes), maxProbeCount)], isCausedByPush
-}
-
-// narrowEnvelopes returns a candidate without an objection in probes. f.removeEffect(start) must be one.
-func (f *fitter) narrowEnvelopes(start candidate, probes []int) candidate {
-	current := start
-	for objections := f.listObjections(current, probes); len(objections) > 0; objections = f.listObjections(current, probes) {
-		current = f.bisectEnvelopes(current, objections, probes)
-	}
-	current = f.restoreUninvolved(current, start, probes)
-	// Usually only one of the two factors causes the harm.
-	onlyCPU, onlyStartup := current, current
-	onlyCPU.startupSteps, onlyStartup.cpuSteps = start.startupSteps, start.cpuSteps
-	for _, wider := range []candidate{onlyCPU, onlyStartup} {
-		if len(f.listObjections(wider, probes)) == 0 {
-			return wider
-		}
-	}
-	return current
-}
-
-// restoreUninvolved gives each service its envelope of start again, if probes then have no objection. Harm to one service's callers
-// implicates all of them, and harm to a target may come from the envelope of its callee.
-func (f *fitter) restoreUninvolved(current, start candidate, probes []int) candidate {
-	if len(f.services) > maxSeparateCount {
-		return current
-	}
-	for index := range f.services {
-		if restored := current.copySteps(start, index); len(f.listObjections(restored, probes)) == 0 {
-			current = restored
-		}
-	}
-	return current
-}
-
-// bisectEnvelopes narrows the envelope of each service that objections implicate. One bisection serves all of them.
-func (f *fitter) bisectEnvelopes(start candidate, objections []objection, probes []int) candidate {
-	// The interval of each service holds its number of further steps.
-	lower, upper := make([]int, len(f.services)), make([]int, len(f.services))
-	for index, isImplicated := range f.findImplicated(start, objections) {
-		if remaining := f.countRemainingSteps(start, index); isImplicated && remaining > 0 {
-			lower[index], upper[index] = 1, remaining
-		}
-	}
-	for !slices.Equal(lower, upper) {
-		middle := make([]int, len(lower))
-		for index := range middle {
-			middle[index] = (lower[index] + upper[index]) / 2
-		}
-		tested := start.addSteps(middle)
-		for index, isImplicated := range f.findImplicated(tested, f.listObjections(tested, probes)) {
-			if isImplicated {
-				lower[index] = min(middle[index]+1, upper[index])
-			} else {
-				upper[index] = middle[index]
-			}
-		}
-	}
-	return start.addSteps(lower)
-}
-
-// maxSeparateCount bounds the services that get envelopes of their own. Among more, they compete for spare hosts and harm each
-// other's callees, and the live stages can measure a common envelope on all of their hosts.
-const maxSeparateCount = 20
-
-// findImplicated returns, parallel to f.services, whose envelope may have caused objections. That of every service may have
-// harmed one that has no envelope, or none left to narrow.
-func (f *fitter) findImplicated(current candidate, objections []objection) []bool {
-	isImplicated := make([]bool, len(f.services))
-	for _, result := range objections {
-		for _, service := range listHarmedServices(result.Verdict) {
-			index, found := slices.BinarySearch(f.services, service)
-			if !found || len(f.services) > maxSeparateCount || f.countRemainingSteps(current, index) == 0 {
-				return slices.Repeat([]bool{true}, len(f.services))
-			}
-			isImplicated[index] = true
-		}
-	}
-	return isImplicated
-}
-
-// listHarmedServices returns at least one name, which may be empty.
-func listHarmedServices(result *verdict.Verdict) (services []string) {
-	for _, violation := range result.Violations {
-		services = append(services, violation.Service)
-	}
-	if len(services) == 0 {
-		return []string{cmp.Or(result.Estimate, &verdict.Estimate{}).Service}
-	}
-	return services
 }
 
 // widenStages returns current, which has no objection in probes, with the first plan from firstStep on that has none either.

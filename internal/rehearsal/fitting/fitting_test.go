@@ -166,6 +166,31 @@ func TestFitAvoidsAnApprovalOnlyIfTheEnvelopeCausesIt(t *testing.T) {
 	}
 }
 
+// newLinearHarm scores the deployed scenario in proportion to each allowance. The weights are margins per percent, in hundredths.
+func newLinearHarm(cpuWeight, startupWeight spec.Ratio) func(*spec.Change, int) *verdict.Verdict {
+	return func(change *spec.Change, scenarioIndex int) *verdict.Verdict {
+		score := (change.Envelope.CPUCost-spec.One)*cpuWeight + (change.Envelope.StartupTime-spec.One)*startupWeight
+		if scenarioIndex != deployedIndex || score <= spec.One {
+			return &verdict.Verdict{Result: verdict.Pass}
+		}
+		return &verdict.Verdict{Result: verdict.Fail, Estimate: &verdict.Estimate{Service: "s0", Mean: score}}
+	}
+}
+
+func TestProportionalHarmTakesThreeProbes(t *testing.T) {
+	for weight, expectedPermille := range map[spec.Ratio]spec.Ratio{9: 1100, 12: 1070, 20: 1040} {
+		fitted, verdictCount := fitFields(t, newFleet(t, 1), "services: [s0], set: {image: v2}", newLinearHarm(weight, 0))
+		testsupport.AssertEqual(t, "envelope", fitted.Envelope, newEnvelope(expectedPermille, 1250))
+		// Those are the candidate without CPU, the result and the next wider step.
+		testsupport.AssertEqual(t, "verdicts beside those of the defaults and the result", verdictCount-2*len(modes), 2)
+	}
+}
+
+func TestFitPrefersTwoMeasurableFactorsToAnUnmeasurableOne(t *testing.T) {
+	fitted, _ := fitFields(t, newFleet(t, 1), "services: [s0], set: {image: v2}", newLinearHarm(20, 2))
+	testsupport.AssertEqual(t, "envelope", fitted.Envelope, newEnvelope(1040, 1050))
+}
+
 // Near a tipping point, verdicts are not monotonic in the envelope or the stages.
 func TestFitEndsWithAPassOrNoEffectForAnyVerdicts(t *testing.T) {
 	fleet := newFleet(t, 3)

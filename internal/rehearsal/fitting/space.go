@@ -8,7 +8,7 @@ import (
 )
 
 // allowancePermille holds the share of the policy's allowance that each step of an envelope keeps. For the default of 20% more CPU,
-// steps 3 to 5 are the narrowest that the stages can measure on 4, 72 and 300 hosts.
+// steps 4 and 5 are the narrowest that the stages can measure on 3 and 24 hosts.
 var allowancePermille = [...]spec.Ratio{1000, 650, 500, 350, 200, 100, 50, 0}
 
 const lastEnvelopeStep = len(allowancePermille) - 1
@@ -75,18 +75,17 @@ func (s *space) getWidest() candidate {
 	return candidate{cpuSteps: steps, startupSteps: steps}
 }
 
-// removeEffect returns current with every fitted factor at 1.
-func (s *space) removeEffect(current candidate) candidate {
-	return current.addSteps(slices.Repeat([]int{lastEnvelopeStep}, len(s.services)))
+// removeCPUCost returns current with every fitted cpu_cost at 1.
+func (s *space) removeCPUCost(current candidate) candidate {
+	current.cpuSteps = slices.Repeat([]int{lastEnvelopeStep}, len(s.services))
+	return current
 }
 
-// addSteps narrows both factors of each service.
-func (c candidate) addSteps(stepCounts []int) candidate {
-	c.cpuSteps, c.startupSteps = slices.Clone(c.cpuSteps), slices.Clone(c.startupSteps)
-	for index, count := range stepCounts {
-		c.cpuSteps[index], c.startupSteps[index] = min(c.cpuSteps[index]+count, lastEnvelopeStep), min(c.startupSteps[index]+count, lastEnvelopeStep)
-	}
-	return c
+// removeEffect returns current with every fitted factor at 1.
+func (s *space) removeEffect(current candidate) candidate {
+	current = s.removeCPUCost(current)
+	current.startupSteps = current.cpuSteps
+	return current
 }
 
 // copySteps gives the service with the given index its envelope of source.
@@ -94,11 +93,6 @@ func (c candidate) copySteps(source candidate, index int) candidate {
 	c.cpuSteps, c.startupSteps = slices.Clone(c.cpuSteps), slices.Clone(c.startupSteps)
 	c.cpuSteps[index], c.startupSteps[index] = source.cpuSteps[index], source.startupSteps[index]
 	return c
-}
-
-// countRemainingSteps returns after how many steps both factors of the service with the given index are at the last one.
-func (s *space) countRemainingSteps(current candidate, index int) int {
-	return lastEnvelopeStep - min(current.cpuSteps[index], current.startupSteps[index])
 }
 
 func (s *space) buildChange(current candidate) *spec.Change {
