@@ -70,7 +70,7 @@ The test of 20 pull requests has a fleet that it writes itself. A second set of 
 | 8; 20 | Not run | 7 |
 | 3; 28 | 7 | Not run |
 
-The two that remain lack telemetry: a probe's timeout, and the grace period. From 20 s on, the pods are at the default probe's deadline, so a slower version would be restarted.
+The two that remain lack telemetry: a probe's timeout, and the grace period. The model then restarted every start of over 20 s; [fitting](fitting.md) has its correction.
 At 15 s the cause was [a fault of the model](bugs/start-within-kubelet-deadline-is-restarted.md).
 
 ## Wrong guesses

@@ -84,7 +84,7 @@ var commonKeys = []Key{
 		func(c *Config) *bool { return &c.RestartOverlaps }),
 	newBooleanKey(Key{Name: LiveBeforeReadyKey, Default: "false", Description: "Whether a process passes repair's probes while it starts, as with a liveness probe apart from readiness."},
 		func(c *Config) *bool { return &c.LiveBeforeReady }),
-	newBooleanKey(Key{Name: "probes_before_restart", Default: "false", Description: "Whether only a failed probe restarts a starting process, as under the kubelet. A start that ends by repair's deadline then survives."},
+	newBooleanKey(Key{Name: "probes_before_restart", Default: "false", Description: "Whether only a failed probe restarts a starting process, as under the kubelet. A start that ends before the deciding probe then survives."},
 		func(c *Config) *bool { return &c.ProbesBeforeRestart }),
 	newBooleanKey(Key{Name: "membership_push", Default: "true", Description: "Whether this service's membership changes are pushed to its callers."},
 		func(c *Config) *bool { return &c.MembershipPush }),
