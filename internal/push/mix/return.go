@@ -1,6 +1,7 @@
 package mix
 
 import (
+	"math"
 	"time"
 
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -20,7 +21,8 @@ func FindReturns(state *plan.State, fleet *snapshot.Fleet, change *spec.Change, 
 		}
 		if edits := listOpaqueEdits(&fleet.Config, change, name); len(edits) > 0 {
 			if found, isReturn := state.FindReturn(name, edits, now); isReturn {
-				noise := health.GetMinEnvelope(len(fleet.Services[index].Slots))
+				// The rollout that measured the effect may have had any other targets.
+				noise := health.GetMinEnvelope(len(fleet.Services[index].Slots), math.MaxInt)
 				found.Effect = spec.Envelope{CPUCost: roundFactor(found.Effect.CPUCost, noise.CPUCost), StartupTime: roundFactor(found.Effect.StartupTime, noise.StartupTime)}
 				returns[name] = found
 			}
