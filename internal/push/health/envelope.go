@@ -43,7 +43,9 @@ func (j *judge) checkEnvelope(group *comparison) {
 }
 
 // hasAllHosts reports whether the group covers every changed service.
-func (c *comparison) hasAllHosts() bool { return c.service == AllServices || c.family.serviceCount <= 1 }
+func (c *comparison) hasAllHosts() bool {
+	return c.service == AllServices || c.family.serviceCount <= 1
+}
 
 type factorCheck struct {
 	Check
