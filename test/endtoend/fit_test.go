@@ -26,7 +26,7 @@ const fitScenarios = "scenarios: [{name: no-fault, change: staged}, {name: surge
 func startFitCluster(t *testing.T) (*localcluster.Cluster, *rehearsal.Fleet) {
 	cluster := clustertest.Start(t, localcluster.Options{WorkerCount: 1})
 	recording := snapshottest.New(t, snapshottest.Fleet{
-		Services:   []snapshottest.Service{{Name: "busy", HostCount: 80, CPU: 0.8}, {Name: "idle", HostCount: 8, CPU: 0.2}, {Name: "full", HostCount: 4, CPU: 0.85}},
+		Services:   []snapshottest.Service{{Name: "busy", HostCount: 80, CPU: 0.8}, {Name: "idle", HostCount: 8, CPU: 0.2}, {Name: "full", HostCount: 4, CPU: 0.9}},
 		ConfigYAML: "{defaults: {autoscaler.enabled: false}, services: {busy: {reload: restart, startup_time: 2m}}}", SparesPerZone: 2,
 	})
 	testsupport.RequireValue(cluster.Client.UploadSnapshot(t.Context(), recording))
