@@ -71,6 +71,9 @@ func TestOnlyARepairOfABrokenConfigIsExcusedItsRollback(t *testing.T) {
 		if (len(result.failed) == 0) != isRepair || result.hasNote(verdict.NoteOutweighedByRelief) != isRepair {
 			t.Errorf("{%s}: verdict is %+v, expected a pass with %s: %t", edit, result.verdicts[0], verdict.NoteOutweighedByRelief, isRepair)
 		}
+		if isRepair && strings.Contains(fmt.Sprint(result.Unverified), "in rollback") {
+			t.Errorf("{%s} needs an approval for its rollback: %v", edit, result.Unverified)
+		}
 	}
 }
 

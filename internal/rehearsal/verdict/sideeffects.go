@@ -16,6 +16,8 @@ const (
 	sideEffectOfCost
 	sideEffectOfFix
 	sideEffectOfAddedHosts
+	// sideEffectOfRollback marks a cleared estimate, which needs no approval.
+	sideEffectOfRollback
 )
 
 // classifySideEffect takes an estimate that is not cleared.
@@ -31,6 +33,22 @@ func (t *trial) classifySideEffect(current *estimate) sideEffect {
 		return sideEffectOfAddedHosts
 	}
 	return noSideEffect
+}
+
+// excuseRollback replaces the estimate of a fix's side effect with that of the deployed fix, if that is cleared under the same faults.
+// The violation is then only the harm that the fix ends, which its rollback brings back.
+func (t *trial) excuseRollback(current *estimate) {
+	if t.run.Mode != spec.ModeReverted || current.sideEffect != sideEffectOfFix || !t.isFix() {
+		return
+	}
+	measurements := make([]Measurement, len(current.measurements))
+	for replicate := range measurements {
+		measurements[replicate] = t.applyChangeTerms(findMeasurement(t.getPair(PairDeployed, replicate).Measurements, current.Subject))
+	}
+	if deployed := newEstimate(current.Subject, measurements); deployed.isCleared() {
+		deployed.sideEffect = sideEffectOfRollback
+		*current = deployed
+	}
 }
 
 // isCertainLoss reports whether a violation of subject loses requests without any fault or rollback.
@@ -121,7 +139,7 @@ func (t *trial) describeApproval(subject Subject) string {
 	case sideEffectOfAddedHosts:
 		cause, remedy = "as a side effect of its added hosts", "add fewer hosts, add spares to the fleet, give the harmed service and its callees more headroom, "+
 			"or let callers reload their host lists without a restart"
-	case noSideEffect:
+	case noSideEffect, sideEffectOfRollback:
 	}
 	source, violated := "the change", string(subject.Check)
 	if subject.Service != NoService {
