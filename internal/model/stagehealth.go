@@ -120,9 +120,8 @@ func (w *stageWatch) addToStage(slot int) {
 }
 
 func (w *watchedHost) observe(h *host, now tick) {
-	// An agent cannot tell one failed boot from a slow start. A live stage counts a start of twice the rehearsed time as failed.
-	isRestartedTwice := h.restarts > 1 && h.lastRepairAt > h.failingSince
-	isStarting := (h.failure == ReasonStarting || h.phase == phaseStopped && h.exits == 1) && !isRestartedTwice
+	// An agent cannot tell one failed boot from a slow start.
+	isStarting := h.failure == ReasonStarting || h.phase == phaseStopped && h.exits == 1
 	switch {
 	case w.state == health.StateLost || !h.isReachable():
 		w.state = health.StateLost
