@@ -23,6 +23,8 @@ type ObjectAdmissionRequest struct {
 	// User is the Kubernetes user, for the history. With DryRun, an admission is not recorded.
 	User   string `json:"user,omitempty"`
 	DryRun bool   `json:"dry_run,omitempty"`
+	// IsStaged starts a rollout of the workload's pods, whose agent the caller is, unless the request is a dry run.
+	IsStaged bool `json:"staged,omitempty"`
 	// Rehearsal, with DryRun and without objects, asks whether the gate would admit the edits of that review.
 	Rehearsal string `json:"rehearsal,omitempty"`
 }
@@ -45,6 +47,19 @@ type ObjectDecision struct {
 	Reason string `json:"reason,omitempty"`
 	// RetryAfterSeconds is above 0 while a rehearsal that can open the gate runs.
 	RetryAfterSeconds int `json:"retry_after_seconds,omitempty"`
+	// Rollout is set if the admission has started one. A workload that no recording has gets none.
+	Rollout *WorkloadRollout `json:"rollout,omitempty"`
+}
+
+// WorkloadRolloutKey is the only key that the rollout of a workload pushes. Its value is the rollout's ID, and stands for the reviewed pod template.
+const WorkloadRolloutKey = "pod.inert_metadata.twin_rollout"
+
+// WorkloadRollout is what the agent of a workload's pods needs to know.
+type WorkloadRollout struct {
+	ID      string `json:"id"`
+	Service string `json:"service"`
+	// Values holds the service's committed values in JSON, without the secret ones. The running pods report them.
+	Values map[string]string `json:"values,omitempty"`
 }
 
 // Review is the document of `twin review`.

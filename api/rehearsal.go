@@ -97,7 +97,7 @@ type RehearsalSummary struct {
 	PullRequest string `json:"pull_request,omitempty"`
 	// NeedsApproval is true for a pass whose change has an unverified key or an `accept`, whether or not it has been approved.
 	NeedsApproval bool `json:"needs_approval,omitempty"`
-	// HasManifests is true for a review of Kubernetes objects, whose update has no live stages.
+	// HasManifests is true for a review of Kubernetes objects, which is applied instead of started.
 	HasManifests bool `json:"has_manifests,omitempty"`
 	// Error says why the status is StatusIncomplete.
 	Error *Error `json:"error,omitempty"`

@@ -14,9 +14,13 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 	"k8s.io/client-go/dynamic"
+	"k8s.io/client-go/kubernetes"
+	"k8s.io/client-go/rest"
 
+	"github.com/kobaltline/twin/adapters/kubernetes/stages"
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 )
 
 const (
@@ -35,9 +39,14 @@ type controller struct {
 	gate      *client.Client
 	cluster   dynamic.Interface
 	workloads *workloadIndex
+	// stages is nil without --relays.
+	stages *stages.Manager
 }
 
-type serveOptions struct{ webhookAddress, httpAddress, certificateFile, keyFile string }
+type serveOptions struct {
+	webhookAddress, httpAddress, certificateFile, keyFile, credentialsDirectory string
+	stages                                                                      stages.Config
+}
 
 func newServeCommand() *cobra.Command {
 	var options serveOptions
@@ -49,7 +58,29 @@ func newServeCommand() *cobra.Command {
 	command.Flags().StringVar(&options.httpAddress, "http-listen", ":8080", "address of /healthz, /readyz, /metrics, /argo and /flagger")
 	command.Flags().StringVar(&options.certificateFile, "tls-cert", "", "`file` with the webhook's certificate")
 	command.Flags().StringVar(&options.keyFile, "tls-key", "", "`file` with its key")
+	command.Flags().StringSliceVar(&options.stages.Relays, "relays", nil, "addresses of twin's relays, to update Deployments in stages")
+	command.Flags().StringVar(&options.credentialsDirectory, "credentials", "", "with --relays: `directory` of an agent's credentials for all hosts")
+	command.Flags().StringVar(&options.stages.Namespace, "namespace", "", "with --relays: the controller's own namespace, which has the state of the updates")
+	command.MarkFlagsRequiredTogether("relays", "credentials", "namespace")
 	return command
+}
+
+// newStageManager returns nil without --relays.
+func (o *serveOptions) newStageManager(config *rest.Config, gate *client.Client) (_ *stages.Manager, err error) {
+	if len(o.stages.Relays) == 0 {
+		return nil, nil
+	}
+	if o.stages.Identity, err = pki.Load(o.credentialsDirectory); err != nil {
+		return nil, api.Errorf(api.CodeInvalidInput, "--credentials: %v", err)
+	}
+	if subject := o.stages.Identity.Subject(); subject.Role != pki.RoleAgent || !subject.CoversHost(pki.AllHosts) {
+		return nil, api.Errorf(api.CodeInvalidInput, "--credentials needs a certificate with --role agent and --hosts '*'")
+	}
+	cluster, err := kubernetes.NewForConfig(config)
+	if err != nil {
+		return nil, err
+	}
+	return stages.NewManager(o.stages, cluster, gate), nil
 }
 
 // loadCertificate reads the files for each connection, because they are replaced on renewal, and the API server keeps its connections.
@@ -74,10 +105,19 @@ func (o *serveOptions) run(command *cobra.Command, _ []string) (err error) {
 	if err == nil {
 		c.cluster, err = dynamic.NewForConfig(config)
 	}
+	if err == nil {
+		c.stages, err = o.newStageManager(config, c.gate)
+	}
 	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(command.Context())
+	if c.stages != nil {
+		group.Go(func() error {
+			c.stages.Run(ctx)
+			return nil
+		})
+	}
 	c.workloads = watchWorkloads(ctx, c.cluster)
 	for _, server := range []*http.Server{
 		{Addr: o.webhookAddress, Handler: c.newWebhookHandler(), TLSConfig: &tls.Config{GetCertificate: o.loadCertificate}},

@@ -9,6 +9,7 @@ import (
 	"net/http"
 
 	admissionv1 "k8s.io/api/admission/v1"
+	appsv1 "k8s.io/api/apps/v1"
 	autoscalingv1 "k8s.io/api/autoscaling/v1"
 	corev1 "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
@@ -18,8 +19,12 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/manifest"
 )
 
-// maxRequestBytes holds two objects of the API server's largest size.
-const maxRequestBytes = 7 << 20
+const (
+	// maxRequestBytes holds two objects of the API server's largest size.
+	maxRequestBytes = 7 << 20
+	// stageMode is the mode of a namespace whose Deployments are updated in stages.
+	stageMode = "stage"
+)
 
 var configMapResource = corev1.SchemeGroupVersion.WithResource("configmaps")
 
@@ -27,25 +32,71 @@ var configMapResource = corev1.SchemeGroupVersion.WithResource("configmaps")
 // matchConditions, so that they also work while no replica answers.
 func (c *controller) newWebhookHandler() http.Handler {
 	router := http.NewServeMux()
-	for mode, respond := range map[string]func(api.ObjectDecision) *admissionv1.AdmissionResponse{"enforce": enforceDecision, "audit": reportDecision} {
-		router.HandleFunc("POST /"+mode, func(w http.ResponseWriter, r *http.Request) {
-			var review admissionv1.AdmissionReview
-			if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes)).Decode(&review); err != nil || review.Request == nil {
-				http.Error(w, "expected an AdmissionReview with a request", http.StatusBadRequest)
-				return
-			}
-			request := review.Request
+	modes := map[string]func(api.ObjectDecision) *admissionv1.AdmissionResponse{"enforce": enforceDecision, "audit": reportDecision}
+	if c.stages != nil {
+		modes[stageMode] = enforceDecision
+		router.Handle("POST /pods", serveAdmission(c.holdPod))
+	}
+	for mode, respond := range modes {
+		router.Handle("POST /"+mode, serveAdmission(func(ctx context.Context, request *admissionv1.AdmissionRequest) *admissionv1.AdmissionResponse {
 			logger := slog.With("operation", request.Operation, "resource", request.Resource.Resource, "namespace", request.Namespace,
 				"name", request.Name, "user", request.UserInfo.Username)
-			decision := decide(r.Context(), mode, logger, func(ctx context.Context) (api.ObjectDecision, error) { return c.judgeRequest(ctx, request) })
-			review.Request, review.Response = nil, respond(decision)
-			if review.Response.UID = request.UID; decision.Rehearsal != "" || !decision.Allowed {
-				review.Response.AuditAnnotations = map[string]string{"rehearsal": decision.Rehearsal, "refusal": decision.Reason}
+			decision := decide(ctx, mode, logger, func(ctx context.Context) (api.ObjectDecision, error) {
+				if mode == stageMode && request.Resource.Resource == "deployments" && request.SubResource == "" && request.Operation == admissionv1.Update {
+					return c.judgeStagedEdit(ctx, request)
+				}
+				return c.judgeRequest(ctx, request, false)
+			})
+			response := respond(decision)
+			if decision.Rehearsal != "" || !decision.Allowed {
+				response.AuditAnnotations = map[string]string{"rehearsal": decision.Rehearsal, "refusal": decision.Reason}
 			}
-			writeJSON(w, http.StatusOK, review)
-		})
+			return response
+		}))
 	}
 	return router
+}
+
+func serveAdmission(answer func(context.Context, *admissionv1.AdmissionRequest) *admissionv1.AdmissionResponse) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var review admissionv1.AdmissionReview
+		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes)).Decode(&review); err != nil || review.Request == nil {
+			http.Error(w, "expected an AdmissionReview with a request", http.StatusBadRequest)
+			return
+		}
+		review.Response = answer(r.Context(), review.Request)
+		review.Request, review.Response.UID = nil, review.Request.UID
+		writeJSON(w, http.StatusOK, review)
+	})
+}
+
+// holdPod refuses no pod. If it fails, the chart's admission policy refuses one that should have been held.
+func (c *controller) holdPod(ctx context.Context, request *admissionv1.AdmissionRequest) *admissionv1.AdmissionResponse {
+	var pod corev1.Pod
+	response, err := &admissionv1.AdmissionResponse{Allowed: true}, json.Unmarshal(request.Object.Raw, &pod)
+	if err == nil {
+		response.Patch, err = c.stages.BuildPodPatch(ctx, request.Namespace, &pod)
+	}
+	if err != nil {
+		slog.Warn("cannot decide whether to hold a pod", "namespace", request.Namespace, "error", err)
+	} else if response.Patch != nil {
+		response.PatchType = new(admissionv1.PatchTypeJSONPatch)
+	}
+	return response
+}
+
+func (c *controller) judgeStagedEdit(ctx context.Context, request *admissionv1.AdmissionRequest) (api.ObjectDecision, error) {
+	var before, after appsv1.Deployment
+	if err := cmp.Or(json.Unmarshal(request.OldObject.Raw, &before), json.Unmarshal(request.Object.Raw, &after)); err != nil {
+		return api.ObjectDecision{}, err
+	}
+	return c.stages.AdmitEdit(ctx, &before, &after, isDryRun(request), func(isStaged bool) (api.ObjectDecision, error) {
+		return c.judgeRequest(ctx, request, isStaged)
+	})
+}
+
+func isDryRun(request *admissionv1.AdmissionRequest) bool {
+	return request.DryRun != nil && *request.DryRun
 }
 
 func writeJSON(w http.ResponseWriter, status int, document any) {
@@ -75,10 +126,10 @@ func reportDecision(decision api.ObjectDecision) *admissionv1.AdmissionResponse 
 }
 
 // judgeRequest asks twin only about an edit that a review would compare, so that bookkeeping continues without it.
-func (c *controller) judgeRequest(ctx context.Context, request *admissionv1.AdmissionRequest) (decision api.ObjectDecision, err error) {
+func (c *controller) judgeRequest(ctx context.Context, request *admissionv1.AdmissionRequest, isStaged bool) (decision api.ObjectDecision, err error) {
 	question := api.ObjectAdmissionRequest{
 		OldObject: string(request.OldObject.Raw), NewObject: string(request.Object.Raw),
-		User: request.UserInfo.Username, DryRun: request.DryRun != nil && *request.DryRun,
+		User: request.UserInfo.Username, DryRun: isDryRun(request), IsStaged: isStaged,
 	}
 	switch {
 	case request.SubResource == "scale":

@@ -16,16 +16,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/reviewtest"
 )
 
 const adminToken = "admin-token"
 
-func reservePort() int {
-	listener := testsupport.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	return listener.Addr().(*net.TCPAddr).Port
+// reserveAddress avoids the ephemeral ports, which any outgoing connection may take before the process listens.
+func reserveAddress(t testing.TB) string {
+	address, release, err := localcluster.ReserveAddress()
+	testsupport.RequireNoError(t, err)
+	t.Cleanup(release)
+	return address
 }
 
 // startProcess runs a program with only the given environment until the test ends, or until stop is called.
@@ -64,8 +67,7 @@ func waitUntilSucceeds(t testing.TB, r *reviewtest.Repository, script string) {
 }
 
 type controlPlane struct {
-	directory string
-	port      int
+	directory, address string
 }
 
 func (p *controlPlane) writeFile(name string, content []byte) string {
@@ -80,20 +82,21 @@ func (p *controlPlane) writeFile(name string, content []byte) string {
 func (p *controlPlane) writeKubeconfig(name, token string) string {
 	return p.writeFile(name+".kubeconfig", fmt.Appendf(nil, `---
 {apiVersion: v1, kind: Config, current-context: test, contexts: [{name: test, context: {cluster: test, user: test}}],
-  clusters: [{name: test, cluster: {server: "https://127.0.0.1:%d", certificate-authority: %q}}], users: [{name: test, user: {token: %q}}]}`,
-		p.port, filepath.Join(p.directory, "apiserver.crt"), token))
+  clusters: [{name: test, cluster: {server: "https://%s", certificate-authority: %q}}], users: [{name: test, user: {token: %q}}]}`,
+		p.address, filepath.Join(p.directory, "apiserver.crt"), token))
 }
 
 // startControlPlane makes it the cluster of the repository's commands, as an administrator.
 func startControlPlane(t testing.TB, r *reviewtest.Repository) *controlPlane {
-	p := &controlPlane{t.TempDir(), reservePort()}
-	etcdURL, peerURL := fmt.Sprint("http://127.0.0.1:", reservePort()), fmt.Sprint("http://127.0.0.1:", reservePort())
+	p := &controlPlane{t.TempDir(), reserveAddress(t)}
+	_, port, _ := net.SplitHostPort(p.address)
+	etcdURL, peerURL := "http://"+reserveAddress(t), "http://"+reserveAddress(t)
 	startProcess(t, nil, "etcd", "--data-dir", filepath.Join(p.directory, "etcd"), "--listen-client-urls", etcdURL, "--advertise-client-urls", etcdURL,
 		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default="+peerURL)
 	key := x509.MarshalPKCS1PrivateKey(testsupport.RequireValue(rsa.GenerateKey(rand.Reader, 2048)))
 	keyPath := p.writeFile("accounts.key", pem.EncodeToMemory(&pem.Block{Type: "RSA PRIVATE KEY", Bytes: key}))
 	startProcess(t, nil, "kube-apiserver", "--etcd-servers", etcdURL, "--bind-address", "127.0.0.1", "--advertise-address", "127.0.0.1",
-		"--secure-port", fmt.Sprint(p.port), "--cert-dir", p.directory, "--endpoint-reconciler-type", "none", "--service-cluster-ip-range", "10.0.0.0/24",
+		"--secure-port", port, "--cert-dir", p.directory, "--endpoint-reconciler-type", "none", "--service-cluster-ip-range", "10.0.0.0/24",
 		"--service-account-issuer", "https://127.0.0.1", "--service-account-key-file", keyPath, "--service-account-signing-key-file", keyPath,
 		"--token-auth-file", p.writeFile("tokens.csv", []byte(adminToken+",admin,1,system:masters\n")), "--authorization-mode", "RBAC",
 		"--feature-gates", "WatchList=false")
@@ -101,7 +104,7 @@ func startControlPlane(t testing.TB, r *reviewtest.Repository) *controlPlane {
 	r.Environment = append(r.Environment, "KUBECONFIG="+kubeconfig)
 	waitUntilSucceeds(t, r, "kubectl get --raw /readyz")
 	// Each controller has its own service account, as in a cluster of kubeadm.
-	startProcess(t, nil, "kube-controller-manager", "--kubeconfig", kubeconfig, "--secure-port", "0", "--leader-elect=false", "--use-service-account-credentials",
+	startProcess(t, nil, "kube-controller-manager", "--kubeconfig", kubeconfig, "--secure-port", "0", "--leader-elect=false", "--kube-api-qps", "500", "--kube-api-burst", "500", "--use-service-account-credentials",
 		"--service-account-private-key-file", keyPath, "--horizontal-pod-autoscaler-sync-period", "1s",
 		"--controllers", "deployment,replicaset,horizontalpodautoscaling,garbagecollector,namespace,serviceaccount,root-ca-cert-publisher")
 	return p

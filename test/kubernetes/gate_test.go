@@ -29,25 +29,14 @@ func writeFleet(t testing.TB, age time.Duration) string {
 // TestGate has one installation for all steps, which run in order.
 func TestGate(t *testing.T) {
 	requireControlPlane(t)
+	t.Parallel()
 	i := install(t, localcluster.Options{ServerCount: 1, WorkerCount: 2}, writeFleet(t, 10*time.Minute))
-	for _, step := range []struct {
-		name string
-		run  func(*testing.T, *installation)
-	}{
+	i.runSteps(t, []step{
 		{"guide", checkGuide}, {"unreviewed", checkUnreviewedEditsAreRefused}, {"reviewed", checkOnlyReviewedEditsAreAdmitted},
 		{"failed", checkFailedReviewAdmitsNothing}, {"halt", checkHaltClosesTheGate}, {"recording", checkNewRecordingIsRehearsed},
 		{"config", checkNewConfigMapIsBound}, {"lifecycle", checkCreationAndDeletionNeedApprovals}, {"steps", checkSteps}, {"teams", checkOwnersDecide},
 		{"autoscaler", checkAutoscaler}, {"export", checkExport}, {"outage", checkOutage},
-	} {
-		hasPassed := t.Run(step.name, func(t *testing.T) {
-			current := *i
-			current.Repository = i.ForTest(t)
-			step.run(t, &current)
-		})
-		if !hasPassed {
-			return
-		}
-	}
+	}...)
 }
 
 func checkGuide(t *testing.T, i *installation) {
@@ -58,7 +47,7 @@ func checkGuide(t *testing.T, i *installation) {
 	i.Commit()
 	i.Run("kubectl create namespace shop; helm install web web --namespace shop; " + apply + "; kubectl label namespace shop twin-gate=audit")
 	waitUntilSucceeds(t, i.Repository, inShop+"scale deployment api --replicas 1 --dry-run=server 2>&1 | grep 'twin would refuse this'")
-	blocks := listGuideBlocks()
+	blocks := listGuideBlocks("kubernetes")
 	i.Run(blocks[1])
 	i.waitUntilEnforcing(t)
 	i.Expect(0, strings.Join(blocks[2:], "")+inShop+"get deployment web --output yaml", unreviewed, "image: nginx:1.17.0")
@@ -85,7 +74,7 @@ func checkUnreviewedEditsAreRefused(_ *testing.T, i *installation) {
 	i.Run("kubectl create deployment other --image other --namespace default")
 }
 
-func checkOnlyReviewedEditsAreAdmitted(_ *testing.T, i *installation) {
+func checkOnlyReviewedEditsAreAdmitted(t *testing.T, i *installation) {
 	i.Replace("deploy/api.yaml", "api:1", "api:2")
 	i.Replace("deploy/api.yaml", "cpu: 1,", "cpu: 1.5,")
 	i.Replace("deploy/api.yaml", "replicas: 8", "replicas: 9")
@@ -98,9 +87,12 @@ func checkOnlyReviewedEditsAreAdmitted(_ *testing.T, i *installation) {
 		i.Expect(1, "sed '"+substitution+"' deploy/api.yaml | kubectl apply --dry-run=server --filename -", unreviewed)
 	}
 	i.Expect(1, inShop+"scale deployment api --replicas 9", unreviewed)
-	i.Run("kubectl replace --dry-run=server --filename deploy; " + apply + " --server-side --force-conflicts --dry-run=server; " + apply)
+	i.Run("kubectl replace --dry-run=server --filename deploy; " + apply + " --server-side --force-conflicts --dry-run=server")
+	const findAdmission = "twin history | grep 'admitted.*Deployment api.*by admin'"
+	i.Expect(1, findAdmission)
+	i.Run(apply + "; " + findAdmission)
+	waitUntilSucceeds(t, i.Repository, inShop+"rollout history deployment api --revision 2")
 	i.Expect(1, inShop+"rollout undo deployment api", unreviewed)
-	i.Expect(0, "twin history | grep 'admitted.*Deployment api.*by admin' | wc -l | grep -x 1") // The dry runs are not listed.
 
 	i.Replace("deploy/cart.yaml", "replicas: 8", "replicas: 10")
 	i.reviewEdit(0)
@@ -128,9 +120,11 @@ func checkNewRecordingIsRehearsed(t *testing.T, i *installation) {
 	i.reviewEdit(0)
 	overloaded := writeFleet(t, 5*time.Minute)
 	i.Run("sed -i 's/,0.3,/,0.48,/' " + overloaded + "/telemetry.csv; twin snapshot create " + overloaded)
+	i.waitUntilRehearsed(t)
 	i.Expect(1, apply, "the change fails on snapshot")
 	i.Run("twin snapshot create " + writeFleet(t, 0))
-	i.Run(apply) // kubectl repeats its request while the gate rehearses.
+	i.waitUntilRehearsed(t)
+	i.Run(apply)
 	i.Expect(0, "curl --silent http://"+i.httpAddress+"/metrics", `twin_kubernetes_decision_seconds_count{endpoint="enforce",outcome="pending"}`)
 	i.Run("git rm --quiet twin-review.yaml")
 }
@@ -157,7 +151,8 @@ func checkCreationAndDeletionNeedApprovals(_ *testing.T, i *installation) {
 	i.Write("deploy/kinds.yaml", string(testsupport.RequireValue(os.ReadFile("testdata/kinds.yaml"))))
 	id := i.reviewEdit(1)
 	i.Expect(1, "helm template search search --skip-tests | kubectl apply --namespace shop --dry-run=server --filename -", "twin approve "+id)
-	i.Run("twin approve --reason launch " + id + "; helm install search search --namespace shop; " + apply)
+	i.approveReview(id)
+	i.Run("helm install search search --namespace shop; " + apply)
 
 	i.Run("git rm --quiet -r search deploy/kinds.yaml")
 	i.approveEdit()
@@ -165,14 +160,16 @@ func checkCreationAndDeletionNeedApprovals(_ *testing.T, i *installation) {
 	i.Expect(1, inShop+"get deployment search", "NotFound")
 }
 
-func checkOwnersDecide(_ *testing.T, i *installation) {
+func checkOwnersDecide(t *testing.T, i *installation) {
 	i.Run("twin policy apply <(echo '{" + reviewtest.AnyAge + ", teams: {shop: {services: [cart]}, data: {services: [api]}}}')")
 	i.Run("sed -i s/cart:3/cart:owned/ deploy/cart.yaml; sed -i s/api:2/api:owned/ deploy/api.yaml")
 	i.Commit()
 	const asShop = "TWIN_TOKEN=$(twin token create --name shop-$RANDOM --team shop --json | jq -r .token) "
 	i.Expect(1, asShop+"twin review HEAD^ HEAD --author ann", "## NEEDS AN APPROVAL", "It waits for data")
 	i.Expect(1, apply+" --dry-run=server", "other owners")
-	i.Run("twin approve --reason test $(twin rehearsal list --json | jq -r '.rehearsals[0].id'); " + apply + " --dry-run=server")
+	i.Run("twin approve --reason test $(twin rehearsal list --json | jq -r '.rehearsals[0].id')")
+	i.waitUntilRehearsed(t)
+	i.Run(apply + " --dry-run=server")
 	i.Run("git reset --quiet --hard HEAD^; twin policy apply <(echo '" + reviewtest.AnyAge + "')")
 }
 

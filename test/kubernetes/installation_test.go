@@ -12,6 +12,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
 	"github.com/kobaltline/twin/test/testsupport/reviewtest"
@@ -27,11 +28,13 @@ type installation struct {
 	executable                  string
 	webhookAddress, httpAddress string
 	stopController              func()
+	// relays is empty unless the chart has stages.
+	relays []string
 }
 
-// listGuideBlocks returns the blocks of the guide that are marked "sh kubernetes".
-func listGuideBlocks() (scripts []string) {
-	page := string(testsupport.RequireValue(os.ReadFile(repositoryRoot + "/docs/kubernetes.md")))
+// listGuideBlocks returns the blocks of a page of the guide that are marked "sh kubernetes".
+func listGuideBlocks(name string) (scripts []string) {
+	page := string(testsupport.RequireValue(os.ReadFile(repositoryRoot + "/docs/" + name + ".md")))
 	for _, block := range regexp.MustCompile("(?s)```sh kubernetes\n(.*?)```").FindAllStringSubmatch(page, -1) {
 		scripts = append(scripts, block[1])
 	}
@@ -45,7 +48,7 @@ func requireControlPlane(t testing.TB) {
 func install(t testing.TB, options localcluster.Options, fleetDirectory string) *installation {
 	i := &installation{
 		Repository: reviewtest.NewRepository(t), twin: clustertest.Start(t, options), executable: filepath.Join(t.TempDir(), "twin-kubernetes"),
-		webhookAddress: fmt.Sprint("127.0.0.1:", reservePort()), httpAddress: fmt.Sprint("127.0.0.1:", reservePort()),
+		webhookAddress: reserveAddress(t), httpAddress: reserveAddress(t),
 	}
 	if output, err := exec.Command("go", "build", "-C", repositoryRoot+"/adapters", "-o", i.executable, "./kubernetes").CombinedOutput(); err != nil {
 		t.Fatalf("build the controller: %v\n%s", err, output)
@@ -55,7 +58,15 @@ func install(t testing.TB, options localcluster.Options, fleetDirectory string) 
 		"CHART="+testsupport.RequireValue(filepath.Abs(repositoryRoot+"/packaging/helm/twin-kubernetes")))
 	i.Run(`twin policy apply <(echo '` + reviewtest.AnyAge + `'); twin snapshot create "$FLEET"`)
 	i.Write("twin-values.yaml", fmt.Sprintf("image: twin\nwebhook: {url: 'https://%s', exemptGroups: [on-call]}\nimporter: {enabled: true, prometheus: 'http://127.0.0.1:1'}", i.webhookAddress))
-	i.Run(listGuideBlocks()[0] + "rm twin-values.yaml")
+	script := listGuideBlocks("kubernetes")[0]
+	for _, relay := range i.twin.ListProcesses(pki.RoleRelay) {
+		i.relays = append(i.relays, relay.Address)
+	}
+	if len(i.relays) > 0 {
+		i.Environment = append(i.Environment, "RELAYS="+strings.Join(i.relays, ","), "AUTHORITY="+i.twin.Directory.AuthorityPath())
+		script += listGuideBlocks("kubernetes-stages")[0] + "rm -r twin-agent\n"
+	}
+	i.Run(script + "rm twin-values.yaml")
 	i.startController(t)
 	return i
 }
@@ -70,9 +81,17 @@ func (i *installation) startController(t testing.TB) {
 	mountSecret := func(secret, key string) string {
 		return i.plane.writeFile(key, []byte(i.Run(fmt.Sprintf(`kubectl get secret --namespace twin %s --output json | jq -r '.data[%q] | @base64d'`, secret, key))))
 	}
-	i.stopController = startProcess(t, []string{"TWIN_CONFIG=" + mountSecret("twin-webhook-client", "client.yaml")}, i.executable, "serve",
-		"--kubeconfig", i.writeAccountKubeconfig("twin-webhook"), "--listen", i.webhookAddress, "--http-listen", i.httpAddress,
-		"--tls-cert", mountSecret("twin-webhook-tls", "tls.crt"), "--tls-key", mountSecret("twin-webhook-tls", "tls.key"))
+	arguments := []string{
+		"serve", "--kubeconfig", i.writeAccountKubeconfig("twin-webhook"), "--listen", i.webhookAddress, "--http-listen", i.httpAddress,
+		"--tls-cert", mountSecret("twin-webhook-tls", "tls.crt"), "--tls-key", mountSecret("twin-webhook-tls", "tls.key"),
+	}
+	if len(i.relays) > 0 {
+		mountSecret("twin-agent-credentials", "ca.pem")
+		credentials := filepath.Dir(mountSecret("twin-agent-credentials", "identity.pem"))
+		arguments = append(arguments, "--relays", strings.Join(i.relays, ","), "--credentials", credentials, "--namespace", "twin")
+	}
+	environment := []string{"TWIN_CONFIG=" + mountSecret("twin-webhook-client", "client.yaml"), "TMPDIR=" + t.TempDir()}
+	i.stopController = startProcess(t, environment, i.executable, arguments...)
 	waitUntilSucceeds(t, i.Repository, "curl --fail --silent http://"+i.httpAddress+"/readyz")
 }
 
@@ -92,4 +111,34 @@ func (i *installation) reviewEdit(exitCode int) string {
 }
 
 // approveEdit commits the working tree, and approves its review, which must need that.
-func (i *installation) approveEdit() { i.Run("twin approve --reason test " + i.reviewEdit(1)) }
+func (i *installation) approveEdit() { i.approveReview(i.reviewEdit(1)) }
+
+// approveReview also waits for the rehearsals that an admission needs, which can outlast the retries of kubectl and Helm.
+func (i *installation) approveReview(id string) {
+	i.Run("twin approve --reason test " + id + "; twin review HEAD^ HEAD")
+}
+
+// waitUntilRehearsed returns once the webhook no longer asks a dry run of apply to be repeated.
+func (i *installation) waitUntilRehearsed(t testing.TB) {
+	waitUntilSucceeds(t, i.Repository, "! grep 'is being rehearsed' <<<$("+apply+" --dry-run=server 2>&1)")
+}
+
+// step is a part of a test, which continues from the state that the earlier ones have left.
+type step struct {
+	name string
+	run  func(*testing.T, *installation)
+}
+
+// runSteps stops at the first step that fails.
+func (i *installation) runSteps(t *testing.T, steps ...step) {
+	for _, current := range steps {
+		hasPassed := t.Run(current.name, func(t *testing.T) {
+			defer func(parent *reviewtest.Repository) { i.Repository = parent }(i.Repository)
+			i.Repository = i.ForTest(t)
+			current.run(t, i)
+		})
+		if !hasPassed {
+			return
+		}
+	}
+}

@@ -16,3 +16,9 @@ func (c *Client) AdmitObject(ctx context.Context, request api.ObjectAdmissionReq
 func (c *Client) AdmitStep(ctx context.Context, request api.StepRequest) (api.ObjectDecision, error) {
 	return Call[api.ObjectDecision](ctx, c, http.MethodPost, "/v1/kubernetes/steps", request)
 }
+
+// AbortWorkloadRollout ends a rollout that an admission has started, unless it has ended.
+func (c *Client) AbortWorkloadRollout(ctx context.Context, id string) error {
+	_, err := Call[struct{}](ctx, c, http.MethodPost, "/v1/kubernetes/rollouts/"+EscapeSegment(id)+"/abort", nil)
+	return err
+}

@@ -18,6 +18,13 @@ const (
 // clusters on the machine then skip that port, also while its process is down.
 type portReservations []io.Closer
 
+// ReserveAddress returns a loopback address that no local cluster takes until release is called.
+func ReserveAddress() (address string, release func(), err error) {
+	var reservations portReservations
+	address, err = reservations.reserveAddress("")
+	return address, reservations.releaseAll, err
+}
+
 // reserveAddress returns preferred if it is free, otherwise another loopback address.
 func (r *portReservations) reserveAddress(preferred string) (string, error) {
 	if preferred != "" && r.tryAddress(preferred) {

@@ -44,6 +44,9 @@ func (l *leaderState) admitObject(r *http.Request) (api.ObjectDecision, error) {
 	var refusal api.ObjectDecision
 	for _, candidate := range candidates {
 		decision, err := l.judgeReview(r, request, &edit, candidate, candidate.findBinding(edit.Object.GetKey(), coversEdit))
+		if errors.Is(err, errReversed) {
+			return api.ObjectDecision{Rehearsal: candidate.id, Reason: fmt.Sprintf("rehearsal %s has this edit, but %v", candidate.id, err)}, nil
+		}
 		if err != nil || decision.Allowed || decision.RetryAfterSeconds > 0 {
 			return decision, err
 		}
@@ -112,11 +115,29 @@ func (l *leaderState) judgeReview(
 			return decision, nil
 		}
 	}
+	if request.IsStaged { // A new fit must not replace a review that was reversed.
+		if _, _, err := l.findWorkloadRollout(review.id, binding.Service); err != nil {
+			return decision, err
+		}
+	}
 	checked, err := l.checkReview(r.Context(), review, getCaller(r).Name)
 	if err != nil {
 		return buildDecision(review.id, err)
 	}
-	return buildDecision(checked.review.id, l.saveAdmission(r, request, edit, checked))
+	var started *api.WorkloadRollout
+	if request.IsStaged {
+		started, err = checked.prepareWorkloadRollout(r.Context(), binding.Service, getCaller(r))
+	}
+	if err == nil {
+		err = l.saveAdmission(r, request, edit, checked)
+	}
+	if err == nil && checked.queued.ID != "" && !request.DryRun {
+		err = checked.queueRollout(r.Context())
+	}
+	if decision, err = buildDecision(checked.review.id, err); decision.Allowed && !request.DryRun {
+		decision.Rollout = started
+	}
+	return decision, err
 }
 
 // buildDecision converts the result of a review's checks. It returns err if that is neither a refusal nor errRehearsing.
@@ -136,7 +157,7 @@ func buildDecision(rehearsalID string, err error) (api.ObjectDecision, error) {
 }
 
 func isRefusedReview(err error) bool {
-	return api.HasCode(err, api.CodeGateRefused) || api.HasCode(err, api.CodeForbidden) || errors.Is(err, ledger.ErrGateRefused)
+	return isGateRefusal(err) || api.HasCode(err, api.CodeForbidden)
 }
 
 // checkOwners refuses unless the policy's teams would let the submitter of a review start it.

@@ -176,6 +176,9 @@ func (s *Server) revertRollout(r *http.Request, intervention ledger.Intervention
 		if record == nil {
 			return api.Errorf(api.CodeGateRefused, "rollout %s ended too long before the upgrade of the ledger to be reverted; push the old values with a change", id)
 		}
+		if err := s.checkWorkloadIsConnected(record); err != nil {
+			return err
+		}
 		var overridden []string
 		for _, halt := range document.ListStoppingHalts(view, record) {
 			if slices.Contains(intervention.Halts, halt.ID) {

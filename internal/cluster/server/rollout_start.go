@@ -94,6 +94,9 @@ func (a *startAttempt) passGate(ctx context.Context) error {
 	if err := a.resolveStart(ctx); err != nil {
 		return err
 	}
+	if err := a.selectWorkload(ctx); err != nil {
+		return err
+	}
 	if err := a.readDocuments(ctx, a.checkAdmission); err != nil || a.describeLockWait() != "" {
 		return err
 	}
@@ -206,6 +209,7 @@ func (l *leaderState) resumeStartAttempt(ctx context.Context, rolloutID string) 
 	a, err := l.newStartAttempt(ctx, api.RolloutRequest{Rehearsal: details.Rehearsal, Supersede: len(record.Supersedes) > 0, SupersedeOnly: record.Supersedes})
 	if err == nil {
 		a.queued.ID, a.queued.Actor, a.details.IsProposer, a.admitted = record.ID, record.Actor, details.IsProposer, record
+		a.details.Workload = details.Workload
 		a.queued.Incident = record.Incident
 	}
 	return a, err

@@ -82,6 +82,10 @@ func (l *leaderState) rehearseStage(ctx context.Context, rehearsal *gate.Rehears
 	if err != nil {
 		return nil, err
 	}
+	recordingID, err := l.selectStageRecording(ctx, rehearsal.Mixes[0].Rollout, rehearsal.Recording)
+	if err != nil {
+		return nil, err
+	}
 	var needed []gateRehearsal
 	mixes := rehearsal.Mixes
 	if rehearsal.Step.Kind == plan.StepCommit {
@@ -89,7 +93,7 @@ func (l *leaderState) rehearseStage(ctx context.Context, rehearsal *gate.Rehears
 	}
 	for index := range mixes {
 		required := &mixes[index]
-		pinned, err := l.pinMix(ctx, rehearsal.Recording, func(recording *snapshot.Snapshot) (snapshot.Mix, error) {
+		pinned, err := l.pinMix(ctx, recordingID, func(recording *snapshot.Snapshot) (snapshot.Mix, error) {
 			if !required.IsLive || rehearsal.Step.Kind == plan.StepCommit {
 				if control, isOfStart := mix.FindStartControl(recording, required); isOfStart {
 					return control, nil

@@ -95,6 +95,7 @@ func (s *Server) listGateRoutes() []route {
 		{"GET /v1/halts/{id}", monitorAccess, s.forwardIfUnrecovered(serveJSON(s.getHalt))},
 
 		{"POST /v1/kubernetes/admissions", proposerAccess, serveOnLeader(s, (*leaderState).admitObject)},
+		{"POST /v1/kubernetes/rollouts/{id}/abort", proposerAccess, serveOnLeader(s, (*leaderState).abortWorkloadRollout)},
 		{"POST /v1/kubernetes/steps", proposerAccess, serveOnLeader(s, (*leaderState).admitStep)},
 	}
 }

@@ -47,6 +47,10 @@ func (h *host) applyConfig(permit *twinv1.Permit, startedAt time.Time) {
 	if err == nil {
 		err = h.target.writeValues(permit.GetValues())
 	}
+	if errors.Is(err, ErrWriteDeferred) {
+		h.deferWrite()
+		return
+	}
 	if err == nil || errors.Is(err, configfile.ErrIncompleteWrite) {
 		h.recordApply(permit, startedAt)
 	}

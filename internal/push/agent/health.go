@@ -20,7 +20,7 @@ const (
 // hostCondition is the part of a presence that the host sends as soon as it changes.
 type hostCondition struct {
 	isDuplicate, isUnavailable, isStopping bool
-	configError                            string
+	configError, processName               string
 }
 
 // timedReport is the answer to a rollout's latest survey.
@@ -65,6 +65,12 @@ func (h *host) checkHealth(ctx context.Context) {
 	}
 	generation, isApplying := h.machine.GetGeneration()
 	if isApplying {
+		h.mutex.Unlock()
+		return
+	}
+	if status, _ := h.getReplicaStatus(); status.IsStarting {
+		h.history.recordReload(now) // The replacement of a process is no failure.
+		h.history.checkedAt = now
 		h.mutex.Unlock()
 		return
 	}
@@ -116,6 +122,9 @@ func (h *host) answerSurvey(invitation *twinv1.Invitation) {
 		report.FailingMillis = 0
 	}
 	report.WasHealthy = h.history.hasPassed || h.machine.WasHealthy()
+	if status, isReplica := h.getReplicaStatus(); isReplica {
+		status.adjustReport(report)
+	}
 	h.reports = slices.DeleteFunc(h.reports, func(other timedReport) bool {
 		return isSameRollout(other) || now-other.builtAt > reportRetention
 	})
@@ -124,7 +133,10 @@ func (h *host) answerSurvey(invitation *twinv1.Invitation) {
 }
 
 func (h *host) getCondition(now time.Duration) hostCondition {
-	return hostCondition{isDuplicate: h.isDuplicate, isUnavailable: !h.isHealthy(now), isStopping: h.agent.isDraining.Load(), configError: h.machine.ConfigError()}
+	status, _ := h.getReplicaStatus()
+	return hostCondition{
+		isDuplicate: h.isDuplicate, isUnavailable: !h.isHealthy(now), isStopping: h.agent.isDraining.Load(), configError: h.machine.ConfigError(), processName: status.Name,
+	}
 }
 
 // takePresence returns the host's presence if it has changed. Only the confirmation of a halt is not urgent.
@@ -138,7 +150,7 @@ func (h *host) takePresence(now time.Duration) (presence *twinv1.HostPresence, i
 	h.confirmedHalts, h.sentCondition, h.hasNewReport = h.machine.ListHalts(), condition, false
 	presence = &twinv1.HostPresence{
 		Host: h.Name, Service: h.Service, Instance: h.agent.instance, DiskId: h.agent.store.diskID, Version: h.presenceVersion,
-		Controller: h.agent.config.IsController, Unchecked: !h.target.hasHealthCheck(),
+		Controller: h.agent.config.IsController, Unchecked: !h.target.hasHealthCheck(), ProcessName: condition.processName,
 		Duplicate: condition.isDuplicate, Unavailable: condition.isUnavailable, Error: condition.configError, Stopping: condition.isStopping,
 	}
 	for _, halt := range h.confirmedHalts {

@@ -116,7 +116,7 @@ func (h *host) collectOutput(output *stepOutput) (message hostMessage, isUrgent 
 		encoded, err := proto.Marshal(state)
 		output.states[h.Name], output.err = encoded, errors.Join(output.err, err)
 	}
-	if h.agent.rules == nil && h.history.isSaveDue(output.now) {
+	if h.agent.config.File != nil && h.history.isSaveDue(output.now) {
 		output.history = h.history.encodeHistory(readBootClock(), time.Now())
 	}
 	_, isApplying := h.machine.GetGeneration()

@@ -142,6 +142,9 @@ func (r *Reader) addHostProblems(progress *api.RolloutProgress, record *plan.Rol
 		}), edits)
 	}
 	members := r.listMembers(service, behind)
+	if records.DecodeDetails(record).Workload != "" { // Its hosts are the connected replicas, and not the recorded pods.
+		maps.DeleteFunc(members, func(name string, _ rollout.Member) bool { return r.Agents.ByName[name].GetDiskId() != record.ID })
+	}
 	for _, name := range slices.Sorted(maps.Keys(members)) {
 		agent, host := r.Agents.ByName[name], state.GetHost(name)
 		isTarget := slices.ContainsFunc(edits.Edits, func(edit records.Edit) bool { return edit.Zone == "" || edit.Zone == members[name].Zone })

@@ -23,6 +23,8 @@ type Details struct {
 	// Approval is the one under ApprovalKey, which the start consumes.
 	Approval    *ledger.Approval `json:"approval,omitempty"`
 	ApprovalKey string           `json:"approval_key,omitempty"`
+	// Workload is the service whose pods the rollout of a review updates. Its start consumes no approval, which the review's other objects need too.
+	Workload string `json:"workload,omitempty"`
 	// IsVerified is true if the change has no `accept` and no unverified key. Approval then covers no harm.
 	IsVerified bool `json:"verified,omitempty"`
 	// MaxBake, unless it is nil, shortens the bakes of the change. The start of an incident has then rehearsed that too.

@@ -320,7 +320,7 @@ func (h *Host) ResumeActivation() bool {
 	return true
 }
 
-// savePreviousState keeps what cancelApply restores.
+// savePreviousState keeps what CancelApply restores.
 func (h *Host) savePreviousState() {
 	h.previousValues, h.wasActivating, h.previousActivation = maps.Clone(h.state.GetValues()), h.state.GetActivating(), h.activation
 }
@@ -375,18 +375,23 @@ func (h *Host) CheckValueSizes() error {
 	return nil
 }
 
+// HoldsPermit reports whether the permit of the apply under way has neither expired nor been halted.
+func (h *Host) HoldsPermit(now time.Duration, permit *twinv1.Permit) bool {
+	return now-h.requestedAt < PermitLifetime && !h.halts.BlocksPermit(permit)
+}
+
 // StartWrite reports whether permit still holds after the state was stored, and otherwise ends the apply.
 func (h *Host) StartWrite(now time.Duration, permit *twinv1.Permit) bool {
-	isValid := now-h.requestedAt < PermitLifetime && !h.halts.BlocksPermit(permit)
+	isValid := h.HoldsPermit(now, permit)
 	if !isValid {
-		h.cancelApply()
+		h.CancelApply()
 	}
 	return isValid
 }
 
 // FailApply ends an apply that could not write. The host reports no value until it has read its config again.
 func (h *Host) FailApply(err error) {
-	h.cancelApply()
+	h.CancelApply()
 	h.readError, h.writeError, h.isRetryingWrite = describeError(err), describeError(err), true
 }
 
@@ -403,7 +408,8 @@ func (h *Host) InterruptApply(err error) {
 	h.FailApply(err)
 }
 
-func (h *Host) cancelApply() {
+// CancelApply ends an apply that has not written, and asks for another permit.
+func (h *Host) CancelApply() {
 	h.state.Values, h.state.Activating, h.activation = h.previousValues, h.wasActivating, h.previousActivation
 	h.isApplying, h.isDirty, h.needsRequest = false, true, true
 }

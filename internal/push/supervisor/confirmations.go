@@ -55,7 +55,7 @@ func (h *Hub) DescribeHalt(halt api.Halt, nameLimit int) api.HaltProgress {
 	progress := api.HaltProgress{Halt: halt, ConfirmedCount: len(hasConfirmed)}
 	var confirmed, unconfirmed []string
 	for host := range p.lastSeen {
-		if !hasConfirmed[host] {
+		if !hasConfirmed[host] && !p.departed[host] {
 			unconfirmed = append(unconfirmed, host)
 		}
 	}

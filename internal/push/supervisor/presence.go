@@ -51,6 +51,8 @@ type Presence struct {
 	lastSeen    map[string]time.Time
 	// stopped becomes rollout.Agents.IsStopped. Its entries expire with those of lastSeen.
 	stopped map[string]bool
+	// departed holds the replicas whose agent has stopped. They exist only during an update, so no halt waits for them.
+	departed map[string]bool
 	// confirmations maps a halt's ID to a set of hosts.
 	confirmations *simplelru.LRU[string, map[string]bool]
 	// maxHeldHaltCount is the most halts that one host has confirmed at once.
@@ -62,7 +64,7 @@ func newPresence() *Presence {
 	confirmations, _ := simplelru.NewLRU[string, map[string]bool](trackedHaltCount, nil)
 	return &Presence{
 		sessions: map[*relaySession]bool{}, agents: map[string][]*connectedAgent{},
-		lastSeen: map[string]time.Time{}, stopped: map[string]bool{}, confirmations: confirmations,
+		lastSeen: map[string]time.Time{}, stopped: map[string]bool{}, departed: map[string]bool{}, confirmations: confirmations,
 	}
 }
 
@@ -125,6 +127,7 @@ func (p *Presence) addAgent(session *relaySession, presence *twinv1.HostPresence
 		agent = &connectedAgent{presence: presence}
 		p.agents[host] = append(p.agents[host], agent)
 		delete(p.stopped, host)
+		delete(p.departed, host)
 		p.lastSeen[host], p.connected, p.selected = now, nil, nil
 	}
 	agent.sessions = append(agent.sessions, session)
@@ -146,6 +149,9 @@ func (p *Presence) removeAgent(session *relaySession, key agentKey, now time.Tim
 		delete(p.agents, key.host)
 		if agent.presence.GetStopping() && !agent.presence.GetUnavailable() {
 			p.stopped[key.host] = true
+		}
+		if agent.presence.GetStopping() && agent.presence.GetProcessName() != "" {
+			p.departed[key.host] = true
 		}
 	}
 	p.lastSeen[key.host], p.connected, p.selected = now, nil, nil
@@ -216,7 +222,9 @@ func (p *Presence) Connected() *rollout.Membership {
 	}
 	expiry := time.Now().Add(-hostRetention)
 	maps.DeleteFunc(p.lastSeen, func(host string, seenAt time.Time) bool { return seenAt.Before(expiry) && p.agents[host] == nil })
-	maps.DeleteFunc(p.stopped, func(host string, _ bool) bool { return p.lastSeen[host].IsZero() })
+	isExpired := func(host string, _ bool) bool { return p.lastSeen[host].IsZero() }
+	maps.DeleteFunc(p.stopped, isExpired)
+	maps.DeleteFunc(p.departed, isExpired)
 	return p.connected
 }
 

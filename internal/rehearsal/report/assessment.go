@@ -39,7 +39,7 @@ func formatEnvelope(envelope *spec.Envelope) string {
 // describeEnforcement says what enforces the envelope of rehearsal.
 func describeEnforcement(rehearsal api.Rehearsal) string {
 	if rehearsal.HasManifests {
-		return "twin does not measure or reverse the pods of a Kubernetes workload, so nothing enforces that."
+		return "twin measures neither the CPU nor the startup time of a Kubernetes workload, so nothing enforces that."
 	}
 	return "The live stages reverse the rollout if they measure more, or if hosts fail. They cannot see wrong output."
 }

@@ -18,6 +18,13 @@ webhook:
   exemptUsers: []
   exemptGroups: []
 
+# Updates the Deployments of namespaces with the label twin-gate=stage in stages.
+stages:
+  # The addresses of twin's relays. Without any, such a namespace is only enforced.
+  relays: []
+  # A Secret with ca.pem and identity.pem of an agent's certificate for all hosts.
+  credentialsSecret: twin-agent-credentials
+
 importer:
   enabled: false
   # A Secret as above, with an importer's token.

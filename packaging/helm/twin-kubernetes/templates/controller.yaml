@@ -11,6 +11,11 @@ rules:
   - {apiGroups: [argoproj.io], resources: [rollouts], verbs: [get, list, watch]}
   - {apiGroups: [flagger.app], resources: [canaries], verbs: [get]}
   - {apiGroups: [""], resources: [configmaps], verbs: [get]}
+  {{- if .Values.stages.relays }}
+  - {apiGroups: [apps], resources: [deployments], verbs: [patch]}
+  - {apiGroups: [apps], resources: [replicasets], verbs: [list, patch]}
+  - {apiGroups: [""], resources: [pods], verbs: [list, watch, patch]}
+  {{- end }}
 {{- if not .Values.webhook.url }}
 ---
 apiVersion: v1
@@ -47,6 +52,9 @@ spec:
         - name: controller
           {{- include "twin.container" . | nindent 10 }}
           command: [twin-kubernetes, serve, --tls-cert=/etc/twin/tls/tls.crt, --tls-key=/etc/twin/tls/tls.key]
+          {{- with .Values.stages.relays }}
+          args: [{{ printf "--relays=%s" (join "," .) | quote }}, --credentials=/etc/twin/agent, --namespace={{ $.Release.Namespace }}]
+          {{- end }}
           env: [{name: TWIN_CONFIG, value: /etc/twin/client/client.yaml}]
           ports: [{name: webhook, containerPort: 8443}, {name: http, containerPort: 8080}]
           readinessProbe: {httpGet: {path: /readyz, port: http}, periodSeconds: 2}
@@ -57,7 +65,15 @@ spec:
           volumeMounts:
             - {name: tls, mountPath: /etc/twin/tls, readOnly: true}
             - {name: client, mountPath: /etc/twin/client, readOnly: true}
+            {{- if .Values.stages.relays }}
+            - {name: agent, mountPath: /etc/twin/agent, readOnly: true}
+            - {name: temporary, mountPath: /tmp}
+            {{- end }}
       volumes:
+        {{- if .Values.stages.relays }}
+        - {name: agent, secret: {secretName: {{ .Values.stages.credentialsSecret | quote }}}}
+        - {name: temporary, emptyDir: {}}
+        {{- end }}
         - {name: tls, secret: {secretName: {{ $name }}-tls}}
         - {name: client, secret: {secretName: {{ .Values.webhook.clientSecret | quote }}}}
 {{- end }}

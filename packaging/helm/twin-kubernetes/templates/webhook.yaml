@@ -25,27 +25,22 @@ apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingWebhookConfiguration
 metadata: {name: {{ $name }}}
 webhooks:
-{{- range $mode := list "enforce" "audit" }}
+{{- $namedModes := empty .Values.stages.relays | ternary (list "audit") (list "audit" "stage") }}
+{{- range $mode := prepend $namedModes "enforce" }}
   - name: {{ $mode }}.gate.twin.internal
     admissionReviewVersions: [v1]
     sideEffects: NoneOnDryRun
     timeoutSeconds: 10
-    failurePolicy: {{ eq $mode "enforce" | ternary "Fail" "Ignore" }}
-    clientConfig:
-      caBundle: {{ index $tls "ca.crt" }}
-      {{- if $.Values.webhook.url }}
-      url: {{ printf "%s/%s" (trimSuffix "/" $.Values.webhook.url) $mode | quote }}
-      {{- else }}
-      service: {name: {{ $name }}, namespace: {{ $.Release.Namespace }}, path: /{{ $mode }}}
-      {{- end }}
+    failurePolicy: {{ eq $mode "audit" | ternary "Ignore" "Fail" }}
+    clientConfig: {{ include "twin.clientConfig" (list $ $tls $mode) }}
     namespaceSelector:
       matchExpressions:
-        {{- if eq $mode "audit" }}
-        - {key: twin-gate, operator: In, values: [audit]}
+        {{- if ne $mode "enforce" }}
+        - {key: twin-gate, operator: In, values: [{{ $mode }}]}
         {{- else }}
         # A misspelled mode enforces.
         - {key: twin-gate, operator: Exists}
-        - {key: twin-gate, operator: NotIn, values: [audit]}
+        - {key: twin-gate, operator: NotIn, values: {{ toJson $namedModes }}}
         {{- end }}
         - {key: kubernetes.io/metadata.name, operator: NotIn, values: [{{ $.Release.Namespace | quote }}]}
     # The API server evaluates these itself, so exempt callers also work while the webhook is down.
@@ -62,5 +57,22 @@ webhooks:
         (list "" "v1" (list "configmaps")) }}
       - {apiGroups: [{{ index . 0 | quote }}], apiVersions: [{{ index . 1 }}], resources: {{ index . 2 | toJson }}, operations: [CREATE, UPDATE, DELETE]}
       {{- end }}
+{{- end }}
+{{- if .Values.stages.relays }}
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: MutatingWebhookConfiguration
+metadata: {name: {{ $name }}}
+webhooks:
+  - name: pods.gate.twin.internal
+    admissionReviewVersions: [v1]
+    sideEffects: None
+    timeoutSeconds: 3
+    # Pods are replaced while the webhook is down. The policy in stages.yaml then refuses those that it would have held.
+    failurePolicy: Ignore
+    clientConfig: {{ include "twin.clientConfig" (list $ $tls "pods") }}
+    namespaceSelector: {matchLabels: {twin-gate: stage}}
+    objectSelector: {matchExpressions: [{key: pod-template-hash, operator: Exists}]}
+    rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [CREATE]}]
 {{- end }}
 {{- end }}

@@ -1,0 +1,239 @@
+package stages
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	appsv1 "k8s.io/api/apps/v1"
+	corev1 "k8s.io/api/core/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/apimachinery/pkg/util/wait"
+
+	"github.com/kobaltline/twin/api"
+)
+
+// writeTimeout is how long the API server may take to store an edit after its admission.
+const writeTimeout = 40 * time.Second
+
+var errEnded = errors.New("the update has ended")
+
+// update follows one record.
+type update struct {
+	*Manager
+	ctx       context.Context
+	startedAt time.Time
+	// endStatus is empty unless the rollout had ended at the last request.
+	endStatus atomic.Value
+	// replicas is replaced as a whole, so that the agent reads it without the mutex.
+	replicas atomic.Pointer[map[int]replicaState]
+
+	// mutex guards the remaining fields, and orders all writes to the cluster.
+	mutex  sync.Mutex
+	record *record
+	// view is nil unless the last reconciliation has succeeded, and the Deployment has the template of the update's direction.
+	view *view
+	// waiting holds the replicas whose last write found no held pod, with the hash of the ReplicaSet that it needs.
+	waiting map[int]string
+}
+
+// view holds the objects of a Deployment, with the writes of this process since they were read.
+type view struct {
+	sets map[string]*appsv1.ReplicaSet
+	// old and updated hold the pods without and with the new template.
+	old, updated podGroup
+}
+
+// podGroup holds pods, oldest first.
+type podGroup struct{ held, released []*corev1.Pod }
+
+// runUpdate returns when the ConfigMap with name and uid is gone, or ctx has ended.
+func (m *Manager) runUpdate(ctx context.Context, name string, uid types.UID) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	u := &update{Manager: m, ctx: ctx, startedAt: time.Now(), waiting: map[int]string{}}
+	u.endStatus.Store(api.RolloutStatus(""))
+	u.replicas.Store(&map[int]replicaState{})
+	connection := &connection{update: u}
+	defer connection.close()
+	var watchRollout sync.Once
+	wait.UntilWithContext(ctx, func(ctx context.Context) {
+		current, indexes, err := u.reconcileRecord(name, uid)
+		if err == nil {
+			watchRollout.Do(func() { go u.watchRollout(current.ID) })
+			err = connection.connectReplicas(current, indexes)
+		}
+		switch {
+		case errors.Is(err, errEnded):
+			cancel()
+		case err != nil && !apierrors.IsConflict(err) && ctx.Err() == nil:
+			slog.Warn("cannot continue an update", "record", name, "rollout", current.ID, "error", err)
+		}
+	}, pollInterval)
+}
+
+// watchRollout has its own goroutine, because pods must be replaced while twin does not answer.
+func (u *update) watchRollout(id string) {
+	wait.UntilWithContext(u.ctx, func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		rollout, err := u.gate.GetRollout(ctx, id, false)
+		if err != nil || !rollout.Status.IsFinal() {
+			rollout.Status = ""
+		}
+		u.endStatus.Store(rollout.Status)
+	}, 2*pollInterval)
+}
+
+// reconcileRecord returns the update's rollout and the indexes of its replicas, or errEnded.
+func (u *update) reconcileRecord(name string, uid types.UID) (rollout api.WorkloadRollout, indexes []int, err error) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(u.ctx, requestTimeout)
+	defer cancel()
+	u.view = nil
+	r, err := u.records.readRecord(ctx, name)
+	if r == nil || r.stored.UID != uid {
+		return rollout, nil, cmp.Or(err, errEnded)
+	}
+	if u.record = r; r.IsAbandoned {
+		if err := u.gate.AbortWorkloadRollout(ctx, r.Rollout.ID); err != nil {
+			return r.Rollout, nil, err
+		}
+		return r.Rollout, nil, u.endUpdate(ctx)
+	}
+	err = u.reconcileDeployment(ctx)
+	return r.Rollout, r.listIndexes(), err
+}
+
+func (u *update) endUpdate(ctx context.Context) error {
+	if err := u.records.deleteRecord(ctx, u.record); err != nil {
+		return err
+	}
+	slog.Info("update ended", "namespace", u.record.Namespace, "name", u.record.Name, "rollout", u.record.Rollout.ID, "reversed", u.record.IsReversing)
+	return errEnded
+}
+
+// abandonUpdate releases the pods of a Deployment that is gone, or has a template that an exempt caller has written.
+func (u *update) abandonUpdate(ctx context.Context) error {
+	slog.Warn("the Deployment lacks the template of its rollout", "namespace", u.record.Namespace, "name", u.record.Name, "rollout", u.record.Rollout.ID)
+	u.record.IsAbandoned = true
+	return u.records.saveRecord(ctx, u.record)
+}
+
+func (u *update) reconcileDeployment(ctx context.Context) error {
+	r := u.record
+	deployment, err := u.cluster.AppsV1().Deployments(r.Namespace).Get(ctx, r.Name, metav1.GetOptions{})
+	if apierrors.IsNotFound(err) || err == nil && deployment.UID != r.UID {
+		return u.abandonUpdate(ctx)
+	} else if err != nil || deployment.Status.ObservedGeneration < deployment.Generation {
+		return err // Its ReplicaSets may not have their sizes yet.
+	}
+	sets, err := u.listReplicaSets(ctx, deployment)
+	if err != nil {
+		return err
+	}
+	hash, isChanged := findHash(sets, &deployment.Spec.Template), false
+	if r.NewHash == "" && computeDigest(deployment.Spec.Template) == r.TemplateDigest {
+		if r.NewHash, isChanged = hash, true; hash == "" {
+			return nil
+		}
+	}
+	switch {
+	case r.NewHash == "" && hash == r.OldHash && time.Since(u.startedAt) < writeTimeout:
+		return nil
+	case r.NewHash == "" || hash != r.NewHash && (hash != r.OldHash || !r.IsReversing):
+		return u.abandonUpdate(ctx)
+	}
+	isChanged = r.resize(int(*deployment.Spec.Replicas)) || isChanged
+	endStatus := u.endStatus.Load().(api.RolloutStatus)
+	if isWithdrawn := endStatus != "" && endStatus != api.RolloutComplete && len(r.Updated) == 0; isWithdrawn && !r.IsReversing {
+		r.IsReversing, r.FreeHashes, isChanged = true, nil, true
+	}
+	if isChanged {
+		if err := u.records.saveRecord(ctx, r); err != nil {
+			return err
+		}
+	}
+	if r.IsReversing && hash == r.NewHash {
+		if sets[r.OldHash] == nil {
+			return errors.New("the old ReplicaSet has been deleted, so its template cannot be restored")
+		}
+		return u.restoreTemplate(ctx, deployment, sets[r.OldHash])
+	}
+	return u.reconcilePods(ctx, deployment, sets, endStatus != "")
+}
+
+// reconcilePods gives each replica a running pod of its template. That needs no permit, because it changes no replica's template.
+func (u *update) reconcilePods(ctx context.Context, deployment *appsv1.Deployment, sets map[string]*appsv1.ReplicaSet, hasEnded bool) error {
+	pods, err := u.listPods(ctx, deployment)
+	if err != nil {
+		return err
+	}
+	r, current := u.record, &view{sets: sets}
+	for _, pod := range pods {
+		if group := current.selectGroup(getHash(pod) == r.NewHash); isHeld(pod) {
+			group.held = append(group.held, pod)
+		} else {
+			group.released = append(group.released, pod)
+		}
+	}
+	isRestored := len(r.Updated)+len(current.updated.held)+len(current.updated.released) == 0
+	if hasEnded && (r.IsReversing && isRestored || !r.IsReversing && len(r.Others) == 0) {
+		return u.endUpdate(ctx)
+	}
+	for group, replicaCount := range map[*podGroup]int{&current.old: len(r.Others), &current.updated: len(r.Updated)} {
+		for len(group.released) < replicaCount && len(group.held) > 0 {
+			if err := u.releaseOldest(ctx, group); err != nil {
+				return err
+			}
+		}
+	}
+	u.view = current
+	u.publishReplicas()
+	return u.growReplicaSets(ctx, int(*deployment.Spec.Replicas))
+}
+
+// growReplicaSets corrects a scaling event, which the Deployment's controller divides in proportion to sizes that include held pods.
+func (u *update) growReplicaSets(ctx context.Context, replicaCount int) error {
+	r, sets := u.record, u.view.sets
+	missingCount := replicaCount - max(len(r.Updated), len(u.view.updated.released))
+	if r.IsReversing {
+		missingCount = len(r.Others)
+	}
+	for hash, set := range sets {
+		if hash != r.NewHash {
+			missingCount -= int(*set.Spec.Replicas)
+		}
+	}
+	err := u.growReplicaSet(ctx, sets[r.OldHash], missingCount)
+	if r.IsReversing {
+		return err
+	}
+	return cmp.Or(err, u.growReplicaSet(ctx, sets[r.NewHash], len(r.Updated)-int(*sets[r.NewHash].Spec.Replicas)))
+}
+
+func (v *view) selectGroup(isUpdated bool) *podGroup {
+	if isUpdated {
+		return &v.updated
+	}
+	return &v.old
+}
+
+func (u *update) releaseOldest(ctx context.Context, group *podGroup) error {
+	pod := group.held[0]
+	if err := u.releasePod(ctx, pod); err != nil {
+		u.view = nil // The pod may have been released.
+		return err
+	}
+	group.held, group.released = slices.Delete(group.held, 0, 1), append(group.released, pod)
+	slog.Info("pod released", "namespace", pod.Namespace, "pod", pod.Name, "rollout", u.record.Rollout.ID)
+	return nil
+}
