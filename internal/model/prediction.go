@@ -12,8 +12,9 @@ import (
 // shards from its own copy of the log. A log does not keep the order in which a tick's messages were sent, so the
 // batches of a predicted run are in the order of their streams.
 
-// predictedTickCount is the count of ticks whose batches are derived together.
-const predictedTickCount = 64
+// predictedTickCount is the count of ticks whose batches are derived together. During a fault, those of more ticks would
+// leave the processor's cache.
+const predictedTickCount = 8
 
 // ComputeMessageDigest identifies the messages between the log's services. Logs with equal digests give equal predictions.
 func (l *Log) ComputeMessageDigest() uint64 {
@@ -87,8 +88,6 @@ func appendMessage(batch sim.Batch, m message) sim.Batch {
 
 // predictedStream is the rest of a stream that crosses the boundary of a shard.
 type predictedStream struct {
-	// next is the tick of the first of events.
-	next    tick
 	service int32
 	events  []event
 	// batchIndexes selects elements of a row of logPrediction.batches.
@@ -98,6 +97,8 @@ type predictedStream struct {
 // logPrediction implements sim.Prediction for one shard.
 type logPrediction struct {
 	streams []predictedStream
+	// nextTicks has the tick of each stream's first event, or neverTick.
+	nextTicks []tick
 	// batches has a row for each tick from start to before end. A row has the received batches, and then the sent ones.
 	batches    [predictedTickCount][]sim.Batch
 	start, end tick
@@ -137,7 +138,8 @@ func (p *plan) newLogPrediction(log *Log, id shardID) *logPrediction {
 			batchIndexes = allShards[owner : owner+1]
 		}
 		if len(batchIndexes) > 0 {
-			prediction.streams = append(prediction.streams, predictedStream{events[0].at, service, events, batchIndexes})
+			prediction.streams = append(prediction.streams, predictedStream{service, events, batchIndexes})
+			prediction.nextTicks = append(prediction.nextTicks, events[0].at)
 		}
 	}
 	for row := range prediction.batches {
@@ -168,18 +170,25 @@ func (p *logPrediction) deriveBatches(start tick) {
 			row[index] = batch[:0]
 		}
 	}
-	for index := range p.streams {
-		stream := &p.streams[index]
-		for stream.next < p.end {
-			if logged := &stream.events[0]; logged.at >= start { // A resumed run skips the earlier ones.
-				row, m := p.batches[logged.at-start], message{stream.service, logged.kind, logged.index, logged.first, logged.second}
-				for _, batch := range stream.batchIndexes {
-					row[batch] = appendMessage(row[batch], m)
-				}
-			}
-			if stream.events, stream.next = stream.events[1:], neverTick; len(stream.events) > 0 {
-				stream.next = stream.events[0].at
+	for index, next := range p.nextTicks {
+		if next < p.end {
+			p.nextTicks[index] = p.takeEvents(&p.streams[index])
+		}
+	}
+}
+
+// takeEvents moves a stream's events before the tick end to their batches, and returns the tick of the next one.
+func (p *logPrediction) takeEvents(stream *predictedStream) tick {
+	for ; len(stream.events) > 0; stream.events = stream.events[1:] {
+		switch logged := &stream.events[0]; {
+		case logged.at >= p.end:
+			return logged.at
+		case logged.at >= p.start: // A resumed run skips the earlier ones.
+			row, m := p.batches[logged.at-p.start], message{stream.service, logged.kind, logged.index, logged.first, logged.second}
+			for _, batch := range stream.batchIndexes {
+				row[batch] = appendMessage(row[batch], m)
 			}
 		}
 	}
+	return neverTick
 }

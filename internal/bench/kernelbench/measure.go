@@ -121,6 +121,9 @@ func (b *Benchmark) warmUp(ctx context.Context, account *cpumeter.Account) (empt
 	hasControl := b.Cluster != nil && b.Workload.Request != nil && b.Workload.Request.Change != nil
 	b.Workload.IsPredicted = hasControl && b.Settings.Limits.MaxWindow != 1
 	empty.Workload.IsPredicted = b.Workload.IsPredicted
+	if limits := &b.Settings.Limits; b.Workload.IsPredicted && !limits.DisableWindow {
+		limits.MinWindow, limits.MaxRoundWords = engine.PredictedLimits.MinWindow, engine.PredictedLimits.MaxRoundWords
+	}
 	_, err = empty.executeRun(ctx, account)
 	return emptyRoundTime, err
 }

@@ -2,11 +2,12 @@ package engine
 
 import (
 	"github.com/kobaltline/twin/internal/cluster/distributed"
+	"github.com/kobaltline/twin/internal/sim/timewarp"
 )
 
-// maxPredictedRoundWords is the input that a shard processes in about the time of a round and a saved state.
-// journal/predicted-groups.md has the measurements.
-const maxPredictedRoundWords = 64 << 10
+// PredictedLimits applies to a run that a log predicts. A shard of a large fleet saves and restores its state in the time of several
+// rounds, and processes MaxRoundWords in about that of one. journal/predicted-groups.md has the measurements.
+var PredictedLimits = timewarp.Limits{MinWindow: 16, MaxRoundWords: 16 << 10}
 
 // Group is a set of workers that all hold the log of one run, which predicts the messages of a candidate.
 type Group struct {
@@ -33,7 +34,7 @@ func (r *run) executeOnGroup() (_ distributed.Outcome, shardCount int, _ error) 
 	defer r.group.Release()
 	r.hostingPeers, shardCount = r.group.Peers, 1+len(r.group.Peers)
 	config := distributed.RunConfig{Account: r.options.Account, GetPriority: r.options.GetPriority, DisableRebalancing: true}
-	config.Settings.Limits.MaxRoundWords = maxPredictedRoundWords
+	config.Settings.Limits = PredictedLimits
 	outcome, err := r.executeShards(config, shardCount)
 	return outcome, shardCount, err
 }

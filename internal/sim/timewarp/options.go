@@ -39,6 +39,8 @@ type Limits struct {
 	MaxWindow int
 	// MaxHistoryBytes stops the speculation of a shard whose saved states and batches are larger. The default is 64 MiB.
 	MaxHistoryBytes int
+	// MinWindow, if positive, replaces the smallest window above 1 between processes. A large state needs a larger one to pay for its copies.
+	MinWindow int
 	// MaxRoundWords, if positive, stops the speculation of a shard at the step that would take the inputs of its round above it.
 	// Steps with many inputs cost far more than a round, so executing them early gains little and can waste much.
 	MaxRoundWords int

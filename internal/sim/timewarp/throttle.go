@@ -36,7 +36,7 @@ type throttle struct {
 
 // newThrottle returns a throttle that starts in lockstep.
 func newThrottle(limits Limits, freeWindow int, hasNetwork, hasPrediction bool) throttle {
-	t := throttle{Limits: limits, window: 1, minWindow: min(minSaveInterval, limits.MaxWindow)}
+	t := throttle{Limits: limits, window: 1, minWindow: min(max(minSaveInterval, limits.MinWindow), limits.MaxWindow)}
 	if !hasNetwork {
 		// A round in shared memory is much cheaper than a saved state.
 		t.minWindow = limits.MaxWindow
