@@ -74,7 +74,7 @@ var expectedCallers = []struct{ expression, callers, callersWithTeams string }{
 	{`^POST /v1/(rehearsals/\{id\}/approve|rollouts/\{id\}/(resume|abort|revert)|enrollment-tokens)$`, "operator", "owner operator"},
 	{`^POST /v1/rollouts$`, proposers, "owner operator"},
 	{`^POST /v1/rehearsals/(\{id\}/)?cancel$`, "operator", "operator"}, // The submitter may too.
-	{`^POST /v1/(rehearsals|rehearsals/\{id\}/suggestions|halts|scans|kubernetes/\w+)$`, proposers, proposers},
+	{`^POST /v1/(rehearsals|rehearsals/\{id\}/suggestions|halts|scans|kubernetes/.+)$`, proposers, proposers},
 	{`^(POST|PUT) /v1/(chunks|snapshots)`, "importer operator", "importer operator"},
 	{`^(PUT /v1/policy|DELETE /v1/snapshots/)`, "operator", "operator"},
 	{`^GET /relay/v1/(watch|leader-watch|permits|trust|enrollment)$`, "relay", "relay"},
