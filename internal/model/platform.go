@@ -124,7 +124,9 @@ func (p *platform) step(now tick, inbox []message) ([]message, error) {
 		p.pushMembership(m, delay)
 	}
 	for index := range p.rolloutStates {
-		if err := p.advanceRollout(&p.rolloutStates[index]); err != nil {
+		if r := &p.rolloutStates[index]; p.boundary != nil && p.boundary.repeatsRollout && r.plan.layer == changeLayer {
+			p.repeatRollout(r)
+		} else if err := p.advanceRollout(r); err != nil {
 			return nil, err
 		}
 	}

@@ -1,10 +1,6 @@
 package model
 
-import (
-	"slices"
-
-	"github.com/kobaltline/twin/internal/sim"
-)
+import "slices"
 
 // A scoped run executes some services, its scope, in one pass. All others send the messages of a boundary log, and do not
 // react. The scope may have other random numbers, faults and settings than the boundary. The platform executes on the
@@ -87,7 +83,7 @@ func (p *scopedPass) needsPlatform(now tick, requests []message) bool {
 // startPlatform executes the platform's ticks before end.
 func (p *scopedPass) startPlatform(end tick) error {
 	boundary := p.run.log.base
-	p.hasPlatform, p.shard.platform.boundary = true, &boundaryRequests{boundary.getRequestIndex(), boundary.common.seed, p.isInScope}
+	p.hasPlatform, p.shard.platform.boundary = true, &boundaryRequests{boundary.getRequestIndex(), boundary.common.seed, p.isInScope, p.isReplayed[changeLayer]}
 	for now := range end {
 		var requests []message
 		if p.hasLoggedPlatform() {
@@ -140,74 +136,4 @@ func (p *scopedPass) stepPlatform(now tick, ownRequests []message) ([]message, e
 	replies, err := platform.step(now, p.requests)
 	p.requests = platform.inbox // Its memory may have grown.
 	return replies, err
-}
-
-// boundaryRequests is what the platform of a scoped run reads of the services outside the scope.
-type boundaryRequests struct {
-	*requestIndex
-	seed      sim.Seed
-	isInScope []bool
-}
-
-func (b *boundaryRequests) appendOutside(buffer, messages []message) []message {
-	for _, m := range messages {
-		if !b.isInScope[m.service] {
-			buffer = append(buffer, m)
-		}
-	}
-	return buffer
-}
-
-// addBoundaryRequests adds the logged requests for the zones that have a spare. The others would change no state.
-func (p *platform) addBoundaryRequests() {
-	for index := range p.zoneStates {
-		if z := &p.zoneStates[index]; int64(z.spareCount) > z.lostCount {
-			p.inbox = p.boundary.appendOutside(p.inbox, p.boundary.spares.getMessages(p.now*tick(len(p.zoneStates))+tick(index)))
-		}
-	}
-}
-
-// getRandomSource returns the random numbers with which a service has sent its requests.
-func (p *platform) getRandomSource(service int32) randomSource {
-	if p.boundary != nil && !p.boundary.isInScope[service] {
-		return randomSource(p.boundary.seed.Derive(uint64(service)))
-	}
-	return p.shard.getRandomSource(service)
-}
-
-// requestIndex holds all requests of a log. It is immutable.
-type requestIndex struct {
-	// spares holds those that need a spare, by tick and then by zone, and others the rest by tick.
-	spares, others timeline
-}
-
-func (l *Log) getRequestIndex() *requestIndex {
-	l.requestIndexOnce.Do(func() { l.requestIndex = l.buildRequestIndex() })
-	return l.requestIndex
-}
-
-func (l *Log) buildRequestIndex() *requestIndex {
-	var all timeline
-	streams := make([]streamID, len(l.services))
-	for service := range streams {
-		streams[service] = getStreamID(int32(service), topicRequests)
-	}
-	all.mergeStreams(l, streams)
-	index := &requestIndex{spares: timeline{starts: []int32{0}}, others: timeline{starts: []int32{0}}}
-	byZone := make([][]message, l.common.zoneCount)
-	for now := range l.common.tickCount {
-		for _, m := range all.getMessages(now) {
-			if m.kind == messageRequest && requestKind(m.second) != requestReimage && !l.common.hasMachines {
-				byZone[m.index] = append(byZone[m.index], m)
-			} else {
-				index.others.messages = append(index.others.messages, m)
-			}
-		}
-		index.others.starts = append(index.others.starts, int32(len(index.others.messages)))
-		for zone, messages := range byZone {
-			index.spares.messages, byZone[zone] = append(index.spares.messages, messages...), messages[:0]
-			index.spares.starts = append(index.spares.starts, int32(len(index.spares.messages)))
-		}
-	}
-	return index
 }
