@@ -58,7 +58,7 @@ func (f fleet) startIncident(id, values string, steps []checker.PlanStep) {
 	testsupport.RequireNoError(f.t, f.queueIncident(id, values, steps, plan.Request{}))
 }
 
-func TestIncidents(t *testing.T) { runCases(t, incidentCases) }
+func TestIncidentRules(t *testing.T) { runCases(t, incidentCases) }
 
 var incidentCases = map[string]func(*testing.T){
 	"incident-passes-only-the-halts-in-force": func(t *testing.T) {

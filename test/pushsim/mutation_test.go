@@ -49,8 +49,8 @@ var mutations = []mutation{
 	newMutation("rollbacks-deliver-halted-values", "plan/write.go", "|| view.hasHeldValue(change)", "|| true").requireCase("rollback-of-restoring-fix-writes-halted-value"),
 	newMutation("permits-ignore-halts", "plan/write.go", "if s.isHalted(source) || ", "if ").addEdit("permit/permit.go", "!halt.isCleared && halt.StopsSource(source)", "false"),
 	newMutation("incidents-exempt-all-rollouts", "plan/state.go", "slices.Contains(h.Incidents, source.Rollout) || ", "len(h.Incidents) > 0 || ").
-		addEdit("../store/ledger/schema/halt.go", "slices.Contains(h.IncidentRollouts, rolloutID) || ", "len(h.IncidentRollouts) > 0 || ").
-		requireCase("incident-passes-only-the-halts-in-force"),
+		addEdit("../store/ledger/schema/halt.go", "slices.Contains(h.IncidentRollouts, rolloutID) || ", "len(h.IncidentRollouts) > 0 || "),
+	newMutation("incidents-pass-halts-that-they-have-not-seen", "plan/incident.go", " && slices.Contains(i.Halts, halt.ID)", ""),
 	newMutation("incidents-pass-a-restore", "../store/ledger/schema/halt.go", " && !IsRestoreHalt(h.GetHalt())", "").requireCase("incident-passes-no-halt-of-a-restore"),
 	newMutation("drift-is-overwritten", "plan/desired.go", "return target.SetLeaves(kept...)", "return target.SetLeaves(kept[:0]...)"),
 	newMutation("paths-are-not-locked", "plan/progress.go", "if isAhead && ", "if false && isAhead && "),

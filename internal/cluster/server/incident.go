@@ -84,12 +84,8 @@ func (a *startAttempt) shortenBakes(ctx context.Context) ([]plan.Rehearsed, erro
 	}); err != nil {
 		return nil, err
 	}
-	longest := slices.MaxFunc(a.queued.Plan, func(a, b spec.Stage) int { return cmp.Compare(a.Bake, b.Bake) }).Bake
-	for _, maxBake := range slices.Compact([]spec.Duration{minBake, max(minBake, longest/4/spec.Second*spec.Second), max(minBake, longest/2/spec.Second*spec.Second)}) {
-		if maxBake >= longest {
-			break
-		}
-		faster, isCovered := a.change.LimitBakes(maxBake), false
+	for _, stages := range fitting.ListFasterStages(a.queued.Plan, minBake) {
+		faster, isCovered := a.change.WithStages(stages), false
 		_, err := a.rehearse(ctx, gateRehearsal{
 			change: faster, snapshotID: a.details.Snapshot, submitter: gateSubmitter, attempt: a.queued.ID, needsRollback: true, isIncident: true,
 		})
@@ -103,7 +99,7 @@ func (a *startAttempt) shortenBakes(ctx context.Context) ([]plan.Rehearsed, erro
 			return nil, err
 		}
 		if isCovered {
-			a.queued.Plan, a.details.MaxBake = faster.GetStages(), &maxBake
+			a.queued.Plan, a.details.FasterStages = stages, stages
 			return []plan.Rehearsed{{Change: faster.Digest(), Snapshot: a.details.Snapshot}}, nil
 		}
 	}

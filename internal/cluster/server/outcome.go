@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"math"
 	"net/http"
 	"strconv"
 
@@ -81,8 +82,9 @@ func (sink metricSink) addOutcomeMetrics(s *Server) {
 		"utilization": precision.Utilization, "error_rate": precision.ErrorRate, "restarts": precision.Restarts, "hosts": precision.Hosts,
 	} {
 		addLabelled("twin_prediction_comparisons", "Services of those rollouts whose prediction was compared.", "measure", measure, float64(mean.Count))
-		if mean.Count > 0 {
-			addLabelled("twin_prediction_error", "Mean absolute error of those predictions.", "measure", measure, mean.Mean)
+		if mean.Count == 0 {
+			mean.Mean = math.NaN()
 		}
+		addLabelled("twin_prediction_error", "Mean absolute error of those predictions.", "measure", measure, mean.Mean)
 	}
 }

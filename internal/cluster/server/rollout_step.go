@@ -69,8 +69,8 @@ func (s *Server) readRolloutChange(details records.Details) (change *spec.Change
 	if err != nil {
 		return nil, err
 	}
-	if details.MaxBake != nil {
-		return change.LimitBakes(*details.MaxBake), nil
+	if len(details.FasterStages) > 0 {
+		return change.WithStages(details.FasterStages), nil
 	}
 	return change.WithDigest(details.ChangeDigest), nil
 }

@@ -78,12 +78,9 @@ func (d *decoder) readStage(node *yaml.Node) Stage {
 	return stage
 }
 
-// LimitBakes returns a copy of the change in which no stage bakes for longer than maxBake.
-func (c *Change) LimitBakes(maxBake Duration) *Change {
-	limited := *c
-	limited.Rollout = nil
-	for _, stage := range c.GetStages() {
-		limited.Rollout = append(limited.Rollout, Stage{stage.Budget, min(stage.Bake, maxBake)})
-	}
-	return &limited
+// WithStages returns a copy of the change that has stages.
+func (c *Change) WithStages(stages []Stage) *Change {
+	staged := *c
+	staged.Rollout = stages
+	return &staged
 }

@@ -21,7 +21,7 @@ import (
 )
 
 // retryInterval follows a failed update.
-const retryInterval = 10 * time.Second
+const retryInterval = time.Minute
 
 // Config connects a Monitor to its server.
 type Config struct {

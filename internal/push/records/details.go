@@ -27,8 +27,8 @@ type Details struct {
 	Workload string `json:"workload,omitempty"`
 	// IsVerified is true if the change has no `accept` and no unverified key. Approval then covers no harm.
 	IsVerified bool `json:"verified,omitempty"`
-	// MaxBake, unless it is nil, shortens the bakes of the change. The start of an incident has then rehearsed that too.
-	MaxBake *spec.Duration `json:"max_bake,omitempty"`
+	// FasterStages, unless it is empty, replaces the stages of the change. The start of an incident has then rehearsed those too.
+	FasterStages []spec.Stage `json:"faster_stages,omitempty"`
 	// IsUnmodelled is true if the change has only opaque and inert keys.
 	IsUnmodelled bool `json:"unmodelled,omitempty"`
 	// IsProposer is true if the submitter is no operator.
