@@ -9,4 +9,6 @@ The second doubles the controls' cost, and is speed work.
 Failed attempt: a silence timeout of 0.15 s. The rehearsal still waited 550 ms, and healthy workers repeated controls:
 TestRehearsalsUsePrewarmedControlRunsAcrossLeaders failed with 64 runs.
 
-Test: TestFrozenWorkerDelaysShortTasksByUnderHalfASecond, an expected failure that still enforces 800 ms.
+Under a backlog another worker has become a holder by then, and with [the express level](../express-level.md) TestFrozenWorkerDelaysShortTasksByUnderHalfASecond passes.
+
+Test: TestFrozenWorkerDelaysItsTasksByHalfASecondAndTheirControl, an expected failure that still enforces 800 ms.

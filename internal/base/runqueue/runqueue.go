@@ -160,10 +160,8 @@ func (t *Ticket) ReadPriority() int {
 	return t.getPriority()
 }
 
-// RaisePriority lowers the ticket's priority value to at most priority.
-func (t *Ticket) RaisePriority(priority int) {
-	t.queue.update(func() { t.priority = min(t.priority, priority) })
-}
+// SetPriority replaces the ticket's own priority.
+func (t *Ticket) SetPriority(priority int) { t.queue.update(func() { t.priority = priority }) }
 
 func (t *Ticket) hasStarvedTask() bool {
 	return t.isStarved || slices.ContainsFunc(t.waiters, (*Ticket).hasStarvedTask)

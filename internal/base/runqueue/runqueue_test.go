@@ -61,7 +61,7 @@ func TestSharedRunInheritsThePriorityOfItsWaiters(t *testing.T) {
 	control, other := shared.Enqueue(false), queue.NewTicket(1).Enqueue(false)
 	shared.AddWaiter(waiter)
 	assertCores(t, "before", "01", control, other)
-	waiter.RaisePriority(0)
+	waiter.SetPriority(0)
 	assertCores(t, "after", "10", control, other)
 }
 

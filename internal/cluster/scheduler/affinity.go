@@ -83,11 +83,11 @@ func (s *Scheduler) recordAffinity(t *task, w *worker) {
 func (p *placement) placeLookup(t *task) bool {
 	w := t.previousWorker
 	if w == nil || t.startCount > 0 || !w.takesTasks() || !p.mayExecute(t, w) ||
-		w.attemptCounts[p.priority][shortUsage] >= maxLookupsPerCore*w.countCores() {
+		w.attemptCounts[p.level][shortUsage] >= maxLookupsPerCore*w.countCores() {
 		return false
 	}
 	// A holder with room would get the task anyway, and then needs no second attempt if it lacks the pairs.
-	if t.isDifferential() && w.controls[t.control] && w.hasRoom(p.priority, shortUsage) {
+	if t.isDifferential() && w.controls[t.control] && w.hasRoom(p.level, shortUsage) {
 		t.previousWorker = nil
 	}
 	return p.assignTask(t, w)

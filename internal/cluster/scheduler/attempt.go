@@ -42,8 +42,9 @@ const maxSpreadRunsPerCore = 3
 type attempt struct {
 	task   *task
 	worker *worker
-	// The attempt is counted in flow.runningCount, and in worker.attemptCounts under flow.priority and usage.
+	// The attempt is counted in flow.runningCount, and in worker.attemptCounts under level and usage.
 	flow      *flow
+	level     int
 	usage     usage
 	startedAt time.Time
 	// sequence is the assignment's number in the worker's session; zero if the attempt is older.
@@ -86,7 +87,7 @@ func (t *task) selectUsage(w *worker) usage {
 
 // startAttempt records that w executes t.
 func (s *Scheduler) startAttempt(now time.Time, t *task, w *worker) *attempt {
-	a := &attempt{task: t, worker: w, flow: t.owner.flow, usage: t.selectUsage(w), startedAt: now, isLookup: w == t.previousWorker}
+	a := &attempt{task: t, worker: w, flow: t.owner.flow, level: t.getLevelIn(t.owner), usage: t.selectUsage(w), startedAt: now, isLookup: w == t.previousWorker}
 	a.addToCounts(1)
 	t.previousWorker = nil
 	if t.control != nil && !a.isLookup {
@@ -108,24 +109,25 @@ func (s *Scheduler) startAttempt(now time.Time, t *task, w *worker) *attempt {
 }
 
 func (a *attempt) addToCounts(delta int) {
-	for priority := a.flow.priority; priority < priorityCount; priority++ {
-		a.worker.attemptCounts[priority][a.usage] += delta
+	for level := a.level; level < levelCount; level++ {
+		a.worker.attemptCounts[level][a.usage] += delta
 	}
 	if a.usage != noUsage {
 		a.flow.runningCount += delta
 	}
 }
 
-func (a *attempt) reclassify(f *flow, usage usage) {
+func (a *attempt) reclassify(f *flow, level int, usage usage) {
 	a.addToCounts(-1)
-	a.flow, a.usage = f, usage
+	a.flow, a.level, a.usage = f, level, usage
 	a.addToCounts(1)
 }
 
 // updatePriority tells the worker of a if a more urgent job, or a promotion, has come to own its task.
 func (s *Scheduler) updatePriority(a *attempt) {
-	if owning := a.task.owner.flow; owning.priority < a.flow.priority || owning.kind == promotionJob && a.flow != owning {
-		a.reclassify(owning, a.usage)
+	owning, level := a.task.owner.flow, a.task.getLevelIn(a.task.owner)
+	if level < a.level || owning.kind == promotionJob && a.flow != owning {
+		a.reclassify(owning, level, a.usage)
 		s.sendAssignment(a)
 	}
 }
@@ -152,7 +154,7 @@ func (s *Scheduler) withdrawRequests(a *attempt) {
 func (s *Scheduler) sendAssignment(a *attempt) {
 	t, w, options := a.task, a.worker, a.task.input.Options
 	assignment := &twinv1.Assignment{
-		Task: t.identity, Run: t.run, Analysis: t.analysis, Priority: uint32(s.selectAssignedPriority(a)), Reuse: t.reuse,
+		Task: t.identity, Run: t.run, Analysis: t.analysis, Priority: uint32(s.selectAssignedLevel(a)), Reuse: t.reuse,
 		Short: a.usage == shortUsage, Lookup: a.isLookup, SavesCpu: s.shouldSaveCPU(a), Starved: a.flow.kind == promotionJob,
 		Engine: options.Engine, Partitions: uint32(options.Partitions), NoReuse: options.NoReuse, AlarmUnixNano: s.alarmUnixNano,
 		ChunkSources: s.getChunkSources(w, t.input.getRecordingID()), CheckpointHolders: t.checkpointHolders, Group: a.groupAddresses,

@@ -115,9 +115,9 @@ func (c *control) selectSource() *worker {
 	return c.findHolder()
 }
 
-// awaitsItsTask reports whether the run has no holder, and a queued task of the given priority or a more urgent one.
-func (c *control) awaitsItsTask(priority int) bool {
-	return c.task != nil && c.task.queue != nil && c.task.owner.flow.priority <= priority && c.findHolder() == nil
+// awaitsItsTask reports whether the run has no holder, and a queued task of the given level or a more urgent one.
+func (c *control) awaitsItsTask(level int) bool {
+	return c.task != nil && c.task.queue != nil && c.task.getLevelIn(c.task.owner) <= level && c.findHolder() == nil
 }
 
 // setHeldControls makes w a holder of exactly the controls with the given keys, and those of its attempts.

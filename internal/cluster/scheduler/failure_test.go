@@ -103,7 +103,7 @@ func TestRandomFaults(t *testing.T) {
 			w.isFrozen, w.isDraining, w.speed = false, false, 1
 		}
 		s.drainQueue()
-		s.advance(30 * time.Second)
+		s.advance(30*time.Second + 2*time.Second*time.Duration(s.scheduler.countPrewarmingTasks())) // One core may have to execute them all.
 		for id := range s.completed {
 			s.requireWaitBelow(id, time.Hour)
 		}
@@ -115,7 +115,7 @@ func TestRandomFaults(t *testing.T) {
 			leakCount |= c.taskCount | int(1000*c.queuedSeconds)
 		}
 		for index, w := range s.scheduler.workers {
-			leakCount |= slices.Max(w.attemptCounts[batchPriority][:]) | len(w.attempts) | len(s.workers[index].tasks)
+			leakCount |= slices.Max(w.attemptCounts[lastLevel][:]) | len(w.attempts) | len(s.workers[index].tasks)
 		}
 		if leakCount != 0 {
 			t.Fatalf("seed %d: the idle scheduler retains tasks or counts: %+v", seed, s.scheduler.GetStatus())

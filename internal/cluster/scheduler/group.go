@@ -32,15 +32,15 @@ type groupState struct {
 
 // group reserves a core of each of peers for an attempt on another holder.
 type group struct {
-	attempt  *attempt
-	peers    []*worker
-	priority int
+	attempt *attempt
+	peers   []*worker
+	level   int
 }
 
 func (g *group) addToCounts(delta int) {
 	for _, w := range g.peers {
-		for priority := g.priority; priority < priorityCount; priority++ {
-			w.attemptCounts[priority][longUsage] += delta
+		for level := g.level; level < levelCount; level++ {
+			w.attemptCounts[level][longUsage] += delta
 		}
 	}
 }
@@ -78,7 +78,7 @@ func (s *Scheduler) releaseGroups(now time.Time) {
 	})
 }
 
-// placeGroups follows the placement of the needed tasks of p.priority.
+// placeGroups follows the placement of the needed tasks of p.level.
 func (p *placement) placeGroups() {
 	p.groups.firstAttempts = slices.DeleteFunc(p.groups.firstAttempts, func(first *attempt) bool {
 		t := first.task
@@ -88,7 +88,7 @@ func (p *placement) placeGroups() {
 			return true
 		}
 		_, queueIndex, _ := t.selectOwner()
-		return first.flow.priority == p.priority && queueIndex == neededQueue && p.maySpeculate(minSpeculationProbability) && p.startGroup(t)
+		return first.level == p.level && queueIndex == neededQueue && p.maySpeculate(minSpeculationProbability) && p.startGroup(t)
 	})
 }
 
@@ -96,7 +96,7 @@ func (p *placement) placeGroups() {
 func (p *placement) startGroup(t *task) bool {
 	members := slices.DeleteFunc(slices.Clone(t.control.holders), func(w *worker) bool {
 		hasLog := slices.Contains(w.heartbeat.GetControlKeys(), t.control.key)
-		return !hasLog || !w.takesTasks() || w.computeLoad(batchPriority) >= 1 || t.findAttempt(w) != nil || w.isPreloading(p.getPreloadID())
+		return !hasLog || !w.takesTasks() || w.computeLoad(lastLevel) >= 1 || t.findAttempt(w) != nil || w.isPreloading(p.getPreloadID())
 	})
 	if len(members) < peerGroupSize {
 		return false
@@ -109,7 +109,7 @@ func (p *placement) startGroup(t *task) bool {
 	}
 	a := p.startAttempt(p.now, t, members[0])
 	t.startCount-- // No attempt was interrupted.
-	started := &group{attempt: a, peers: members[1:peerGroupSize], priority: p.priority}
+	started := &group{attempt: a, peers: members[1:peerGroupSize], level: p.level}
 	for _, w := range started.peers {
 		a.groupAddresses = append(a.groupAddresses, w.address)
 	}

@@ -27,7 +27,7 @@ func (s *simulation) requireNoReservedCore() {
 	s.Helper()
 	s.advance(time.Second)
 	for _, w := range s.scheduler.workers {
-		testsupport.AssertEqual(s, "load of "+w.address, w.computeLoad(batchPriority), 0)
+		testsupport.AssertEqual(s, "load of "+w.address, w.computeLoad(lastLevel), 0)
 	}
 }
 

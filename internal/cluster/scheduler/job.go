@@ -71,6 +71,8 @@ type job struct {
 	queues     [queueCount][]*task
 	cpuSeconds float64
 	hasStarted bool
+	// isExpress never becomes true again. isWide is that of a rehearsal's Input.
+	isExpress, isWide bool
 	// fullRunCount counts the job's attempts that have started with longUsage.
 	fullRunCount int
 	// blockedAt is the time of the rehearsal's first failing verdict, or zero.
@@ -90,6 +92,7 @@ func (s *Scheduler) AddRehearsal(now time.Time, accepted Rehearsal) {
 	s.detachTasks(s.auditing)
 	j := s.getFlow(newRehearsalFlowKey(accepted.Submitter, accepted.Priority)).addJob(accepted.ID, accepted.AcceptedAt)
 	j.cpuSeconds, j.hasStarted = accepted.CPUSeconds, accepted.CPUSeconds > 0
+	j.isExpress, j.isWide = len(j.flow.jobs) <= earlyJobCount && accepted.Options.Speed == 0, accepted.IsWide
 	s.jobs[j.id] = j
 	// Only a rehearsal that forbids reuse has tasks of its own.
 	rehearsalID := ""
@@ -129,6 +132,7 @@ func (s *Scheduler) AddAnalysis(now time.Time, analysis Analysis) error {
 		return err
 	}
 	s.jobs[analysis.ID] = own.addJob(analysis.ID, now)
+	s.jobs[analysis.ID].isExpress = kind != ablationJob && !analysis.IsWide
 	// An ablation has other control runs than the verdict.
 	analysis.Options = api.RunOptions{NoReuse: kind == ablationJob}
 	t := s.newTask(twinv1.TaskKind_TASK_KIND_ANALYSIS, &analysis.Input, analysis.Scenario, "")

@@ -30,7 +30,9 @@ const (
 type cursor struct {
 	flow       *flow
 	queueIndex int
-	now        time.Time
+	// isExpress selects the level of the tasks.
+	isExpress bool
+	now       time.Time
 
 	phase, jobIndex, taskIndex, skippedCount int
 }
@@ -68,19 +70,38 @@ func (c *cursor) skipTask(t *task, isLimited bool) {
 	}
 }
 
-// selectRange returns the part of the queue of the job at the cursor that belongs to the cursor's phase.
+// selectRange returns the part of the queue of the job at the cursor that belongs to the cursor's phase and level.
 func (c *cursor) selectRange(j *job) (first, end int) {
 	queue := j.queues[c.queueIndex]
-	if len(queue) == 0 || c.now.Before(j.blockedAt.Add(maxBlockedDelay)) != (c.phase == blockedPhase) {
+	if len(queue) == 0 || c.isExpress && !j.isExpress || c.now.Before(j.blockedAt.Add(maxBlockedDelay)) != (c.phase == blockedPhase) {
 		return 0, 0
 	}
+	expressCount := 0
+	if j.isExpress && !j.isWide {
+		expressCount = sort.Search(len(queue), func(index int) bool { return queue[index].isSpeculative })
+	} else if j.isExpress && c.queueIndex == neededQueue {
+		expressCount = countFaultFreeTasks(queue)
+	}
+	first, end = c.selectPhaseRange(j, queue)
+	if c.isExpress {
+		return first, min(end, expressCount)
+	}
+	return max(first, expressCount), end
+}
+
+// countFaultFreeTasks takes a queue of needed tasks, in which those come first.
+func countFaultFreeTasks(queue []*task) int {
+	return sort.Search(len(queue), func(index int) bool { return !queue[index].scenario.IsFaultFree })
+}
+
+func (c *cursor) selectPhaseRange(j *job, queue []*task) (first, end int) {
 	earlyCount := 0
 	switch {
 	case c.phase == blockedPhase || c.queueIndex != neededQueue || c.jobIndex >= earlyJobCount:
-	case j.fullRunCount < earlyRunCount || j.fullRunCount < earlyNarrowRunCount && !queue[0].input.IsWide:
+	case j.fullRunCount < earlyRunCount || j.fullRunCount < earlyNarrowRunCount && !j.isWide:
 		earlyCount = len(queue)
 	default:
-		earlyCount = sort.Search(len(queue), func(index int) bool { return !queue[index].scenario.IsFaultFree })
+		earlyCount = countFaultFreeTasks(queue)
 	}
 	if c.phase == earlyPhase {
 		return 0, earlyCount

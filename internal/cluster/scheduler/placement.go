@@ -20,11 +20,12 @@ const (
 	reservedCoreCount         = 200
 )
 
-// placement is the state of one step's assignment of the tasks of one priority.
+// placement is the state of one step's assignment of the tasks of one level.
 type placement struct {
 	*Scheduler
-	now      time.Time
-	priority int
+	now time.Time
+	// level is one of the two of priority.
+	priority, level int
 	// available holds, by recording, the workers that may have room for a full run.
 	available map[string][]*worker
 	// coreCount is 0 until maySpeculate counts the cores.
@@ -33,11 +34,11 @@ type placement struct {
 	limitedTask *task
 }
 
-// placeQueuedTasks assigns tasks in order of priority. Within a priority, the needed tasks precede the speculative ones.
+// placeQueuedTasks assigns tasks in order of level. Within a level, the needed tasks precede the speculative ones.
 func (s *Scheduler) placeQueuedTasks(now time.Time) {
 	mayPrewarm := s.countPrewarmingTasks() > 0 && s.hasEnoughPreloadedWorkers()
-	for priority := range priorityCount {
-		p := &placement{Scheduler: s, now: now, priority: priority, available: map[string][]*worker{}}
+	for level := range levelCount {
+		p := &placement{Scheduler: s, now: now, priority: level / 2, level: level, available: map[string][]*worker{}}
 		for queueIndex := range queueCount {
 			p.placeQueues(queueIndex, mayPrewarm)
 			if queueIndex == neededQueue {
@@ -52,7 +53,7 @@ func (p *placement) placeQueues(queueIndex int, mayPrewarm bool) {
 	var cursors []*cursor
 	for _, f := range p.flows {
 		if f.priority == p.priority && (mayPrewarm || f != p.prewarming.flow) {
-			cursors = append(cursors, &cursor{flow: f, queueIndex: queueIndex, now: p.now})
+			cursors = append(cursors, &cursor{flow: f, queueIndex: queueIndex, isExpress: p.level == getLevel(p.priority, true), now: p.now})
 		}
 	}
 	var waitingForHolder []*task
@@ -133,7 +134,7 @@ func (p *placement) countCores() {
 		if w.isPreloading(p.getPreloadID()) {
 			p.busyCoreCount += w.countCores()
 		} else {
-			p.busyCoreCount += min(w.countCores(), w.attemptCounts[p.priority][longUsage])
+			p.busyCoreCount += min(w.countCores(), w.attemptCounts[getLevel(p.priority, false)][longUsage])
 		}
 	}
 }
@@ -150,15 +151,15 @@ func (p *placement) selectHolder(t *task, needsIdleCore bool) (best *worker) {
 			continue
 		}
 		c.holderCoreCount += w.countCores()
-		load := w.computeLoad(p.priority)
-		if !w.hasRoom(p.priority, shortUsage) || needsIdleCore && load >= 1 {
+		load := w.computeLoad(p.level)
+		if !w.hasRoom(p.level, shortUsage) || needsIdleCore && load >= 1 {
 			continue
 		}
 		c.fullIn = nil
 		if needsIdleCore && p.countGroupAttempts(t, w) > 0 {
 			continue
 		}
-		if p.mayExecute(t, w) && (best == nil || load < best.computeLoad(p.priority)) {
+		if p.mayExecute(t, w) && (best == nil || load < best.computeLoad(p.level)) {
 			best = w
 		}
 	}
@@ -223,7 +224,7 @@ func (s *Scheduler) countGroupAttempts(t *task, w *worker) (count int) {
 	index, _ := s.findWorkerIndex(w.address)
 	groupStart := index - index%peerGroupSize
 	for _, member := range s.workers[groupStart:min(groupStart+peerGroupSize, len(s.workers))] {
-		counts := &member.attemptCounts[batchPriority]
+		counts := &member.attemptCounts[lastLevel]
 		count += counts[longUsage] + counts[shortUsage] + counts[pacedUsage]
 	}
 	return count
@@ -236,7 +237,7 @@ func (p *placement) listAvailableWorkers(recordingID string) []*worker {
 		return workers
 	}
 	for _, w := range p.workers {
-		if w.takesTasks() && w.hasRoom(p.priority, longUsage) && !w.isPreloading(recordingID) {
+		if w.takesTasks() && w.hasRoom(p.level, longUsage) && !w.isPreloading(recordingID) {
 			workers = append(workers, w)
 		}
 	}
@@ -252,11 +253,11 @@ func (p *placement) selectWorker(t *task, needsIdleCore bool) (best *worker) {
 	for range workers {
 		p.sampleOffset++
 		w := workers[p.sampleOffset%len(workers)]
-		if !w.hasRoom(p.priority, longUsage) || needsIdleCore && w.computeLoad(p.priority) >= 1 {
+		if !w.hasRoom(p.level, longUsage) || needsIdleCore && w.computeLoad(p.level) >= 1 {
 			continue
 		}
 		hasAnyRoom = true
-		if !p.mayExecute(t, w) || t.isPaced() && !w.hasRoom(p.priority, pacedUsage) || needsIdleCore && p.countGroupAttempts(t, w) > 0 {
+		if !p.mayExecute(t, w) || t.isPaced() && !w.hasRoom(p.level, pacedUsage) || needsIdleCore && p.countGroupAttempts(t, w) > 0 {
 			continue
 		}
 		if best == nil || p.compareWorkers(t, w, best) < 0 {
@@ -277,25 +278,30 @@ func (p *placement) selectWorker(t *task, needsIdleCore bool) (best *worker) {
 // placeFullRun assigns t, or another task of its queue, and avoids the transfer of a control's result if it can.
 func (p *placement) placeFullRun(t *task, needsIdleCore bool) bool {
 	// A full run executes beside its control, on another core.
-	if t.control.awaitsItsTask(p.priority) {
+	if t.control.awaitsItsTask(p.level) {
 		p.placeTask(t.control.task, false)
 	}
 	free := p.selectWorker(t, needsIdleCore)
 	if free == nil {
 		return false
 	}
-	if holder := p.selectFreeHolder(t); holder != nil && p.countGroupAttempts(t, holder) <= p.countGroupAttempts(t, free) {
+	if holder := p.selectFreeHolder(t, free); holder != nil && p.countGroupAttempts(t, holder) <= p.countGroupAttempts(t, free) {
 		return p.assignTask(t, holder)
 	}
 	return p.assignTask(cmp.Or(p.findLocalTask(t, free), t), free)
 }
 
-// selectFreeHolder returns the least loaded holder of t's control that has room for a full run, or nil.
-func (p *placement) selectFreeHolder(t *task) (best *worker) {
+// selectFreeHolder returns the least loaded holder of t's control that has room for a full run, or nil. It pauses no
+// run of the same priority if other, which has room too, would not.
+func (p *placement) selectFreeHolder(t *task, other *worker) (best *worker) {
+	level := getLevel(p.priority, false)
+	if !other.hasRoom(level, longUsage) {
+		level = p.level
+	}
 	for _, w := range t.control.holders {
 		// A full run would halve the speed of the differential runs on a single core.
-		hasRoom := w.hasRoom(p.priority, longUsage) && (w.countCores() > 1 || w.computeLoad(p.priority) == 0)
-		if hasRoom && w.takesTasks() && p.mayExecute(t, w) && (best == nil || w.computeLoad(p.priority) < best.computeLoad(p.priority)) {
+		hasRoom := w.hasRoom(level, longUsage) && (w.countCores() > 1 || w.computeLoad(level) == 0)
+		if hasRoom && w.takesTasks() && p.mayExecute(t, w) && (best == nil || w.computeLoad(p.level) < best.computeLoad(p.level)) {
 			best = w
 		}
 	}
@@ -309,7 +315,7 @@ func (p *placement) findLocalTask(t *task, w *worker) *task {
 		return nil
 	}
 	for _, other := range (*t.queue)[:min(len(*t.queue), maxLookahead)] {
-		if other.control == nil || other.isDifferential() || other.probability != t.probability || other.readyAt.After(p.now) {
+		if other.getLevelIn(other.owner) != t.getLevelIn(t.owner) || other.control == nil || other.isDifferential() || other.probability != t.probability || other.readyAt.After(p.now) {
 			continue
 		}
 		isLocal := w.controls[other.control]
@@ -334,8 +340,8 @@ func (p *placement) compareWorkers(t *task, a, b *worker) int {
 	}
 	return cmp.Or(
 		cmp.Compare(p.countGroupAttempts(t, a), p.countGroupAttempts(t, b)),
-		cmp.Compare(a.computeLoad(p.priority), b.computeLoad(p.priority)),
-		cmp.Compare(a.computeLoad(batchPriority), b.computeLoad(batchPriority)),
+		cmp.Compare(a.computeLoad(p.level), b.computeLoad(p.level)),
+		cmp.Compare(a.computeLoad(lastLevel), b.computeLoad(lastLevel)),
 		cmp.Compare(len(a.controls)*b.countCores(), len(b.controls)*a.countCores()),
 		cmp.Compare(len(a.attempts), len(b.attempts)),
 		cmp.Compare(a.heartbeat.GetDecodeSeconds(), b.heartbeat.GetDecodeSeconds()),

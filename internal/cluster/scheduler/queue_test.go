@@ -111,7 +111,7 @@ func TestNoReuseRehearsalsShareNothing(t *testing.T) {
 	s := newSimulation(t, 2, 2)
 	s.submitBacklog("alice", 2, 5, withChange("same"), withOptions(api.RunOptions{NoReuse: true}))
 	s.drainQueue()
-	if len(s.assignments) != 10 || !s.assignments[0].GetNoReuse() {
+	if s.scheduler.Counters().Assignments != 10 || !s.assignments[0].GetNoReuse() {
 		t.Fatalf("assignments: %v", s.assignments)
 	}
 }

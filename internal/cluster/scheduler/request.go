@@ -57,7 +57,7 @@ func (s *Scheduler) ReceiveRunRequests(now time.Time, session SessionID, request
 	}
 	// What remains after the first pair is judging and short runs, which need no core of their own.
 	a.isLate = false
-	a.reclassify(a.flow, noUsage)
+	a.reclassify(a.flow, a.level, noUsage)
 	s.updateTask(parent)
 }
 

@@ -48,7 +48,8 @@ func (s *Scheduler) ReceiveResult(now time.Time, session SessionID, result *twin
 	if t == nil || t.result != nil {
 		return
 	}
-	t.getChargedJob().cpuSeconds += result.GetCpuSeconds()
+	t.recordCosts(result.GetCosts())
+	s.chargeJob(t, result.GetCpuSeconds())
 	// There is no attempt if a previous leader assigned the task.
 	a := t.findAttempt(w)
 	isDisplaced := a != nil && a.isDisplacedBy(result.GetFailure())
@@ -56,7 +57,6 @@ func (s *Scheduler) ReceiveResult(now time.Time, session SessionID, result *twin
 		s.endAttempt(a)
 	}
 	w.isFailing = w.isFailing && result.GetFailure() != nil
-	t.recordCosts(result.GetCosts())
 	switch {
 	case needsSave(result):
 		save.InterruptedAttempts = max(0, t.startCount-1)
@@ -82,7 +82,7 @@ func (s *Scheduler) requeueSpreadTask(w *worker, result *twinv1.TaskResult) {
 	if t == nil || t.result != nil {
 		return
 	}
-	t.getChargedJob().cpuSeconds += result.GetCpuSeconds()
+	s.chargeJob(t, result.GetCpuSeconds())
 	if a := t.findAttempt(w); a != nil {
 		t.startCount-- // The attempt was not interrupted.
 		s.endAttempt(a)
@@ -158,7 +158,7 @@ func (a *attempt) isDisplacedBy(failure *twinv1.TaskFailure) bool {
 	isOlder := true
 	for _, other := range a.worker.attempts {
 		isOlder = isOlder && other != a
-		if other.usage != noUsage && (other.flow.priority < a.flow.priority || other.flow.priority == a.flow.priority && isOlder) {
+		if other.usage != noUsage && (other.level < a.level || other.level == a.level && isOlder) {
 			return true
 		}
 	}

@@ -98,6 +98,7 @@ type Scheduler struct {
 	// alarmUnixNano is the time of the latest determinism alarm.
 	alarmUnixNano    int64
 	starvationTimers [priorityCount]starvationTimer
+	expressDebts     [priorityCount]time.Duration
 	// lastBusy is the last time at which a job or a task existed.
 	lastBusy time.Time
 
@@ -137,6 +138,7 @@ func (s *Scheduler) Step(now time.Time) Output {
 		s.finishAdoption(now)
 	}
 	if now.Sub(s.lastTick) >= TickInterval {
+		s.limitExpressShare(min(now.Sub(s.lastTick), maxStepGap))
 		s.lastTick = now
 		s.forgetDisconnectedWorkers(now)
 		s.duplicateStragglers(now)

@@ -248,7 +248,7 @@ func (s *simulation) deliverMessage(w *simulatedWorker, response *twinv1.Session
 		if index < 0 {
 			s.startTask(w, response.GetAssignment())
 		} else {
-			w.tasks[index].Priority = min(w.tasks[index].Priority, response.GetAssignment().GetPriority())
+			w.tasks[index].Priority = response.GetAssignment().GetPriority()
 			w.tasks[index].Starved = w.tasks[index].Starved || response.GetAssignment().GetStarved()
 			s.selectControlHolder(w, w.tasks[index], response.GetAssignment().GetControlHolder())
 		}

@@ -35,7 +35,7 @@ func (s *Scheduler) promoteStarvedTasks(now time.Time) {
 
 // findRunningPriority returns the most urgent priority that occupies a core, or priorityCount.
 func (s *Scheduler) findRunningPriority() (priority int) {
-	for priority < priorityCount && !slices.ContainsFunc(s.workers, func(w *worker) bool { return w.computeLoad(priority) > 0 }) {
+	for priority < priorityCount && !slices.ContainsFunc(s.workers, func(w *worker) bool { return w.computeLoad(getLevel(priority, false)) > 0 }) {
 		priority++
 	}
 	return priority
@@ -64,6 +64,7 @@ func (s *Scheduler) promoteFirstTask(starved *job, runningPriority int) {
 	s.removePromotion(starved)
 	promotion := s.getFlow(flowKey{kind: promotionJob, priority: t.owner.flow.priority}).addJob(starved.id, starved.acceptedAt)
 	promotion.pending, promotion.promoted, starved.promotion = []*task{t}, starved, promotion
+	promotion.isExpress, promotion.isWide = true, starved.isWide // No other job of its priority then owns t.
 	t.jobs = append(t.jobs, promotion)
 	s.updateTask(t)
 }
@@ -87,11 +88,11 @@ func (p *placement) selectWorkerToShare(t *task) (best *worker) {
 	return best
 }
 
-// selectAssignedPriority returns the priority that the worker of a gives it. A group executes one run of a divided
+// selectAssignedLevel returns the level that the worker of a gives it. A group executes one run of a divided
 // fleet at a time, so a promoted task has no core to share, and takes one turn among the work that starves it.
-func (s *Scheduler) selectAssignedPriority(a *attempt) int {
+func (s *Scheduler) selectAssignedLevel(a *attempt) int {
 	if a.flow.kind == promotionJob && a.worker.dividesFleet(a.task) {
-		return min(a.flow.priority, s.findRunningPriority())
+		return min(a.level, getLevel(s.findRunningPriority(), true))
 	}
-	return a.flow.priority
+	return a.level
 }

@@ -22,6 +22,8 @@ func TestFrozenWorkerDelaysItsTasksByHalfASecondAndTheirControl(t *testing.T) {
 	s.mustSubmit("first", "alice", 8)
 	s.drainQueue()
 	s.requireWaitBelow("first", 800*time.Millisecond)
+	wait := s.completed["first"].wait
+	knownbug.Expect(t, "frozen-worker-delays-short-tasks", wait >= 500*time.Millisecond, "the rehearsal waited "+wait.String())
 }
 
 func TestFrozenWorkerDelaysShortTasksByUnderHalfASecond(t *testing.T) {
@@ -31,9 +33,7 @@ func TestFrozenWorkerDelaysShortTasksByUnderHalfASecond(t *testing.T) {
 	s.advance(simulationStep)
 	s.submitBacklog("bob", 200, 8)
 	s.drainQueue()
-	s.requireWaitBelow("first", 800*time.Millisecond)
-	wait := s.completed["first"].wait
-	knownbug.Expect(t, "frozen-worker-delays-short-tasks", wait >= 500*time.Millisecond, "the rehearsal waited "+wait.String())
+	s.requireWaitBelow("first", 500*time.Millisecond)
 }
 
 func TestLongTaskOfAResponsiveWorkerIsNotDuplicated(t *testing.T) {

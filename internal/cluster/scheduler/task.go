@@ -53,6 +53,8 @@ type task struct {
 	queuedSeconds float64
 	// probability is that with which the task was last queued. It is 1 for a needed task.
 	probability float64
+	// isSpeculative reports that no job is certain to need the task.
+	isSpeculative bool
 	// readyAt is when the task was added, or when its retry backoff ends.
 	readyAt  time.Time
 	attempts []*attempt
@@ -125,7 +127,7 @@ func (s *Scheduler) updateTask(t *task) {
 		return
 	}
 	hasNewOwner := owner != t.owner
-	t.owner = owner
+	t.owner, t.isSpeculative = owner, probability < 1
 	activeCount, lateCount := t.countActiveAttempts()
 	switch {
 	case activeCount == 0:
@@ -135,11 +137,11 @@ func (s *Scheduler) updateTask(t *task) {
 	default:
 		t.dequeue()
 	}
-	if !hasNewOwner {
-		return
-	}
 	for _, a := range t.attempts {
 		s.updatePriority(a)
+	}
+	if !hasNewOwner {
+		return
 	}
 	for _, a := range slices.Concat(t.attempts, t.lostAttempts) {
 		for _, requested := range a.requestedRuns {
@@ -148,7 +150,7 @@ func (s *Scheduler) updateTask(t *task) {
 	}
 }
 
-// selectOwner returns the job that reaches t first, or nil: one that needs t, then that of the highest priority,
+// selectOwner returns the job that reaches t first, or nil: one that needs t, then that of the most urgent level,
 // and then that whose submitter has the fewest jobs. probability is the highest with which any job needs t.
 func (t *task) selectOwner() (owner *job, queueIndex int, probability float64) {
 	compareJob := func(j *job, jobProbability float64) {
@@ -157,7 +159,7 @@ func (t *task) selectOwner() (owner *job, queueIndex int, probability float64) {
 			index = speculativeQueue
 		}
 		probability = max(probability, jobProbability)
-		if owner == nil || cmp.Or(index-queueIndex, j.flow.priority-owner.flow.priority, j.countCompetingJobs()-owner.countCompetingJobs()) < 0 {
+		if owner == nil || cmp.Or(index-queueIndex, t.getLevelIn(j)-t.getLevelIn(owner), j.countCompetingJobs()-owner.countCompetingJobs()) < 0 {
 			owner, queueIndex = j, index
 		}
 	}

@@ -33,8 +33,8 @@ type worker struct {
 
 	// attempts is in order of assignment.
 	attempts []*attempt
-	// attemptCounts counts the attempts of each priority or a more urgent one. The others pause for them.
-	attemptCounts [priorityCount][usageCount]int
+	// attemptCounts counts the attempts of each level or a more urgent one. The others pause for them.
+	attemptCounts [levelCount][usageCount]int
 	controls      map[*control]bool
 }
 
@@ -48,15 +48,15 @@ func (w *worker) dividesFleet(t *task) bool {
 	return slices.Contains(w.heartbeat.GetDividedSnapshotIds(), t.input.getRecordingID())
 }
 
-// hasRoom reports whether w may get another attempt of the given priority and usage.
-func (w *worker) hasRoom(priority int, usage usage) bool {
-	counts, coreCount := &w.attemptCounts[priority], w.countCores()
+// hasRoom reports whether w may get another attempt of the given level and usage.
+func (w *worker) hasRoom(level int, usage usage) bool {
+	counts, coreCount := &w.attemptCounts[level], w.countCores()
 	return counts[usage] < maxAttemptsPerCore[usage]*coreCount && counts[longUsage] < maxSpreadRunsPerCore*coreCount
 }
 
-// computeLoad returns the attempts per core with which one of the given priority would compete.
-func (w *worker) computeLoad(priority int) float64 {
-	counts := &w.attemptCounts[priority]
+// computeLoad returns the attempts per core with which one of the given level would compete.
+func (w *worker) computeLoad(level int) float64 {
+	counts := &w.attemptCounts[level]
 	return float64(counts[longUsage]+counts[shortUsage]) / float64(w.countCores())
 }
 
@@ -175,7 +175,7 @@ func (s *Scheduler) recordProgress(now time.Time, w *worker, progress *twinv1.Ta
 	a.progress = progress
 	// A differential run that has cost this much has spread, and occupies a core as a full run does.
 	if a.usage == shortUsage && progress.GetCpuSeconds() > t.predictControlSeconds()/4 {
-		a.reclassify(a.flow, longUsage)
+		a.reclassify(a.flow, a.level, longUsage)
 	}
 	if holders := progress.GetCheckpointHolders(); len(holders) > 0 {
 		t.checkpointHolders = holders

@@ -191,7 +191,7 @@ func (t *task) DescribeProgress() *twinv1.TaskProgress {
 
 // ApplyUpdate implements workerlink.Execution.
 func (t *task) ApplyUpdate(assignment *twinv1.Assignment) {
-	t.executor.Ticket.RaisePriority(int(assignment.GetPriority()))
+	t.executor.Ticket.SetPriority(int(assignment.GetPriority()))
 	if assignment.GetStarved() {
 		t.executor.Ticket.MarkStarved()
 	}

@@ -1,0 +1,105 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+)
+
+// Each priority has two levels. The tasks of its express jobs, which are expected to end soon, pause those of its regular
+// ones. journal/express-level.md has the measurements.
+
+const (
+	levelCount = 2 * priorityCount
+	lastLevel  = levelCount - 1
+	// A job becomes regular once it has cost expressRunCount full runs, or blockedExpressRunCount with a failing verdict.
+	expressRunCount, blockedExpressRunCount = 40, 10
+	// While a regular job waits, express ones may exceed expressCoreShare of the cores by maxExpressDebt of all cores.
+	expressCoreShare = 0.5
+	maxExpressDebt   = 4 * time.Second
+)
+
+// getLevel returns a rank that is lower for more urgent work.
+func getLevel(priority int, isExpress bool) int {
+	if isExpress {
+		return 2 * priority
+	}
+	return 2*priority + 1
+}
+
+// getLevelIn returns the level of t if j owns it. A wide change is express only in the scenarios that it fails soonest.
+func (t *task) getLevelIn(j *job) int {
+	return getLevel(j.flow.priority, j.isExpress && !t.isSpeculative && (!t.input.IsWide || t.scenario.IsFaultFree))
+}
+
+// chargeJob adds the CPU time of an attempt of t to the job that waits for it.
+func (s *Scheduler) chargeJob(t *task, cpuSeconds float64) {
+	j, runCount := t.getChargedJob(), float64(expressRunCount)
+	j.cpuSeconds += cpuSeconds
+	if !j.blockedAt.IsZero() {
+		runCount = blockedExpressRunCount
+	}
+	if j.isExpress && j.cpuSeconds > runCount*t.predictControlSeconds() {
+		s.demoteJob(j)
+	}
+}
+
+// demoteJob makes j regular, with the attempts that no other express job needs.
+func (s *Scheduler) demoteJob(j *job) {
+	j.isExpress = false
+	for _, t := range j.pending {
+		s.demoteTask(t, j)
+		for _, a := range t.attempts {
+			for _, requested := range a.requestedRuns {
+				s.demoteTask(requested, j)
+			}
+		}
+	}
+}
+
+func (s *Scheduler) demoteTask(t *task, j *job) {
+	s.updateTask(t)
+	for _, a := range t.attempts {
+		if level := t.getLevelIn(j); t.owner == j && a.flow == j.flow && a.level != level {
+			a.reclassify(a.flow, level, a.usage)
+			s.sendAssignment(a)
+		}
+	}
+}
+
+// limitExpressShare keeps a stream of express jobs from starving the regular ones. elapsed is the time since the last call.
+func (s *Scheduler) limitExpressShare(elapsed time.Duration) {
+	for priority := range priorityCount {
+		var expressJobs []*job
+		hasRegularJob := false
+		for _, f := range s.flows {
+			if f.priority == priority && f.kind == rehearsalJob {
+				hasRegularJob = hasRegularJob || slices.ContainsFunc(f.jobs, func(j *job) bool { return !j.isExpress || j.isWide })
+				expressJobs = append(expressJobs, slices.DeleteFunc(slices.Clone(f.jobs), func(j *job) bool { return !j.isExpress })...)
+			}
+		}
+		share := 0.0
+		if hasRegularJob && len(expressJobs) > 0 {
+			share = s.measureLevelShare(getLevel(priority, true))
+		}
+		debt := &s.expressDebts[priority]
+		*debt = max(0, *debt+time.Duration((share-expressCoreShare)*float64(elapsed)))
+		if *debt > maxExpressDebt {
+			for _, j := range expressJobs {
+				s.demoteJob(j)
+			}
+		}
+	}
+}
+
+// measureLevelShare returns the share of the cores that execute attempts of level.
+func (s *Scheduler) measureLevelShare(level int) float64 {
+	busyCoreCount := 0.0
+	for _, w := range s.workers {
+		load := min(1, w.computeLoad(level))
+		if level > 0 {
+			load -= min(1, w.computeLoad(level-1))
+		}
+		busyCoreCount += load * float64(w.countCores())
+	}
+	return busyCoreCount / float64(max(1, s.CountCores()))
+}
