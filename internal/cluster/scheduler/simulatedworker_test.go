@@ -118,11 +118,11 @@ func (s *simulation) sendTaskMessage(w *simulatedWorker, t *simulatedTask) {
 
 // listRunningTasks returns the tasks that have a core. One task computes a missing control run, and the others wait for it.
 func (w *simulatedWorker) listRunningTasks() (running []*simulatedTask) {
-	slices.SortStableFunc(w.tasks, func(a, b *simulatedTask) int { return cmp.Compare(a.Priority, b.Priority) })
+	tasks := slices.SortedStableFunc(slices.Values(w.tasks), func(a, b *simulatedTask) int { return cmp.Compare(a.Priority, b.Priority) })
 	var activeControls []uint64
 	var freeForShort, freeForLong, freeForStarved int
-	for index, t := range w.tasks {
-		if index == 0 || t.Priority != w.tasks[index-1].Priority {
+	for index, t := range tasks {
+		if index == 0 || t.Priority != tasks[index-1].Priority {
 			freeForShort, freeForLong, freeForStarved = w.coreCount-len(running), w.coreCount-len(running), 1
 		}
 		computesControl := w.computesControl(t)
