@@ -947,7 +947,7 @@ type Assignment struct {
 	Peers []string `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`
 	// Absent if the worker has reported the snapshot as loaded.
 	ChunkSources *ChunkSources `protobuf:"bytes,9,opt,name=chunk_sources,json=chunkSources,proto3" json:"chunk_sources,omitempty"`
-	// A task pauses while tasks with lower values occupy the worker's cores.
+	// A task pauses while tasks with lower values occupy the worker's cores. Each priority of a rehearsal has two values.
 	Priority uint32 `protobuf:"varint,10,opt,name=priority,proto3" json:"priority,omitempty"`
 	// When a task is assigned again, the last TaskProgress.checkpoint_holders of its previous worker.
 	CheckpointHolders []string `protobuf:"bytes,11,rep,name=checkpoint_holders,json=checkpointHolders,proto3" json:"checkpoint_holders,omitempty"`

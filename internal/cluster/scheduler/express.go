@@ -31,6 +31,10 @@ func (t *task) getLevelIn(j *job) int {
 	return getLevel(j.flow.priority, j.isExpress && !t.isSpeculative && (!t.input.IsWide || t.scenario.IsFaultFree))
 }
 
+func (f *flow) hasExpressJob() bool {
+	return slices.ContainsFunc(f.jobs, func(j *job) bool { return j.isExpress })
+}
+
 // chargeJob adds the CPU time of an attempt of t to the job that waits for it.
 func (s *Scheduler) chargeJob(t *task, cpuSeconds float64) {
 	j, runCount := t.getChargedJob(), float64(expressRunCount)
@@ -66,29 +70,40 @@ func (s *Scheduler) demoteTask(t *task, j *job) {
 	}
 }
 
-// limitExpressShare keeps a stream of express jobs from starving the regular ones. elapsed is the time since the last call.
+// expressLimit keeps a stream of express jobs from starving the regular ones of a priority.
+type expressLimit struct {
+	debt time.Duration
+	// isSuspended is true from when debt exceeds maxExpressDebt until it is 0. All rehearsals are regular in that time.
+	isSuspended bool
+}
+
+// limitExpressShare takes the time since its last call.
 func (s *Scheduler) limitExpressShare(elapsed time.Duration) {
 	for priority := range priorityCount {
-		var expressJobs []*job
-		hasRegularJob := false
-		for _, f := range s.flows {
-			if f.priority == priority && f.kind == rehearsalJob {
-				hasRegularJob = hasRegularJob || slices.ContainsFunc(f.jobs, func(j *job) bool { return !j.isExpress || j.isWide })
-				expressJobs = append(expressJobs, slices.DeleteFunc(slices.Clone(f.jobs), func(j *job) bool { return !j.isExpress })...)
-			}
-		}
-		share := 0.0
-		if hasRegularJob && len(expressJobs) > 0 {
+		limit, share := &s.expressLimits[priority], 0.0
+		if s.hasRegularRehearsal(priority) {
 			share = s.measureLevelShare(getLevel(priority, true))
 		}
-		debt := &s.expressDebts[priority]
-		*debt = max(0, *debt+time.Duration((share-expressCoreShare)*float64(elapsed)))
-		if *debt > maxExpressDebt {
-			for _, j := range expressJobs {
-				s.demoteJob(j)
+		limit.debt = max(0, limit.debt+time.Duration((share-expressCoreShare)*float64(elapsed)))
+		limit.isSuspended = limit.isSuspended && limit.debt > 0
+		if limit.isSuspended || limit.debt <= maxExpressDebt {
+			continue
+		}
+		limit.isSuspended = true
+		for _, f := range s.flows {
+			for _, j := range f.jobs {
+				if f.priority == priority && f.kind == rehearsalJob && j.isExpress {
+					s.demoteJob(j)
+				}
 			}
 		}
 	}
+}
+
+func (s *Scheduler) hasRegularRehearsal(priority int) bool {
+	return slices.ContainsFunc(s.flows, func(f *flow) bool {
+		return f.priority == priority && f.kind == rehearsalJob && slices.ContainsFunc(f.jobs, func(j *job) bool { return !j.isExpress || j.isWide })
+	})
 }
 
 // measureLevelShare returns the share of the cores that execute attempts of level.

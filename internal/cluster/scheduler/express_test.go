@@ -41,13 +41,12 @@ func TestNarrowChangeThatTurnsOutCostlyIsPausedToo(t *testing.T) {
 	s.requireWaitBelow("narrow", 3100*time.Millisecond)
 }
 
-func TestStreamOfNarrowChangesLeavesAWideOneHalfOfTheCores(t *testing.T) {
+func TestStreamOfNarrowChangesAtMostTriplesTheWaitOfAWideOne(t *testing.T) {
 	s := newExpressSimulation(t)
 	s.mustSubmit("wide", "alice", 48, makeWide) // Alone, it takes 6 s.
 	for index := range 60 {
 		s.mustSubmit(fmt.Sprint("narrow-", index), "bob", 8)
 		s.advance(time.Second)
 	}
-	// Until the debt is full, the narrow changes have all cores.
-	s.requireWaitBelow("wide", 2*maxExpressDebt+2*6*time.Second+2*time.Second)
+	s.requireWaitBelow("wide", 48*time.Second) // It takes 16 s if no rehearsal is express, and never ends without the limit.
 }

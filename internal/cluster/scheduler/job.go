@@ -92,7 +92,8 @@ func (s *Scheduler) AddRehearsal(now time.Time, accepted Rehearsal) {
 	s.detachTasks(s.auditing)
 	j := s.getFlow(newRehearsalFlowKey(accepted.Submitter, accepted.Priority)).addJob(accepted.ID, accepted.AcceptedAt)
 	j.cpuSeconds, j.hasStarted = accepted.CPUSeconds, accepted.CPUSeconds > 0
-	j.isExpress, j.isWide = len(j.flow.jobs) <= earlyJobCount && accepted.Options.Speed == 0, accepted.IsWide
+	j.isExpress = len(j.flow.jobs) <= earlyJobCount && accepted.Options.Speed == 0 && !s.expressLimits[j.flow.priority].isSuspended
+	j.isWide = accepted.IsWide
 	s.jobs[j.id] = j
 	// Only a rehearsal that forbids reuse has tasks of its own.
 	rehearsalID := ""

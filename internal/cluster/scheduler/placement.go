@@ -51,9 +51,10 @@ func (s *Scheduler) placeQueuedTasks(now time.Time) {
 // placeQueues assigns the tasks in one queue of each job. The flow with the fewest running tasks goes next.
 func (p *placement) placeQueues(queueIndex int, mayPrewarm bool) {
 	var cursors []*cursor
+	isExpress := p.level == getLevel(p.priority, true)
 	for _, f := range p.flows {
-		if f.priority == p.priority && (mayPrewarm || f != p.prewarming.flow) {
-			cursors = append(cursors, &cursor{flow: f, queueIndex: queueIndex, isExpress: p.level == getLevel(p.priority, true), now: p.now})
+		if f.priority == p.priority && (mayPrewarm || f != p.prewarming.flow) && (!isExpress || f.hasExpressJob()) {
+			cursors = append(cursors, &cursor{flow: f, queueIndex: queueIndex, isExpress: isExpress, now: p.now})
 		}
 	}
 	var waitingForHolder []*task

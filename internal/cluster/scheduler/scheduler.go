@@ -98,7 +98,7 @@ type Scheduler struct {
 	// alarmUnixNano is the time of the latest determinism alarm.
 	alarmUnixNano    int64
 	starvationTimers [priorityCount]starvationTimer
-	expressDebts     [priorityCount]time.Duration
+	expressLimits    [priorityCount]expressLimit
 	// lastBusy is the last time at which a job or a task existed.
 	lastBusy time.Time
 
