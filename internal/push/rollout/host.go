@@ -348,7 +348,7 @@ func (h *Host) CommitApply(permit *twinv1.Permit, wasHealthy bool) {
 	for key, value := range permit.GetValues() {
 		held := proto.CloneOf(cmp.Or(h.state.GetValues()[key], &twinv1.HeldValue{}))
 		if held.Written == nil {
-			held.Original = held.GetValue()
+			held.Original = findOriginal(h.previousValues, key)
 		}
 		if held.Written == nil || held.GetWritten() != value || held.GetValue() != value {
 			held.WrittenUnixMs = permit.GetIssuedUnixMs()
