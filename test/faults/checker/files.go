@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -105,8 +106,10 @@ func (c *checker) checkFilesAtStage(pushed api.Rollout, stage api.RolloutStage) 
 			switch {
 			case slices.ContainsFunc(held, func(held heldValue) bool { return held.value == host.values[key] }):
 				c.report.Counts["values in files that equal the rehearsed ones"]++
-			case !isStaged && key == history.UniqueKey && host.values[key] == "":
+			case !isStaged && key == history.UniqueKey && (host.values[key] == "" || c.hasCompleted(c.findRolloutOfValue(host.service, host.values[key]))):
 				c.report.Counts["inert values in files that the mix omits"]++
+			case !isStaged && c.wasRolledBackDuringRehearsal(pushed, stage, host, key):
+				c.report.Counts["values that a rollback withdrew during a stage's rehearsal"]++
 			case !isStaged && c.isBehind(host, key, held[0], stage.StartedAt):
 				c.report.Counts["values in files that awaited a permit"]++
 			case !isStaged && c.hasUnappliedStage(host, key, held[0], stage.StartedAt) && c.hasPassedWithValue(pushed, stage, host.name, key, held[0].value):
@@ -117,6 +120,24 @@ func (c *checker) checkFilesAtStage(pushed api.Rollout, stage api.RolloutStage) 
 			}
 		}
 	}
+}
+
+// wasRolledBackDuringRehearsal reports whether the rollout of the rehearsed value listed host in a reverse stage between the time at which stage
+// became due and its start. A rollback waits for no rehearsal, and could as well have followed that start.
+func (c *checker) wasRolledBackDuringRehearsal(pushed api.Rollout, stage api.RolloutStage, host rehearsedHost, key string) bool {
+	dueAt := pushed.StartedAt
+	if stage.Index > 0 {
+		dueAt = cmp.Or(pushed.Stages[stage.Index-1].ReleasedAt, pushed.Stages[stage.Index-1].StartedAt)
+	}
+	isConcurrent := func(other api.RolloutStage) bool {
+		return other.Direction == api.DirectionReverse && other.StartedAt.After(dueAt) && other.StartedAt.Before(stage.StartedAt) && slices.Contains(other.Hosts, host.name)
+	}
+	for _, other := range c.rollouts {
+		if value := getPushedValue(other, host.service, key); value != "" && value == host.values[key] && slices.ContainsFunc(other.Stages, isConcurrent) {
+			return true
+		}
+	}
+	return false
 }
 
 // isBehind reports whether a reimage, or a stage or a rollout's end since the permit of the held value,
