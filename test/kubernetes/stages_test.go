@@ -41,7 +41,7 @@ func TestStages(t *testing.T) {
 	c.waitForPods(t, "8 cart:1")
 	i.runSteps(t, []step{
 		{"refusals", c.checkRefusals}, {"crash", c.checkCrashIsReversed}, {"budget", c.checkBudgetsAndHalts}, {"outages", c.checkOutages},
-		{"emergency", c.checkExemptEditEndsTheUpdate},
+		{"emergency", c.checkExemptEditEndsTheUpdate}, {"defaults", c.checkEachDeploymentGetsARollout},
 	}...)
 }
 
@@ -231,4 +231,23 @@ func (c *stagedCluster) checkExemptEditEndsTheUpdate(t *testing.T, _ *installati
 	c.Run(inShop + "set image deployment/cart cart=cart:6")
 	c.waitForEnd(t, c.getNewestRolloutID(), api.RolloutComplete)
 	c.waitForPods(t, "1 cart:6")
+}
+
+// checkEachDeploymentGetsARollout has the built-in scenarios and the default stages, and one approval for both Deployments.
+func (c *stagedCluster) checkEachDeploymentGetsARollout(t *testing.T, _ *installation) {
+	c.Run("twin policy apply <(echo '" + reviewtest.AnyAge + "'); sed 's/cart/api/g' deploy/cart.yaml >deploy/api.yaml")
+	c.Write("twin-review.yaml", "change: {accept: [{service: api, check: churn, up_to: 5}]}")
+	c.Commit()
+	c.Run(apply + " --server-side --force-conflicts " + asOnCall)
+	c.waitForPods(t, "8 api:6, 8 cart:6")
+	c.Run("sed -i 's/:6$/:7/' deploy/*.yaml")
+	c.approveEdit()
+	c.Run(apply + " --server-side --force-conflicts")
+	c.waitForPods(t, "7 api:6, 1 api:7, 7 cart:6, 1 cart:7")
+	ids := strings.Fields(c.Run("twin rollout list --json | jq -r '.rollouts[:2][].id'"))
+	for _, id := range ids {
+		waitUntilSucceeds(t, c.Repository, formatRolloutCheck(id, ".updated_host_count == 1 and .target_host_count == 8"))
+		c.Try("twin rollout revert " + id)
+	}
+	c.waitForPods(t, "8 api:6, 8 cart:6")
 }
