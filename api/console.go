@@ -93,6 +93,8 @@ type Admission struct {
 	// Refusal is empty if only that further rehearsal could prevent the start.
 	Refusal       string `json:"refusal,omitempty"`
 	NeedsApproval bool   `json:"needs_approval,omitempty"`
+	// AllowsIncident is true if a start with an incident, the halts in force and supersede would get no Refusal.
+	AllowsIncident bool `json:"allows_incident,omitempty"`
 	// Approval is one that has neither expired nor been consumed.
 	Approval *Approval `json:"approval,omitempty"`
 	// LockingRollouts holds the IDs of the unfinished rollouts that lock one of the change's keys.

@@ -164,7 +164,7 @@ func (a *startAttempt) fillAdmission(reader *document.Reader, admission *api.Adm
 	if err := a.checkSavedFailures(view); err != nil {
 		return err
 	}
-	admission.ApprovalKey = a.details.ApprovalKey
+	admission.ApprovalKey, admission.AllowsIncident = a.details.ApprovalKey, refusal == nil || a.admitsIncident(reader)
 	for _, lock := range a.locks {
 		summary, err := reader.SummarizeRollout(lock.Rollout)
 		if err != nil {

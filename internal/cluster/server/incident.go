@@ -72,6 +72,16 @@ func (a *startAttempt) checkHalts(view *ledger.View) error {
 	return nil
 }
 
+// admitsIncident reports whether the start would be admitted as an incident that names all halts, and supersedes the owners of its keys.
+func (a *startAttempt) admitsIncident(reader *document.Reader) bool {
+	incident := *a
+	incident.request.Supersede, incident.queued.Incident = true, &plan.Incident{}
+	for _, halt := range reader.View.ListHalts() {
+		incident.queued.Incident.Halts = append(incident.queued.Incident.Halts, halt.ID)
+	}
+	return incident.checkAdmission(reader) == nil
+}
+
 // shortenBakes follows passGate. It gives an incident the shortest of a few bakes with which its change passes, and returns the evidence of that.
 func (a *startAttempt) shortenBakes(ctx context.Context) ([]plan.Rehearsed, error) {
 	if a.queued.Incident == nil {

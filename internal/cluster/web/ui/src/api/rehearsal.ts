@@ -50,6 +50,7 @@ export interface SummarySection {
 export interface Admission {
   refusal?: string;
   needs_approval?: boolean;
+  allows_incident?: boolean;
   approval?: Approval;
   approval_scope?: string[];
   superseded?: RolloutSummary[];

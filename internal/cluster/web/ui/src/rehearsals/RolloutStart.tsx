@@ -134,7 +134,7 @@ function AdmissionDetails(props: AdmissionProps) {
       <div class="toolbar">
         {(needsApproval || awaitedTeams) && mayApprove && <ApproveButton {...props} />}
         {mayStart && !isReview && (!refusal || (superseded.length > 0 && !needsApproval)) && <StartButton {...props} />}
-        {mayStart && !needsApproval && <IncidentButton {...props} />}
+        {mayStart && props.admission.allows_incident && <IncidentButton {...props} />}
         {superseded.map(({ id }) => (
           <a href={getRolloutUrl(id)}>Open rollout {id}</a>
         ))}
