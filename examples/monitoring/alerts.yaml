@@ -28,6 +28,10 @@ groups:
         expr: max(delta(twin_quarantined_controllers[1h])) > 0
         labels: {severity: critical}
         annotations: {summary: "A controller is nondeterministic. Test it with `twin controller check`."}
+      - alert: TwinHarmAfterRollout
+        expr: max(twin_outcomes{status="harmed"}) > max(twin_outcomes{status="harmed"} offset 1h)
+        labels: {severity: warning}
+        annotations: {summary: "A recording shows harm after a completed rollout. `twin outcomes` names it."}
       - alert: TwinNoWorkers
         expr: twin_workers == 0
         for: 2m
