@@ -51,7 +51,8 @@ func (c *testCluster) readMetrics() string {
 	config := testsupport.RequireValue(client.LoadConfig(c.ClientConfigPath))
 	request := testsupport.RequireValue(http.NewRequestWithContext(c.Context(), http.MethodGet, "https://"+c.Client.ListServers()[0]+"/metrics", nil))
 	request.Header.Set("Authorization", "Bearer "+config.Token)
-	response := testsupport.RequireValue(client.NewTransport(testsupport.RequireValue(pki.NewTokenClientTLS([]byte(config.CACertificate)))).RoundTrip(request))
+	response, err := client.NewTransport(testsupport.RequireValue(pki.NewTokenClientTLS([]byte(config.CACertificate)))).RoundTrip(request)
+	testsupport.RequireNoError(c, err)
 	defer response.Body.Close()
 	return string(testsupport.RequireValue(io.ReadAll(response.Body)))
 }
