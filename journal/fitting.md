@@ -44,15 +44,80 @@ I expected a narrow envelope to be enforced less often. It is not. With `test/st
 | At 1.07 for the startup time too | 5.8 | 3.0 | 4.4 | 6.8 | 7.8 | 6.4 | 4.0 | 5.4 | 3.0 | 3.2 |
 | At 1.04 | 5.4 | 5.0 | 5.6 | 8.2 | 12.6 | 9.4 | 7.0 | 7.8 | 4.4 | 3.4 |
 
-So the minimum is now at most 1.07 from four hosts on; it was 1.18 for up to seven. Below four hosts the stages miss too many excesses, and below 1.07 they reverse a tenth of the harmless versions.
+So the minimum became at most 1.07 from four hosts on; it was 1.18 for up to seven. Below four hosts the stages miss too many excesses, and below 1.07 they reverse a tenth of the harmless versions.
 On 40 versions of a `busy` fleet, 5 of the 14 approvals had an envelope of at least 1.07 on at least four hosts.
 
-## The miss
+## The miss at 1.07
 
-No version fails any more, but 33 of 100 on `busy` need an approval; the target was 10. Of those, 26 bear at most 4% more CPU, and the other 7 have three hosts.
-They are saturated under some fault without the change, so any added CPU fails more requests. Meeting the target would take wider margins or an envelope that the stages cannot enforce.
+No version failed any more, but 33 of 100 on `busy` needed an approval; the target was 10. Of those, 26 bear at most 4% more CPU, and the other 7 have three hosts.
+They are saturated under some fault without the change, so any added CPU fails more requests.
 
 The widest envelope that passes is near the limit. Of 50 versions fitted on one `busy` recording, 1 failed on the recording of 15 minutes later, and 4 had harm that needs an approval. Three of the five had the policy's envelope.
+
+## Pooled evidence
+
+All 33 approvals had that one reason. Ten services had three hosts and bore 1.04 to 1.13; 14 larger ones bore 1.04, and 9 bore less. At 1.07, 31 of them have at most 2.8 margins of harm, mostly in a surge or a restart loop.
+An approval alters neither the envelope nor what the stages detect. So the question is how many harmless versions a narrow envelope reverses.
+
+The traces' noise has a median of 3% and a 95th percentile of 19%, for windows from 10 minutes to an hour alike. So longer bakes gain nothing, and only the number of hosts and the estimator matter.
+The old estimator added three bits for any excess, and forgot the stages within the envelope. These variants ran in a simplified simulation without autoscaling, 4,000 rollouts each:
+
+| Estimator, on 8 hosts; in % | Harmless and reversed at 1.04; 1.02 | Reversed at 1.05; 1.1 times the envelope |
+|---|---|---|
+| Consecutive excesses | 4.3; 12.9 | 91; 99 |
+| A signed sum, with a threshold that falls towards the last stage | 1.9; 7.3 | 89; 99 |
+| That sum, never below 0 | 6.6; 14.5 | 93; 100 |
+| That sum, never below -6 bits, so that two later hosts outweigh it: chosen | 2.0; 7.3 | 89; 99 |
+
+The median of the comparison group instead of its mean removed a further fifth of the false reversals in a first version of that simulation. It needs more than sums, and was not built.
+In `test/stagesim`, 500 rollouts each from seed 0, with judgments every 30 s before and every 150 s after:
+
+| Hosts; in % | 3 | 4 | 6 | 8 | 12 | 24 |
+|---|---|---|---|---|---|---|
+| Harmless and reversed at 1.04, before | 7.8 | 10.2 | 9.8 | 10.8 | 7.6 | 5.2 |
+| After | 6.6 | 7.6 | 7.6 | 6.8 | 4.2 | 1.8 |
+| At 1.02, before | 9.8 | 13.4 | 17.8 | 17.6 | 15.6 | 14.2 |
+| After | 8.8 | 11.0 | 13.4 | 11.6 | 10.4 | 7.4 |
+| Reversed at 1.05 times the envelope, before | 56 | 67 | 84 | 88 | 92 | 98 |
+| After | 56 | 64 | 81 | 83 | 89 | 95 |
+| At 1.1 times, before | 83 | 89 | 99 | 99 | 99 | 100 |
+| After | 83 | 90 | 97 | 98 | 99 | 100 |
+
+The gain is smaller than the simplified simulation promised, and partly a trade. The minimum is now the step with at most 8% of false reversals in this table, where the limit had been about 6%: 1.04 from 3 hosts, and 1.02 from 24.
+Three hosts detect fewer excesses, but no fewer than at 1.18, which never needed an approval. A service among several keeps the old estimator and the old minimum.
+
+## A cheaper search
+
+Harm is nearly proportional to the CPU allowance: 2.5, 1.4, 1.1 and 0.7 margins at 1.2, 1.1, 1.07 and 1.04 for a typical service. And CPU alone was the cause for all but two of the 33.
+So the search first removes only the CPU, and then tests the predicted step and its neighbor. On 16 versions of the fleet of seed 620001, of which 9 are narrowed, the envelopes stayed the same:
+
+| Search | Rounds of probes | Their pairs | Their core-seconds; one run, on a loaded machine |
+|---|---|---|---|
+| Bisection of both factors | 55 | 1,776 | 19.1 |
+| Predicted | 40 | 1,432 | 16.0 |
+
+The probes are a seventh of those versions' cost, so the total did not measurably fall. The rest is the one or two rounds of all scenarios.
+
+## Pods that start in 20 s
+
+The model restarted every boot that outlasted the earliest time of the kubelet's third probe. The kubelet's timer starts with the pod and not with the container, so that probe is 20 to 30 s after the start. The model now draws it.
+No real kubelet was run. For 8 pods with the default probes:
+
+| Start, in seconds | 18 | 20 | 24 | 26 | 27 to 35 |
+|---|---|---|---|---|---|
+| Fitted `startup_time` before | 1.05, approval | 1, approval | Fails `crash_containment` | | |
+| After | 1.162 | 1.162 | 1.087 | 1.05 | An approval |
+
+The failure had another cause: repair restarted the crashing boot before it could crash, so the simulated stage had no evidence and took a second host. A live stage fails a start of twice the rehearsed time.
+I first counted a boot that repair restarts twice as failed. That also stopped the inert push of a marginal service, which hid a change that stalls its own rollout (TestAPushThatNeedsItsControllerKeysAtOnceIsUnverified).
+The crash test's boot now passes the probes until it crashes.
+
+## Changed tests
+
+| Test | Change |
+|---|---|
+| TestAnEnvelopeThatIsTooNarrowToMeasureNeedsAnApproval | Its service is at 90% CPU instead of 85%, where it bears the now measurable 1.04. |
+| TestCrashContainmentDoesNotAssumeTheEnvelope | Boots take 17 s instead of 12 s, so that the envelope still exceeds the later deadline. |
 
 ## Wrong guesses
 
@@ -74,3 +139,12 @@ Of 521 harmless and common-sense changes on eight fleets from seed 610000, 64 ne
 | `replicas` of an autoscaled service | 3 | 3 | It can resize the real service. |
 
 34 remain. Those are the seeds on which I counted the reasons, so new ones may give more.
+
+Of 320 common-sense changes on 16 fleets from seed 830000, 27 needed an approval, all for harm that the test measured:
+
+| Reason | Changes | Decision |
+|---|---|---|
+| A fix restores traffic or takes spares, and another service then fails more under a fault | 15 | It hides a risk. A comparison with the baseline would miss a callee that has since scaled in. |
+| Added hosts do the same | 5 | It hides a risk. |
+| The rollback of a fix brings back the harm that the fix ends | 5 | Removed, if the deployed fix is within the margin under the same faults |
+| 32 pairs cannot tell the harm from chance | 2 | |

@@ -79,3 +79,21 @@ On the development sets the frozen model had about 94% and 2.7 points, so fittin
 - Seven of the nine severe passes are also the simulation's. In five of the nine, the two real runs have different verdicts. Three of those are `deep-queue/short-queue`, which also pass all 50 scenarios.
 - Two doses of `aggregator/cpu-both` cause 0.8 points of the error. Real requests end at the first failed sequential call, which spares the next callee. `calls.csv` has no order of calls.
 - The model was not changed after these runs, so the set is still held out. A change that uses its misses needs a new set.
+
+## Why model version 7 agrees less often
+
+Version 6 agrees in 544 of 596 verdicts and version 7 in 539. I rehearsed all experiments with both; 21 verdicts differ.
+
+| Cause | Gained | Lost |
+|---|---|---|
+| Version 6 stopped at a first pair without a difference, or dismissed the harm as chance. Version 7 finds a collapse in a quarter to a half of 32 pairs. | 4, which cost 14 to 19 points | 9 |
+| A mean of 0.7 to 1.4 margins failed after 12 pairs, and now passes, mostly with an approval | 4 | 4 |
+
+So the first row is the whole loss. Its pairs collapse at a higher load than the recorded one, which no real run had. To tell whether twin is wrong there, the nine ran once more with 8% more load (`higher-load`; 13 runs, none distorted).
+Five failed, four of them at a cost of 8 to 19 points. The other four did not, so the model's tipping point is too early for those, or one run missed a collapse that depends on chance.
+
+| Option | Result |
+|---|---|
+| An approval if the first pair shows no difference | It restores the count, because the score takes an approval as a pass. It also passes real collapses that the first pair lacks. |
+| Score an approval that the test requires as a block | 531 |
+| Keep the rule | Chosen. The count stays five below that of version 6. |
