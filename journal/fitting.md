@@ -85,6 +85,7 @@ In `test/stagesim`, 500 rollouts each from seed 0, with judgments every 30 s bef
 
 The gain is smaller than the simplified simulation promised, and partly a trade. The minimum is now the step with at most 8% of false reversals in this table, where the limit had been about 6%: 1.04 from 3 hosts, and 1.02 from 24.
 Three hosts detect fewer excesses, but no fewer than at 1.18, which never needed an approval. A service among several keeps the old estimator and the old minimum.
+On a new `busy` fleet, 5 of 100 versions then needed an approval. Another 14 got 1.04.
 
 ## A cheaper search
 
@@ -96,6 +97,7 @@ So the search first removes only the CPU, and then tests the predicted step and 
 | Bisection of both factors | 55 | 1,776 | 19.1 |
 | Predicted | 40 | 1,432 | 16.0 |
 
+Trading startup time for CPU adds a round where the CPU is below 1.04, and avoided an approval for 2 of 140 versions on new `busy` fleets.
 The probes are a seventh of those versions' cost, so the total did not measurably fall. The rest is the one or two rounds of all scenarios.
 
 ## Pods that start in 20 s
