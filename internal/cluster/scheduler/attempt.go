@@ -59,7 +59,8 @@ type attempt struct {
 	groupAddresses []string
 	progress       *twinv1.TaskProgress
 	// isLate reports that a second attempt would probably end sooner.
-	isLate bool
+	isLate       bool
+	hasSucceeded bool
 	// requestedRuns holds the tasks for which the attempt waits.
 	requestedRuns []*task
 }

@@ -2,21 +2,28 @@ package scheduler
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 )
 
 // The full run of a narrow candidate differs little from its control for much of its time. Holders of that control can
 // therefore share the run with few rounds between them. Such a group executes a second attempt, on idle cores, so
 // neither a slow member nor a lost one delays the task. journal/predicted-groups.md has the measurements.
+//
+// A differential run that has become long may still spread. Its second attempt is a full run, on a group or on one core.
 
 const (
 	// A group has peerGroupSize workers. It takes its overhead, plus groupCostShare of the run's time on one core.
 	groupCostShare = 0.4
-	// initialGroupOverheadSeconds applies until a group has ended. Most of the overhead is the network's.
+	// initialGroupOverheadSeconds is assumed for a probe. Most of the overhead is the network's.
 	initialGroupOverheadSeconds = 2
 	// A group must be expected to need less than maxGroupTimeShare of what remains of the first attempt.
 	maxGroupTimeShare = 0.85
+	// A shorter run would end before a second attempt has caught up with the delay of a heartbeat.
+	minRepeatedRunSeconds = 4
 	// From minShardingCoreCount cores, a worker divides a run among its own.
 	minShardingCoreCount = 4
 )
@@ -25,9 +32,29 @@ const (
 type groupState struct {
 	firstAttempts []*attempt
 	active        []*group
-	// overhead is in seconds. It is measured anew for each recording, so that one slow period does not end all groups.
+	// overhead is in seconds, and was measured on the recording with recordingID.
 	overhead    movingAverage
 	recordingID string
+}
+
+// predictOverhead returns the overhead of a further group. Until one has ended on the latest recording, a single group
+// may probe with the initial value. So a slow network costs one group for each recording, and a slow period ends.
+func (s *Scheduler) predictOverhead() float64 {
+	state, seconds := &s.groups, math.Inf(1)
+	if state.overhead.sampleCount > 0 {
+		seconds = state.overhead.value
+	}
+	if len(state.active) == 0 && (state.overhead.sampleCount == 0 || state.recordingID != s.latestSnapshotID) {
+		return min(seconds, initialGroupOverheadSeconds)
+	}
+	return seconds
+}
+
+func (s *Scheduler) recordOverhead(seconds float64) {
+	if s.groups.recordingID != s.latestSnapshotID {
+		s.groups.recordingID, s.groups.overhead = s.latestSnapshotID, movingAverage{}
+	}
+	s.groups.overhead.addSample(seconds, costSmoothing)
 }
 
 // group reserves a core of each of peers for an attempt on another holder.
@@ -45,11 +72,14 @@ func (g *group) addToCounts(delta int) {
 	}
 }
 
-// offerToGroups follows each assignment.
+// offerToGroups follows each assignment, and the change of a short attempt to a long one.
 func (s *Scheduler) offerToGroups(a *attempt) {
 	t := a.task
-	isNarrowCandidate := t.control != nil && !t.input.IsWide && !t.isControl() && !t.isDifferential() && t.analysis == nil
-	if isNarrowCandidate && a.usage == longUsage && len(t.attempts) == 1 && a.worker.countCores() < minShardingCoreCount && !a.worker.dividesFleet(t) {
+	isNarrowCandidate := t.control != nil && !t.input.IsWide && !t.isControl() && t.analysis == nil
+	// A differential attempt may also be long because of its control or its cones.
+	isInCandidate := !t.isDifferential() || t.run == nil && t.reuse.GetFullControl() && a.progress != nil && a.progress.GetRunsCompleted() <= 1
+	isSlow := t.predictControlSeconds() >= minRepeatedRunSeconds && a.worker.countCores() < minShardingCoreCount && !a.worker.dividesFleet(t)
+	if isNarrowCandidate && isInCandidate && isSlow && a.usage == longUsage && len(t.attempts) == 1 {
 		s.groups.firstAttempts = append(s.groups.firstAttempts, a)
 	}
 }
@@ -60,19 +90,17 @@ func (a *attempt) isExecuting() bool {
 
 // releaseGroups frees the members of the groups that have ended, and learns from their times.
 func (s *Scheduler) releaseGroups(now time.Time) {
-	state := &s.groups
-	if state.recordingID != s.latestSnapshotID || state.overhead.sampleCount == 0 {
-		state.recordingID, state.overhead = s.latestSnapshotID, movingAverage{initialGroupOverheadSeconds, 1}
-	}
-	state.active = slices.DeleteFunc(state.active, func(g *group) bool {
+	s.groups.active = slices.DeleteFunc(s.groups.active, func(g *group) bool {
 		a, t := g.attempt, g.attempt.task
 		if a.isExecuting() && !a.progress.GetHasReleasedGroup() {
 			return false
 		}
 		g.addToCounts(-1)
-		// If the first attempt has won, the sample is a lower bound.
-		if a.progress.GetHasReleasedGroup() || t.result.GetTask() != nil && t.result.GetFailure() == nil {
-			state.overhead.addSample(now.Sub(a.startedAt).Seconds()-groupCostShare*t.predictControlSeconds(), costSmoothing)
+		seconds := now.Sub(a.startedAt).Seconds() - groupCostShare*t.predictControlSeconds()
+		// If the other attempt has won, that is only a lower bound.
+		hasEnded := a.progress.GetHasReleasedGroup() || a.hasSucceeded
+		if hasEnded || t.result.GetTask() != nil && seconds > max(s.groups.overhead.value, initialGroupOverheadSeconds) {
+			s.recordOverhead(seconds)
 		}
 		return true
 	})
@@ -82,14 +110,44 @@ func (s *Scheduler) releaseGroups(now time.Time) {
 func (p *placement) placeGroups() {
 	p.groups.firstAttempts = slices.DeleteFunc(p.groups.firstAttempts, func(first *attempt) bool {
 		t := first.task
-		remainingSeconds := t.predictControlSeconds() - p.now.Sub(first.startedAt).Seconds()
-		groupSeconds := p.groups.overhead.value + groupCostShare*t.predictControlSeconds()
-		if !first.isExecuting() || len(t.attempts) > 1 || groupSeconds > maxGroupTimeShare*remainingSeconds {
+		if !first.isExecuting() || len(t.attempts) > 1 || t.queue != nil {
 			return true
 		}
-		_, queueIndex, _ := t.selectOwner()
-		return first.level == p.level && queueIndex == neededQueue && p.maySpeculate(minSpeculationProbability) && p.startGroup(t)
+		if _, queueIndex, _ := t.selectOwner(); first.level != p.level || queueIndex != neededQueue || !p.maySpeculate(minSpeculationProbability) {
+			return false
+		}
+		remainingSeconds := t.predictControlSeconds()
+		if !t.isDifferential() {
+			remainingSeconds -= p.now.Sub(first.startedAt).Seconds()
+		}
+		isGroupFaster := p.predictOverhead()+groupCostShare*t.predictControlSeconds() <= maxGroupTimeShare*remainingSeconds
+		return isGroupFaster && p.startGroup(t) || t.isDifferential() && p.startOnOneCore(t)
 	})
+}
+
+// startOnOneCore reports whether a core is idle for the second attempt of t. It leaves the holders to differential runs.
+func (p *placement) startOnOneCore(t *task) bool {
+	w := p.selectWorker(t, true)
+	if w != nil {
+		p.startSecondAttempt(t, w, nil)
+	}
+	return w != nil
+}
+
+// startSecondAttempt makes t a full run, and assigns it to w with a group of peers, which may be empty.
+func (p *placement) startSecondAttempt(t *task, w *worker, peers []*worker) *attempt {
+	t.reuse = proto.CloneOf(t.reuse)
+	t.reuse.Differential = false
+	a := p.startAttempt(p.now, t, w)
+	t.startCount-- // No attempt was interrupted.
+	for _, peer := range peers {
+		a.groupAddresses = append(a.groupAddresses, peer.address)
+	}
+	p.busyCoreCount += 1 + len(peers)
+	p.counters.Assignments++
+	p.counters.DuplicateAttempts++
+	p.sendAssignment(a)
+	return a
 }
 
 // startGroup reports whether enough holders of t's control have an idle core. It takes the fastest machines.
@@ -107,16 +165,9 @@ func (p *placement) startGroup(t *task) bool {
 	if !p.mayExecute(t, members[0]) {
 		return false
 	}
-	a := p.startAttempt(p.now, t, members[0])
-	t.startCount-- // No attempt was interrupted.
-	started := &group{attempt: a, peers: members[1:peerGroupSize], level: p.level}
-	for _, w := range started.peers {
-		a.groupAddresses = append(a.groupAddresses, w.address)
-	}
+	peers := members[1:peerGroupSize]
+	started := &group{attempt: p.startSecondAttempt(t, members[0], peers), peers: peers, level: p.level}
 	started.addToCounts(1)
 	p.groups.active = append(p.groups.active, started)
-	p.busyCoreCount += peerGroupSize
-	p.counters.Assignments++
-	p.sendAssignment(a)
 	return true
 }

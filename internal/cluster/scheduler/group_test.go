@@ -33,6 +33,10 @@ func (s *simulation) requireNoReservedCore() {
 
 func TestLongRunThatSpreadsGetsAGroupOfItsOwn(t *testing.T) {
 	s := newGroupSimulation(t, 60, 12, 6)
+	s.mustSubmit("probe", "alice", 1)
+	s.drainQueue()
+	s.requireWaitBelow("probe", 7*time.Second)
+	s.assignments = nil
 	s.submitBacklog("alice", 2, 1)
 	s.drainQueue()
 	s.requireWaitBelow("alice-0", 7*time.Second)
@@ -67,20 +71,28 @@ func TestNoGroupStartsWhereItCannotPay(t *testing.T) {
 
 func TestSlowGroupsDelayNothingAndEndUntilTheNextRecording(t *testing.T) {
 	s := newGroupSimulation(t, 60, 12, 60)
-	for index := range 10 {
-		s.mustSubmit(fmt.Sprint(index), "alice", 1)
+	for index := range 3 {
+		s.submitBacklog(fmt.Sprint(index), 3, 1)
 		s.drainQueue()
-		s.requireWaitBelow(fmt.Sprint(index), 13*time.Second)
+		s.requireWaitBelow(fmt.Sprint(index, "-2"), 13*time.Second)
 	}
-	groupCount := len(s.listGroupAssignments())
-	if groupCount == 0 || groupCount > 4 {
-		t.Errorf("%d of 10 runs had a group; expected 1 to 4", groupCount)
-	}
+	testsupport.AssertEqual(t, "groups of 9 runs", len(s.listGroupAssignments()), 1)
 	s.requireNoReservedCore()
 	s.scheduler.latestSnapshotID = "next"
 	s.mustSubmit("later", "alice", 1)
 	s.drainQueue()
-	testsupport.AssertEqual(t, "groups after a new recording", len(s.listGroupAssignments()), groupCount+1)
+	testsupport.AssertEqual(t, "groups after a new recording", len(s.listGroupAssignments()), 2)
+}
+
+func TestLongDifferentialRunGetsAFullOneBesideIt(t *testing.T) {
+	for workerCount, limit := range map[int]time.Duration{60: 10 * time.Second, 8: 16 * time.Second} {
+		s := newGroupSimulation(t, workerCount, 12, 6)
+		s.setPlan(taskPlan{control: 12, candidate: 12, spreads: true, group: 6, untilSpread: 11})
+		s.mustSubmit("change", "alice", 1)
+		s.drainQueue()
+		s.requireWaitBelow("change", limit)
+		s.requireNoReservedCore()
+	}
 }
 
 func TestLostGroupDelaysNothing(t *testing.T) {

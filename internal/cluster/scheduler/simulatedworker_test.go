@@ -23,6 +23,8 @@ type taskPlan struct {
 	spreads bool
 	// group is the time of the candidate on a group.
 	group float64
+	// untilSpread is the time after which a candidate spreads, unless it is 0.
+	untilSpread float64
 }
 
 // simulatedWorker follows the protocol of package workerlink and the order of package runqueue. It never evicts a control.
@@ -292,7 +294,7 @@ func (s *simulation) startTask(w *simulatedWorker, assignment *twinv1.Assignment
 		return
 	}
 	if t.stopsOnSpread() {
-		t.remainingSeconds = t.plan.control / 20
+		t.remainingSeconds = cmp.Or(t.plan.untilSpread, t.plan.control/20)
 	}
 	if len(t.Group) > 0 {
 		t.remainingSeconds = cmp.Or(t.plan.group, t.plan.candidate)
