@@ -119,6 +119,10 @@ func (l *Log) buildRequestIndex() *requestIndex {
 			index.spares.starts, byZone[zone] = append(index.spares.starts, int32(len(index.spares.messages))), requests[:0]
 		}
 	}
+	if l.stored != nil {
+		index.spares.moveToFile(l.stored.file)
+		index.others.moveToFile(l.stored.file)
+	}
 	return index
 }
 
@@ -131,7 +135,7 @@ func (l *Log) indexRollout() map[tick]*rolloutTick {
 		ticks, byTick[record.at] = append(ticks, record.at), &rolloutTick{status: RolloutStatus(record.status)}
 	}
 	for index := 0; index < len(l.services) && len(ticks) > 0; index++ {
-		for _, reply := range l.services[index].streams[topicReplies] {
+		for _, reply := range l.getServiceStream(index, topicReplies) {
 			if reply.kind == messageStage && layer(reply.second) == changeLayer {
 				next, _ := slices.BinarySearch(ticks, reply.at+1)
 				stage := byTick[ticks[next-1]]

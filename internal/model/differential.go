@@ -95,7 +95,7 @@ func newDifferential(compiled *plan, base *Log, options DifferentialOptions) *di
 		progress:        make([]serviceProgress, len(base.services)),
 		isPlatformStale: !compiled.hasEqualCommonParameters(&base.runParameters) || !reflect.DeepEqual(compiled.platform, base.platform),
 		log: &Log{
-			runParameters: compiled.runParameters, services: slices.Clone(base.services),
+			runParameters: compiled.runParameters, services: slices.Clone(base.services), stored: base.stored,
 			rolloutRecords: base.rolloutRecords, eventCount: base.eventCount, base: base,
 		},
 	}
@@ -182,7 +182,11 @@ func (d *differential) applyPass(finished *pass) error {
 // unshareService returns a service's part of the log for writing.
 func (d *differential) unshareService(service int32) *serviceLog {
 	if shared := d.log.base.services[service]; d.log.services[service] == shared {
-		d.log.services[service] = new(*shared)
+		own := &serviceLog{digest: shared.digest}
+		for source := range topicCount {
+			own.streams[source] = d.log.getServiceStream(int(service), source)
+		}
+		d.log.services[service] = own
 	}
 	return d.log.services[service]
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/kobaltline/twin/internal/base/spill"
 	"github.com/kobaltline/twin/internal/sim"
 )
 
@@ -56,7 +57,9 @@ type Log struct {
 	runParameters
 	result *Result
 	// Logs share the elements of services.
-	services       []*serviceLog
+	services []*serviceLog
+	// stored is nil unless some of services have isStored.
+	stored         *storedStreams
 	rolloutRecords ServiceRecords
 	eventCount     int64
 	// base is the log with which this one shares memory, or nil.
@@ -74,6 +77,8 @@ type serviceLog struct {
 	streams [topicCount][]event
 	// digest is that of the service's records.
 	digest sim.Digest
+	// isStored means that Log.stored replaces streams.
+	isStored bool
 }
 
 const (
@@ -101,7 +106,14 @@ func (l *Log) SizeBytes() int64 {
 
 func (l *Log) getStream(id streamID) []event {
 	service, source := id.split()
+	if l.services[service].isStored {
+		return l.stored.loadStream(id)
+	}
 	return l.services[service].streams[source]
+}
+
+func (l *Log) getServiceStream(service int, source topic) []event {
+	return l.getStream(getStreamID(int32(service), source))
 }
 
 // timeline holds messages by the tick in which they were sent.
@@ -109,9 +121,16 @@ type timeline struct {
 	messages []message
 	// starts has an index into messages for each tick, and then their count.
 	starts []int32
+	// stored, unless it is empty, replaces messages.
+	stored spill.Section
 }
 
-func (t *timeline) getMessages(now tick) []message { return t.messages[t.starts[now]:t.starts[now+1]] }
+func (t *timeline) getMessages(now tick) []message {
+	if t.stored.Len() > 0 {
+		return loadElements[message](t.stored, t.starts[now], t.starts[now+1])
+	}
+	return t.messages[t.starts[now]:t.starts[now+1]]
+}
 
 // mergeStreams replaces the timeline's messages. Those of one tick have the order of streams.
 func (t *timeline) mergeStreams(log *Log, streams []streamID) {

@@ -48,8 +48,9 @@ func (p *Prepared) CompareLogs(candidate, control *Log) *LogComparison {
 }
 
 func (c *LogComparison) differs(service int, sources ...topic) bool {
-	a, b := c.candidate.services[service], c.control.services[service]
-	return a != b && slices.ContainsFunc(sources, func(source topic) bool { return !slices.Equal(a.streams[source], b.streams[source]) })
+	return c.candidate.services[service] != c.control.services[service] && slices.ContainsFunc(sources, func(source topic) bool {
+		return !slices.Equal(c.candidate.getServiceStream(service, source), c.control.getServiceStream(service, source))
+	})
 }
 
 // getDuration returns for how many ticks from start on an event of a stream is the latest.
@@ -69,10 +70,9 @@ type outputToCallers struct {
 }
 
 func (c *LogComparison) sumOutputToCallers(log *Log, service int, groups *traffic.CallGroups) outputToCallers {
-	streams := &log.services[service].streams
 	sum := outputToCallers{failures: make([]spec.Ratio, groups.Count()), finalFailures: make([]spec.Ratio, groups.Count())}
-	sum.reloadCount = spec.Ratio(len(streams[topicMembership])+len(streams[topicBackendReset])) * spec.One
-	events := streams[topicHealth]
+	sum.reloadCount = spec.Ratio(len(log.getServiceStream(service, topicMembership))+len(log.getServiceStream(service, topicBackendReset))) * spec.One
+	events := log.getServiceStream(service, topicHealth)
 	for index, e := range events {
 		health := decodeHealth(&message{index: e.index, first: e.first, second: e.second})
 		duration, finalDuration := log.getDuration(events, index, 0), log.getDuration(events, index, max(log.common.tickCount, finalTicks)-finalTicks)
@@ -128,15 +128,15 @@ func (c *LogComparison) listAffectedCallers(service int) (callers []int) {
 type outputToCallees struct{ load, peakLoad, bootCount spec.Ratio }
 
 func (l *Log) sumOutputToCallees(service int) (sum outputToCallees) {
-	streams, load := &l.services[service].streams, -spec.One
-	for index, e := range streams[topicLoad] {
+	loads, load := l.getServiceStream(service, topicLoad), -spec.One
+	for index, e := range loads {
 		load += spec.Ratio(decodeLoad(&message{first: e.first, second: e.second})) * spec.One / traffic.LoadUnit
 		if e.index == 0 { // The routes of one tick are consecutive, and route 0 is the last.
-			sum.load += load * l.getDuration(streams[topicLoad], index, 0)
+			sum.load += load * l.getDuration(loads, index, 0)
 			sum.peakLoad, load = max(sum.peakLoad, load), -spec.One
 		}
 	}
-	for _, e := range streams[topicBoots] {
+	for _, e := range l.getServiceStream(service, topicBoots) {
 		sum.bootCount += spec.Ratio(e.first) * spec.One
 	}
 	return sum
@@ -182,11 +182,10 @@ func (c *LogComparison) AffectsPlatform(services []int) bool {
 	sumUse := func(log *Log) (grantCount, pushTicks spec.Ratio) {
 		var pushedHostCount spec.Ratio
 		for _, service := range services {
-			streams := &log.services[service].streams
-			for _, e := range streams[topicReplies] {
+			for _, e := range log.getServiceStream(service, topicReplies) {
 				grantCount += spec.One * spec.Ratio(encodeBool(e.kind == messageGrant))
 			}
-			for _, e := range streams[topicRequests] {
+			for _, e := range log.getServiceStream(service, topicRequests) {
 				pushedHostCount += spec.One * spec.Ratio(e.first*encodeBool(e.kind == messagePushRequest))
 			}
 		}

@@ -51,7 +51,7 @@ func (s *recordingShard) recordMessages(at tick, messages []message) {
 }
 
 // BuildLog is BuildStoredResult for a run with Options.RecordsMessages, and also returns its log. That is nil if the run
-// has a Failure. file may be nil.
+// has a Failure. Unless file is nil, it holds the log's messages too.
 func BuildLog(
 	prepared *Prepared, runSpec RunSpec, eventCount int64, shardCount int, loadRecords func(shard int) ([]byte, error), file *spill.File,
 ) (*Result, *Log, error) {
@@ -60,7 +60,10 @@ func BuildLog(
 		return nil, nil, err
 	}
 	var mutex sync.Mutex
-	messages := make(transcript, prepared.tickCount)
+	messages, stored := make(transcript, prepared.tickCount), (*storedStreams)(nil)
+	if file != nil {
+		stored = newStoredStreams(len(prepared.recordings), file)
+	}
 	log, err := collectShards(prepared, shardCount, func(shard int) ([]byte, error) {
 		records, err := loadRecords(shard)
 		if err != nil {
@@ -68,7 +71,12 @@ func BuildLog(
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		return messages.extractMessages(records)
+		records, err = messages.extractMessages(records)
+		if stored != nil {
+			stored.addPart(messages)
+			clear(messages)
+		}
+		return records, err
 	}, file)
 	if err != nil {
 		return nil, nil, err
@@ -76,7 +84,11 @@ func BuildLog(
 	if log.result.Failure != nil {
 		return log.result, nil, nil
 	}
-	log.addStreams(compiled, []transcript{messages}, eventCount)
+	if stored != nil {
+		log.addStoredStreams(compiled, stored, eventCount)
+	} else {
+		log.addStreams(compiled, []transcript{messages}, eventCount)
+	}
 	return log.result, log, nil
 }
 

@@ -144,8 +144,8 @@ func (p *pass) repeatsLoggedRequests(now tick, requests []message) bool {
 // startPlatform executes the platform's ticks before end.
 func (p *pass) startPlatform(end tick) error {
 	var streams []streamID
-	for service, logged := range p.run.log.services {
-		if !p.run.progress[service].isInPass && len(logged.streams[topicRequests]) > 0 {
+	for service := range p.run.log.services {
+		if !p.run.progress[service].isInPass && len(p.run.log.getServiceStream(service, topicRequests)) > 0 {
 			streams = append(streams, getStreamID(int32(service), topicRequests))
 		}
 	}

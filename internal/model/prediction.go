@@ -20,11 +20,12 @@ const predictedTickCount = 8
 func (l *Log) ComputeMessageDigest() uint64 {
 	l.messageDigestOnce.Do(func() {
 		hasher := xxhash.New()
-		for _, logged := range l.services {
+		for service := range l.services {
 			var counts [topicReplies]int32
 			for source := range counts {
-				counts[source] = int32(len(logged.streams[source]))
-				_, _ = hasher.Write(viewBytes(logged.streams[source])) // It never fails.
+				events := l.getServiceStream(service, topic(source))
+				counts[source] = int32(len(events))
+				_, _ = hasher.Write(viewBytes(events)) // It never fails.
 			}
 			_, _ = hasher.Write(viewBytes(counts[:]))
 		}
