@@ -41,7 +41,8 @@ func (t *task) requestPairs(pairs []*rehearsal.RemotePair, isExecuting bool) {
 			pair.Finish(nil, verdict.Stats{}, fmt.Errorf("a run has %d compressed bytes: expected at most %d", size, workerlink.MaxPayloadBytes/2))
 			continue
 		}
-		if request.GetReuse() != nil && pair.FullRuns.Candidate {
+		// The result of a divided fleet cannot be fetched, so its pair executes both runs.
+		if request.GetReuse() != nil && pair.FullRuns.Candidate && !t.isDivided.Load() {
 			requests = append(requests, t.newRunRequest(twinv1.TaskKind_TASK_KIND_CONTROL, pair.FullRuns.SelectSharedControl(pair.Run), pair))
 		}
 		requests = append(requests, request)
