@@ -12,8 +12,11 @@ import (
 type FullRuns struct{ Control, Candidate bool }
 
 // SelectSharedControl returns the control whose log or result the pair of run needs from a cache: its own, or the
-// fault-free one from which that starts.
+// fault-free one from which that starts. For a wide cone it returns the candidate's boundary, which far fewer workers hold.
 func (full FullRuns) SelectSharedControl(run model.RunSpec) model.RunSpec {
+	if run.Cone != nil && run.Cone.IsWide {
+		return run.GetBoundary()
+	}
 	if run.Cone != nil {
 		return verdict.ControlOf(run.GetBoundary())
 	}

@@ -72,3 +72,32 @@ func TestHoldersFollowTheCostsOfTheScenarios(t *testing.T) {
 	s.advance(5 * time.Second)
 	testsupport.AssertEqual(t, "holders", [2]int{s.countHolders(scenarios[0], 0), s.countHolders(scenarios[1], 0)}, [2]int{9, 3})
 }
+
+func TestIdleCoresRestoreTheLogsOfALostWorker(t *testing.T) {
+	s, scenarios := newSimulation(t, 40, 1), listLargeScenarios()
+	s.setPlan(taskPlan{control: 0.5})
+	s.scheduler.Prewarm(s.now, largeInput, scenarios)
+	s.advance(6 * time.Second)
+	holders := s.scheduler.controls[computeControlKey(&largeInput, scenarios[1])+11].holders
+	s.sessions[holders[0].session].isFrozen = true
+	s.advance(6 * time.Second)
+	testsupport.AssertEqual(t, "holders", s.countHolders(scenarios[1], 11), 1)
+}
+
+func TestNoTaskOfALargeFleetGoesToAHolderThatStillComputesItsLog(t *testing.T) {
+	s := newSimulation(t, 24, 1)
+	s.setPlan(taskPlan{control: 3, candidate: 0.5})
+	s.scheduler.Prewarm(s.now, largeInput, listScenarios(1))
+	s.advance(20 * time.Second)
+	holders := s.scheduler.controls[computeControlKey(&largeInput, listScenarios(1)[0])].holders
+	for _, w := range holders[1:] {
+		w.heartbeat.ControlKeys = nil
+	}
+	for _, id := range []string{"a", "b", "c", "d"} {
+		s.mustSubmit(id, id, 1, func(r *Rehearsal) { r.HostCount = largeInput.HostCount })
+	}
+	s.scheduler.Step(s.now)
+	for _, w := range s.scheduler.workers {
+		testsupport.AssertEqual(t, "attempts of "+w.address, len(w.attempts), map[bool]int{true: 2}[w == holders[0]])
+	}
+}

@@ -89,6 +89,7 @@ type Scheduler struct {
 	jobs                 map[string]*job
 	prewarming, auditing *job
 	warming              warming
+	rewarming            rewarming
 	groups               groupState
 	flows                []*flow
 	tasks                map[string]*task
@@ -147,6 +148,7 @@ func (s *Scheduler) Step(now time.Time) Output {
 			s.stopWarming()
 		}
 		s.sendPreloads()
+		s.restoreHolders(now)
 	}
 	s.releaseGroups(now)
 	if !s.isAdopting && !s.saves.isFull() && len(s.tasks) > 0 {

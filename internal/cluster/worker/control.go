@@ -36,13 +36,34 @@ func (t *task) setSharedControl(control model.RunSpec) {
 	}
 }
 
+// setRequestedControl is setSharedControl for a requested run. The key of a cone names its boundary, unless it has spread.
+func (t *task) setRequestedControl(run model.RunSpec) {
+	control := verdict.ControlOf(run)
+	if run.Cone != nil && t.Assignment.GetReuse().GetControlKey() != computeRunKey(t.fleet.ComputeRunID(control)) {
+		control = rehearsal.FullRuns{}.SelectSharedControl(run)
+	}
+	t.setSharedControl(control)
+}
+
+// announceBoundary makes the worker a holder of a wide change's run, if it stores that as the boundary of later cones.
+func (t *task) announceBoundary(run model.RunSpec) {
+	if run.Change != nil && verdict.IsBoundary(run.Replicate) && !rehearsal.IsNarrow(&t.fleet.Snapshot.Fleet, run.Change) {
+		id := t.fleet.ComputeRunID(run)
+		t.worker.controlIDs.Add(computeRunKey(id), id)
+		t.hasBoundary.Store(true)
+	}
+}
+
+// computeRunKey returns the leader's name for a run that it does not prewarm.
+func computeRunKey(id rehearsal.RunID) uint64 { return binary.LittleEndian.Uint64(id[:]) }
+
 func (t *task) sharesFaultFreeControl(replicate int) bool {
 	return t.Assignment.GetReuse().GetControlKey() == workerlink.ComputeFaultFreeKey(t.fleet.GetRecordingID(), replicate)
 }
 
 // computeControlKey returns the leader's name for a control run, and its Reuse.replicate.
 func (t *task) computeControlKey(control model.RunSpec) (key uint64, replicate int) {
-	if len(control.Faults)+len(control.Frozen) == 0 {
+	if control.Change == nil && len(control.Faults)+len(control.Frozen) == 0 {
 		return workerlink.ComputeFaultFreeKey(t.fleet.GetRecordingID(), control.Replicate), control.Replicate
 	}
 	id := t.fleet.ComputeRunID(control)
@@ -52,7 +73,7 @@ func (t *task) computeControlKey(control model.RunSpec) (key uint64, replicate i
 	if t.sharedCandidate != nil && reflect.DeepEqual(control, t.deriveControl(*t.sharedCandidate, control.Replicate)) {
 		return t.Assignment.GetReuse().GetControlKey() + uint64(control.Replicate), control.Replicate
 	}
-	return binary.LittleEndian.Uint64(id[:]), 0
+	return computeRunKey(id), 0
 }
 
 // deriveControl takes the first candidate run of the task's scenario.

@@ -128,7 +128,7 @@ func (t *task) decodeRequestedRun() (run model.RunSpec, _ error) {
 	if err != nil {
 		return run, fmt.Errorf("decode the run of the assignment: %w", err)
 	}
-	t.setSharedControl(verdict.ControlOf(run))
+	t.setRequestedControl(run)
 	return run, nil
 }
 

@@ -37,6 +37,8 @@ type task struct {
 	// sharedCandidate is the scenario's first run if that key names its control, and otherwise nil.
 	sharedCandidate *model.RunSpec
 	isDivided       atomic.Bool
+	// hasBoundary is set by announceBoundary.
+	hasBoundary atomic.Bool
 	// group is nil once a run has taken it.
 	group            atomic.Pointer[engine.Group]
 	hasReleasedGroup atomic.Bool
@@ -114,6 +116,9 @@ func (t *task) buildResult(ctx context.Context) *twinv1.TaskResult {
 		}
 	}
 	result.CpuSeconds, result.AlarmUnixNano = t.executor.Options.Account.ReadTotal().Seconds(), t.Assignment.GetAlarmUnixNano()
+	if t.hasBoundary.Load() { // The result leads to the requests for its cones.
+		t.worker.client.SendHeartbeat()
+	}
 	t.worker.metrics.recordTask(result, time.Since(startTime))
 	logger.Debug("task ended", "task", t.Assignment.GetTask(), "seconds", time.Since(startTime).Seconds(),
 		"cpu_seconds", result.GetCpuSeconds(), "change", t.change, "scenario", cmp.Or(t.scenario, &spec.Scenario{}).Name,
@@ -217,6 +222,9 @@ func (t *task) recordProgress(gvt spec.Duration, addresses []string) {
 func (t *task) recordRun(run model.RunSpec, stats verdict.Stats, err error) {
 	t.worker.metrics.recordStats(stats)
 	t.logRun(run, stats, err)
+	if err == nil && stats.Engine != engine.Differential {
+		t.announceBoundary(run)
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	engine.AddStats(&t.stats, stats)
