@@ -78,10 +78,11 @@ func (p *conePair) executeCauses(ctx context.Context, boundary model.RunSpec) er
 		return err
 	}
 	p.candidateBoundary = stored.log
-	comparison := p.fleet.Prepared.CompareLogs(p.candidateBoundary, p.controlBoundary)
-	stopMeter := p.startMeter()
-	p.scope = comparison.ListCauses(p.scope)
-	stopMeter()
+	if !p.cone.IsFixed {
+		stopMeter := p.startMeter()
+		p.scope = p.fleet.Prepared.CompareLogs(p.candidateBoundary, p.controlBoundary).ListCauses(p.scope)
+		stopMeter()
+	}
 	return p.executeScope(ctx)
 }
 

@@ -11,9 +11,18 @@ import (
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
-// evaluateWithScores returns the verdict for the scores of getScore on the first victimCount services, and the count of the
-// replicates that need an exact run of their own.
-func evaluateWithScores(t *testing.T, changeFields string, victimCount int, getScore func(replicate int) spec.Ratio) (_ *verdict.Verdict, exactCount int) {
+// syntheticHarm replaces the measurements of a change's pairs.
+type syntheticHarm struct {
+	// The first victimCount services have the scores.
+	victimCount int
+	// scores is indexed by the replicate of the boundary. Its last element is that of all later ones too.
+	scores []float64
+	// isRemote is true if the harm needs the change on the services outside a cone.
+	isRemote bool
+}
+
+// evaluateWithHarm returns the verdict, and the count of the replicates that need an exact run.
+func evaluateWithHarm(t *testing.T, changeFields string, harm syntheticHarm) (_ *verdict.Verdict, exactCount int) {
 	t.Helper()
 	const margin = spec.One / 1000
 	fleet := newConeFleet(t, "")
@@ -30,11 +39,12 @@ func evaluateWithScores(t *testing.T, changeFields string, victimCount int, getS
 				pair.ConeSize, boundary = len(cone.Services), cone.Replicate
 			}
 			isExact[boundary] = true
-			for service := range victimCount {
-				if request.Key.Kind == verdict.PairChange && (cone == nil || slices.Contains(cone.Services, service)) {
+			score := harm.scores[min(boundary, len(harm.scores)-1)]
+			for service := range harm.victimCount {
+				if request.Key.Kind == verdict.PairChange && (cone == nil || slices.Contains(cone.Services, service) && (cone.IsWide || !harm.isRemote)) {
 					pair.Measurements = append(pair.Measurements, verdict.Measurement{
 						Subject:   verdict.Subject{Service: service, Check: verdict.CheckFailedRequests},
-						Candidate: getScore(boundary) * margin / spec.One, Margin: margin, ChangedMargin: margin,
+						Candidate: spec.Ratio(score * float64(margin)), Margin: margin, ChangedMargin: margin,
 					})
 				}
 			}
@@ -48,29 +58,29 @@ func TestOnlyHarmThatRecursWithoutTheSharedBoundariesFails(t *testing.T) {
 	const wide, narrow = "services: all, multiply: {cpu_cost: 1.01}", "services: [api], multiply: {cpu_cost: 1.01}"
 	for _, test := range []struct {
 		name, change string
-		victimCount  int
-		// scores is indexed by the replicate of the boundary. Its last element is that of all later ones too.
-		scores     []float64
-		result     verdict.Result
-		exactCount int
+		harm         syntheticHarm
+		result       verdict.Result
+		exactCount   int
 	}{
-		{"an accident in the stress pair", wide, 1, []float64{0, 9, 0}, verdict.Pass, 4},
-		{"an accident in one boundary", wide, 1, []float64{0, 0, 9, 0}, verdict.Pass, 12},
-		{"an accident in each boundary", wide, 1, []float64{2, 0, 4, 3, 0}, verdict.Pass, 12},
-		{"mild harm", wide, 1, []float64{2, 0, 4, 3, 2}, verdict.Fail, 7},
-		{"mild harm to most services", wide, 90, []float64{2, 0, 4, 3, 2}, verdict.Fail, 7},
-		{"severe harm", wide, 1, []float64{6, 0, 9, 7}, verdict.Fail, 4},
-		{"harm that most services have only in the first pairs", wide, 90, []float64{2, 0, 4, 3, 0}, verdict.Pass, 12},
-		{"steady harm below the margin", narrow, 1, []float64{0.6, 1.5, 0.9, 0.7, 0.8}, verdict.Pass, 4},
-		{"steady harm above it", narrow, 1, []float64{2, 0, 4, 3, 2}, verdict.Fail, 7},
-		{"an accident in each boundary", narrow, 1, []float64{2, 0, 4, 3, 0}, verdict.Pass, 12},
-		{"harm that no shared boundary has", narrow, 1, []float64{0, 3, 0, 0, 3}, verdict.Fail, 32},
+		{"an accident in the stress pair", wide, syntheticHarm{1, []float64{0, 9, 0}, true}, verdict.Pass, 4},
+		{"an accident in one boundary", wide, syntheticHarm{1, []float64{0, 0, 9, 0}, true}, verdict.Pass, 12},
+		{"an accident in each boundary", wide, syntheticHarm{1, []float64{2, 0, 4, 3, 0}, true}, verdict.Pass, 12},
+		{"an accident of most services in each boundary", wide, syntheticHarm{90, []float64{2, 0, 4, 3, 0}, true}, verdict.Pass, 12},
+		{"mild harm through other services", wide, syntheticHarm{1, []float64{2, 0, 4, 3, 2}, true}, verdict.Fail, 7},
+		{"mild harm to most services", wide, syntheticHarm{90, []float64{2, 0, 4, 3, 2}, true}, verdict.Fail, 7},
+		{"mild harm within the cone", wide, syntheticHarm{1, []float64{2, 0, 4, 3, 2}, false}, verdict.Fail, 4},
+		{"severe harm", wide, syntheticHarm{1, []float64{6, 0, 9, 7}, true}, verdict.Fail, 4},
+		{"steady harm below the margin", narrow, syntheticHarm{1, []float64{0.6, 1.5, 0.9, 0.7, 0.8}, false}, verdict.Pass, 4},
+		{"steady harm above it", narrow, syntheticHarm{1, []float64{2, 0, 4, 3, 2}, false}, verdict.Fail, 7},
+		{"harm at only the shared fault times", narrow, syntheticHarm{1, []float64{2, 0, 4, 3, 0}, false}, verdict.Pass, 12},
+		{"harm at none of them", narrow, syntheticHarm{1, []float64{0, 3, 0, 0, 3}, false}, verdict.Fail, 32},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			actual, exactCount := evaluateWithScores(t, test.change, test.victimCount, func(replicate int) spec.Ratio {
-				return spec.Ratio(test.scores[min(replicate, len(test.scores)-1)] * float64(spec.One))
-			})
+			actual, exactCount := evaluateWithHarm(t, test.change, test.harm)
+			if actual.Result == verdict.Fail && actual.ViolationCount != test.harm.victimCount {
+				t.Errorf("the verdict has %d violations; expected %d", actual.ViolationCount, test.harm.victimCount)
+			}
 			testsupport.AssertEqual(t, "result of "+test.change, actual.Result, test.result)
 			testsupport.AssertEqual(t, "replicates with an exact run", exactCount, test.exactCount)
 		})

@@ -40,6 +40,12 @@ type plannedCone struct {
 	sharesBoundaries bool
 	// addsExposed adds the result of listExposedServices to each replicate's cone.
 	addsExposed bool
+	// omitsTargets is true if the cone of a wide change has the boundary without it, so that the change acts only on Services.
+	omitsTargets bool
+}
+
+func (c *plannedCone) listFlags() [5]bool {
+	return [...]bool{c.IsFixed, c.IsWide, c.sharesBoundaries, c.addsExposed, c.omitsTargets}
 }
 
 // selectBoundary returns the replicate whose exact runs are the boundary of a replicate's cone.
@@ -47,7 +53,14 @@ func (c *plannedCone) selectBoundary(replicate int) int {
 	if replicate < firstDecisionCount || !c.sharesBoundaries {
 		return replicate
 	}
-	return sharedBoundaries[replicate%len(sharedBoundaries)]
+	return sharedBoundaries[selectBoundaryIndex(replicate)]
+}
+
+// selectBoundaryIndex returns the index into sharedBoundaries for a replicate after the first decision. A service has similar
+// load jitter in replicates that are 3 apart, so each group of three rotates the order of the previous one.
+func selectBoundaryIndex(replicate int) int {
+	offset, count := replicate-firstDecisionCount, len(sharedBoundaries)
+	return (offset - offset/count) % count
 }
 
 // IsBoundary reports whether cones of later replicates may need the log of a replicate's run.
@@ -159,7 +172,12 @@ func (t *trial) planNarrowCone() {
 			subjects = append(subjects, m.Subject)
 		}
 	}
-	cone := plannedCone{Cone: model.Cone{IsFixed: t.isConfirming}, sharesBoundaries: t.isConfirming || !t.needsOwnBoundaries()}
+	if len(t.cones) == findBatch(firstDecisionCount) {
+		t.firstOpenSubjects = subjects
+	}
+	needsOwnBoundaries := t.hasRejectedBoundaries || t.hasIntermittentDelay() ||
+		t.test.replicateCount == intermediateCount && slices.ContainsFunc(subjects, t.isSporadic)
+	cone := plannedCone{Cone: model.Cone{IsFixed: t.isConfirming}, sharesBoundaries: t.isConfirming || !needsOwnBoundaries}
 	if cone.IsFixed {
 		cone.Services = listServices(subjects, maxConfirmedCount)
 	} else {
@@ -168,18 +186,11 @@ func (t *trial) planNarrowCone() {
 	t.cones = append(t.cones, t.addCone(cone))
 }
 
-// needsOwnBoundaries reports whether the harm in question may depend on the times and strengths of the faults, which a shared
-// boundary repeats. That of an open subject does not if the pair of each shared boundary has some.
-func (t *trial) needsOwnBoundaries() bool {
-	isSporadic := func(subject Subject) bool {
-		measurements := t.test.findEstimate(subject).measurements
-		return slices.ContainsFunc(sharedBoundaries[:], func(replicate int) bool { return measurements[replicate].ComputeScore() < causeScore })
-	}
-	return t.hasRejectedBoundaries || t.hasIntermittentDelay() || slices.ContainsFunc(t.test.open, isSporadic)
-}
-
 func (t *trial) planWideCone() {
 	open := t.test.open
+	if t.planWideConfirmation() {
+		return
+	}
 	if slices.ContainsFunc(open, func(subject Subject) bool { return subject.Service == NoService }) {
 		t.cones = append(t.cones, exactCone) // The stages of a wide cone are those of its boundary.
 		return
@@ -189,13 +200,23 @@ func (t *trial) planWideCone() {
 		sampled, isComplete := t.listSampledServices()
 		cone.Services, cone.addsExposed = model.MergeServices(cone.Services, sampled), !isComplete
 	}
-	// A failure needs only one of the subjects, which together would take exact pairs.
-	if !t.hasConfirmed && !t.prepared.IsSmallCone(cone.Services) {
-		if recurring := t.listRecurringSubjects(); len(recurring) > 0 {
-			t.isConfirming, cone.addsExposed, cone.Services = true, false, t.addFailingCallees(listServices(recurring, maxConfirmedCount))
-		}
-	}
 	t.cones = append(t.cones, t.addCone(cone))
+}
+
+// planWideConfirmation reports whether it has planned a cone of only the worst of many open subjects, because a failure needs
+// only one. The others keep their estimates.
+func (t *trial) planWideConfirmation() bool {
+	worst := listServices(t.listLikelyFailures(), maxConfirmedCount)
+	if t.hasConfirmed || len(worst) == 0 || len(t.test.open) <= 2*maxConfirmedCount {
+		return false
+	}
+	cone := plannedCone{Cone: model.Cone{IsWide: true, Services: t.addFailingCallees(worst)}, sharesBoundaries: true}
+	if !t.prepared.IsSmallCone(cone.Services) {
+		cone.Services, cone.IsFixed = worst, true
+	}
+	t.cones, t.isConfirming, t.test.minCount = append(t.cones, t.addCone(cone)), true, 0
+	t.test.open = slices.DeleteFunc(t.test.open, func(subject Subject) bool { return !slices.Contains(worst, subject.Service) })
+	return true
 }
 
 // listServices returns the first maxCount distinct services of subjects, sorted.
@@ -255,7 +276,7 @@ func (t *trial) listSuspects() (suspects []Measurement) {
 // addCone returns the PairKey.Cone of a cone. Trials with equal cones share their pairs.
 func (e *Evaluation) addCone(cone plannedCone) int {
 	index := slices.IndexFunc(e.plannedCones, func(other plannedCone) bool {
-		return other.IsFixed == cone.IsFixed && other.sharesBoundaries == cone.sharesBoundaries && other.addsExposed == cone.addsExposed && slices.Equal(other.Services, cone.Services)
+		return other.listFlags() == cone.listFlags() && slices.Equal(other.Services, cone.Services)
 	})
 	if index < 0 {
 		index, e.plannedCones = len(e.plannedCones), append(e.plannedCones, cone)
@@ -278,7 +299,7 @@ func (e *Evaluation) buildCone(key PairKey, run *model.RunSpec) *model.Cone {
 		scoped.Cone = &cone
 		cone.Services = model.MergeServices(cone.Services, e.listExposedServices(run.Replicate, scoped.GetScopedRun().Faults))
 	}
-	if !cone.IsWide {
+	if !cone.IsWide && !planned.omitsTargets {
 		targets, isNarrow := e.listConeTargets(run.Change)
 		if !isNarrow {
 			return nil

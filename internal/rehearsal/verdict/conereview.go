@@ -1,12 +1,14 @@
 package verdict
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/model"
 )
 
-// independentPairCount is the count of pairs without a shared boundary that a violation found by cones needs.
+// independentPairCount is the count of further pairs that a violation found on shared boundaries needs.
 const independentPairCount = 3
 
 // isRecurring reports whether most pairs of a subject have a violation that would fail the scenario.
@@ -15,15 +17,55 @@ func (t *trial) isRecurring(subject Subject) bool {
 	return current.sideEffect == noSideEffect && 2*current.countViolations() > len(current.measurements)
 }
 
-// listRecurringSubjects returns the open subjects for which isRecurring is true, the highest lower bound first.
-func (t *trial) listRecurringSubjects() (subjects []Subject) {
-	recurring := slices.DeleteFunc(slices.Clone(t.test.open), func(subject Subject) bool { return !t.isRecurring(subject) })
-	bounds := map[Subject]spec.Ratio{}
-	for _, subject := range recurring {
-		bounds[subject] = t.test.findEstimate(subject).getBound(-1)
+// listLikelyFailures returns the recurring open subjects whose mean exceeds 1 by a standard error, the most certain first.
+func (t *trial) listLikelyFailures() (subjects []Subject) {
+	isOpen, bounds := map[Subject]bool{}, map[Subject]spec.Ratio{}
+	for _, subject := range t.test.open {
+		isOpen[subject] = true
 	}
-	slices.SortStableFunc(recurring, func(a, b Subject) int { return int(bounds[b] - bounds[a]) })
-	return recurring
+	for _, current := range t.test.estimates {
+		if isOpen[current.Subject] && current.getBound(-1) > spec.One && t.isRecurring(current.Subject) {
+			subjects, bounds[current.Subject] = append(subjects, current.Subject), current.getBound(-1)
+		}
+	}
+	slices.SortStableFunc(subjects, func(a, b Subject) int { return cmp.Compare(bounds[b], bounds[a]) })
+	return subjects
+}
+
+// isSporadic reports whether a subject has no harm in the pairs of some shared boundary. Its harm may then depend on the times and
+// strengths of the faults, of which those boundaries have only three.
+func (t *trial) isSporadic(subject Subject) bool {
+	shared, hasHarm := plannedCone{sharesBoundaries: true}, map[int]bool{}
+	for replicate := range t.test.replicateCount {
+		m := findMeasurement(t.getPair(PairChange, replicate).Measurements, subject)
+		if m.getExcess() > multiply(m.ChangedMargin, causeScore) {
+			hasHarm[shared.selectBoundary(replicate)] = true
+		}
+	}
+	return slices.ContainsFunc(sharedBoundaries[:], func(replicate int) bool { return !hasHarm[replicate] })
+}
+
+// reviewLook follows each look, and starts the test again if its cones cannot decide it.
+func (t *trial) reviewLook() {
+	switch {
+	case t.isConfirming:
+		t.reviewConfirmation()
+	case t.test.replicateCount == intermediateCount && t.usesSharedBoundaries(firstDecisionCount) && slices.ContainsFunc(t.firstOpenSubjects, t.isSporadic):
+		t.rejectBoundaries()
+	}
+}
+
+func (t *trial) usesSharedBoundaries(replicate int) bool {
+	cone := t.cones[findBatch(replicate)]
+	return t.getPair(PairChange, replicate).ConeSize > 0 && t.plannedCones[cone-1].sharesBoundaries
+}
+
+// rejectBoundaries starts the test again. The later replicates get their own boundaries, or for a wide change exact pairs.
+func (t *trial) rejectBoundaries() {
+	t.test, t.isConfirming, t.hasRejectedBoundaries, t.cones = t.newTest(), false, true, t.cones[:findBatch(firstDecisionCount)]
+	if !t.isNarrow {
+		t.cones = make([]int, len(batchEnds))
+	}
 }
 
 // reviewConfirmation follows each look on cones that only confirm a failure, for which its further victims do not matter.
@@ -49,35 +91,56 @@ func (t *trial) reviewConfirmation() {
 }
 
 // reviewBoundaries follows the last look. Cones repeat an accident of a shared boundary, and a subject is in them because those
-// boundaries harm it. So some harm that decides the result must recur on each of them, and in a few pairs that share none.
-// Otherwise the test starts again with only such pairs.
+// boundaries harm it. So some harm that decides the result must not depend on them.
 func (t *trial) reviewBoundaries() {
 	deciding := t.test.failed
 	if len(deciding) == 0 {
 		deciding = t.test.probable
 	}
-	if len(deciding) == 0 || t.isConfirming && t.isNarrow || slices.ContainsFunc(deciding, t.isIndependentOfBoundaries) {
-		t.isReviewed = len(t.missing) == 0
-		return
-	}
-	if len(t.missing) > 0 {
-		return
-	}
-	t.test, t.isConfirming, t.hasRejectedBoundaries, t.cones = t.newTest(), false, true, t.cones[:findBatch(firstDecisionCount)]
-	if !t.isNarrow {
-		t.cones = make([]int, len(batchEnds))
+	isAccepted := len(deciding) == 0 || t.isConfirming && t.isNarrow || t.isIndependentOfBoundaries(deciding)
+	if t.isReviewed = isAccepted && len(t.missing) == 0; !isAccepted && len(t.missing) == 0 {
+		t.rejectBoundaries()
 	}
 }
 
-// isIndependentOfBoundaries reports whether a subject has half of its mean on each shared boundary, and without any.
-// Severe harm on each needs no further pairs.
-func (t *trial) isIndependentOfBoundaries(subject Subject) bool {
-	current := t.test.findEstimate(subject)
+// isIndependentOfBoundaries reports whether one of subjects has half of its mean on each shared boundary, and also in a few pairs
+// that no accident of those can reach. Severe harm needs no such pairs if its causes are in the cone.
+func (t *trial) isIndependentOfBoundaries(subjects []Subject) bool {
+	var cone *plannedCone
+	for replicate := firstDecisionCount; replicate < t.test.replicateCount; replicate++ {
+		if t.usesSharedBoundaries(replicate) {
+			cone = new(t.plannedCones[t.cones[findBatch(replicate)]-1])
+		}
+	}
+	if cone == nil {
+		return true
+	}
+	var recurring []Subject
+	for _, subject := range subjects {
+		lowestMean := t.computeLowestBoundaryMean(subject)
+		if 2*lowestMean < t.test.findEstimate(subject).mean {
+			continue
+		}
+		if recurring = append(recurring, subject); lowestMean >= severeScore && !cone.IsFixed {
+			return true
+		}
+	}
+	if t.isNarrow {
+		cone.sharesBoundaries = false
+		return t.recursInCone(recurring, t.addCone(*cone))
+	}
+	// Most harm arises within the cone, and so also appears if both runs have the boundary without the change. That has no stages.
+	isolated := plannedCone{Cone: model.Cone{Services: cone.Services, IsFixed: true}, sharesBoundaries: true, omitsTargets: true}
+	return t.run.Mode == spec.ModeDeployed && t.recursInCone(recurring, t.addCone(isolated)) || len(t.missing) == 0 && t.recursInCone(recurring, exactCone)
+}
+
+// computeLowestBoundaryMean returns the lowest of a subject's means over the cones of each shared boundary.
+func (t *trial) computeLowestBoundaryMean(subject Subject) spec.Ratio {
 	var groups [len(sharedBoundaries)][]Measurement
-	var lastCone plannedCone
-	for replicate := firstDecisionCount; replicate < len(current.measurements); replicate++ {
-		if cone := t.cones[findBatch(replicate)]; t.getPair(PairChange, replicate).ConeSize > 0 && t.plannedCones[cone-1].sharesBoundaries {
-			groups[replicate%len(groups)], lastCone = append(groups[replicate%len(groups)], current.measurements[replicate]), t.plannedCones[cone-1]
+	for replicate, m := range t.test.findEstimate(subject).measurements {
+		if replicate >= firstDecisionCount && t.usesSharedBoundaries(replicate) {
+			index := selectBoundaryIndex(replicate)
+			groups[index] = append(groups[index], m)
 		}
 	}
 	lowestMean := maxScore
@@ -86,15 +149,18 @@ func (t *trial) isIndependentOfBoundaries(subject Subject) bool {
 			lowestMean = min(lowestMean, newEstimate(subject, group).mean)
 		}
 	}
-	if 2*lowestMean < current.mean || lowestMean >= severeScore {
-		return 2*lowestMean >= current.mean
-	}
-	independent := *t
-	independent.cones = append(slices.Clone(t.cones[:findBatch(firstDecisionCount)]), exactCone)
-	if lastCone.sharesBoundaries = false; t.isNarrow {
-		independent.cones[len(independent.cones)-1] = t.addCone(lastCone)
-	}
-	pairs := independent.estimateSubject(subject, firstDecisionCount+independentPairCount, t.usesInertPush(subject.Check)).measurements
-	t.missing = independent.missing
-	return len(t.missing) == 0 && 2*newEstimate(subject, pairs[firstDecisionCount:]).mean >= current.mean
+	return lowestMean
+}
+
+// recursInCone reports whether one of subjects has half of its mean in the independentPairCount pairs after the first decision, if
+// those have the given PairKey.Cone. It is false while one is missing.
+func (t *trial) recursInCone(subjects []Subject, cone int) bool {
+	other := *t
+	other.cones = append(slices.Clone(t.cones[:findBatch(firstDecisionCount)]), cone)
+	recurs := slices.ContainsFunc(subjects, func(subject Subject) bool {
+		pairs := other.estimateSubject(subject, firstDecisionCount+independentPairCount, t.usesInertPush(subject.Check)).measurements
+		return 2*newEstimate(subject, pairs[firstDecisionCount:]).mean >= t.test.findEstimate(subject).mean
+	})
+	t.missing = other.missing
+	return recurs && len(t.missing) == 0
 }
