@@ -82,14 +82,16 @@ func (s *serviceConverter) readHostValues(host *oldHost) {
 		}
 		desiredValue := host.desiredConfig.GetSetting(&host.HostConfig, key).Value
 		originals, desired = append(originals, selectPart(state.Original)...), append(desired, selectPart(desiredValue)...)
+		if literal, isLiteral := strings.CutPrefix(state.Held, "="); isLiteral {
+			held = append(held, selectPart(legacy.Value(literal))...)
+			continue
+		}
 		candidates := append([]legacy.Value{desiredValue, state.DriftValue, state.Original}, s.pushedValues[key]...)
 		index := slices.IndexFunc(candidates, func(value legacy.Value) bool {
 			digest := sha256.Sum256([]byte(selectPart(value).FormatJSON(path)))
 			return state.Held == fmt.Sprintf("#%x", digest[:16])
 		})
-		if literal, isLiteral := strings.CutPrefix(state.Held, "="); isLiteral {
-			held = append(held, selectPart(legacy.Value(literal))...)
-		} else if index >= 0 {
+		if index >= 0 {
 			held = append(held, selectPart(candidates[index])...)
 		} else {
 			unknown = unknown.Add(path)
