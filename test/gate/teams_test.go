@@ -176,6 +176,38 @@ func TestNobodyApprovesTheirOwnChange(t *testing.T) {
 	pipeline.expectExit(0, "rollout", "start", authored)
 }
 
+func TestTheRehearsalOfAStageIsNeitherApprovedNorStarted(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	c.applyPolicy(teamsPolicy)
+	ann, abe := c.newMember("ann", "--team", "backend"), c.newMember("abe", "--team", "backend")
+	own := ann.rehearseFile("services: [api], set: {mode: fast}, accept: [{service: api, check: churn, up_to: 5}], " + canaryPlan)
+	abe.expectExit(0, "approve", own, "--reason", "once")
+	rollout := ann.readID("rollout", "start", own)
+	c.waitUntil("the first stage has started", func() bool { return len(c.getRollout(rollout).Stages) > 0 })
+	c.revertRollout(rollout)
+
+	stage := testsupport.RequireValue(c.Client.ListRehearsals(t.Context(), "the gate", 0)).Rehearsals[0]
+	testsupport.AssertEqual(t, "needs_approval of the stage's rehearsal", stage.NeedsApproval, false)
+	assertContains(t, ann.expectExit(1, "approve", stage.ID, "--reason", "mine"), "is a step of a rollout")
+	assertContains(t, ann.expectExit(1, "rollout", "start", stage.ID), "is a step of a rollout")
+	ann.expectExit(1, "rollout", "start", own)
+}
+
+func TestHistoryNamesWhoQueuedAStart(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	owner, _ := c.pushCanary("set: {mode: fast}")
+	c.applyPolicy(teamsPolicy)
+	ann := c.newMember("ann", "--team", "backend")
+	id := ann.rehearseFile("services: [api], set: {mode: slow}, " + fastPlan)
+	queued := ann.readID("rollout", "start", id, "--queue")
+	c.runCommand("rollout", "abort", queued)
+
+	events := clustertest.RunJSON[api.History](t, c.Cluster, 0, "history", queued).Events
+	first := events[len(events)-1]
+	testsupport.AssertEqual(t, "the first event", []string{first.Action, first.Actor, first.Rehearsal}, []string{"queued", "ann", id})
+	assertContains(t, first.Detail, owner)
+}
+
 func TestLoginSignsTheCLIInUntilLogout(t *testing.T) {
 	provider := providertest.Start(t)
 	c := startCluster(t, localcluster.Options{}, "api")

@@ -209,11 +209,11 @@ func (l *leaderState) completeRehearsal(completion scheduler.Completion) {
 	}
 }
 
-// needsApproval reports whether a rehearsal has an unverified key or an `accept`, or cannot be read. It serves only lists; a start decides anew.
+// needsApproval reports whether a user's rehearsal has an unverified key or an `accept`, or cannot be read. It serves only lists; a start decides anew.
 func (l *leaderState) needsApproval(id string) (isNeeded bool) {
 	err := l.ledger.ReadLocal(func(view *ledger.View) error {
 		record, err := readRehearsal(view, id)
-		if err != nil {
+		if err != nil || record.Submitter == gateSubmitter {
 			return err
 		}
 		change, changeError := record.decodeChange()

@@ -98,14 +98,14 @@ func findPendingApproval(view *ledger.View, record *rehearsalRecord, policy *dec
 	return &api.PendingApproval{Rehearsal: record.buildSummary(view, scheduler.Progress{}, policy.required), AwaitedTeams: teams}, nil
 }
 
-// mapLatestStarts returns the time of the latest start or admission of each change, within pendingApprovalAge.
+// mapLatestStarts returns the time of the latest start, queued start or admission of each change, within pendingApprovalAge.
 func mapLatestStarts(view *ledger.View) map[string]time.Time {
 	startTimes := map[string]time.Time{}
 	for event := range view.ScanHistory("") {
 		if time.Since(event.Time) > pendingApprovalAge {
 			break
 		}
-		if event.Kind != ledger.EventStarted && event.Kind != ledger.EventAdmitted {
+		if event.Kind != ledger.EventStarted && event.Kind != ledger.EventQueued && event.Kind != ledger.EventAdmitted {
 			continue
 		}
 		if started, _ := view.GetRehearsal(event.Rehearsal); startTimes[started.Change].IsZero() {

@@ -131,6 +131,9 @@ func (a *startAttempt) queueRollout(ctx context.Context) error {
 			return err
 		}
 		decision.Attachments = records.EncodeEdits(a.queued.ID, a.edits.GroupByService())
+		if wait := a.describeLockWait(); wait != "" {
+			decision.Events = append(decision.Events, plan.Event{Kind: string(ledger.EventQueued), Actor: a.queued.Actor, Rollout: a.queued.ID, Detail: "waits for " + wait})
+		}
 		return decision.QueueRollout(a.buildRequest(), a.targets)
 	})
 	if err == nil {

@@ -54,6 +54,10 @@ func (l *leaderState) newStartAttempt(ctx context.Context, request api.RolloutRe
 		if err != nil {
 			return err
 		}
+		// Such a rehearsal does not name the change's submitter, who could therefore approve it.
+		if record.Submitter == gateSubmitter {
+			return api.Errorf(api.CodeGateRefused, "rehearsal %s is a step of a rollout, so it is neither approved nor started; rehearse its change again", record.ID)
+		}
 		err = cmp.Or(a.checkIntendedChange(ctx, view, record), view.CheckRehearsal(record.ID, record.Change, getBuiltInReferences()))
 		if _, isStored := view.GetSnapshot(record.Snapshot); err == nil && !isStored {
 			return api.Errorf(api.CodeGateRefused, "snapshot %.12s was deleted; rehearse again", record.Snapshot)

@@ -11,7 +11,7 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 
-const approvalNotice = "A rollout needs an operator's approval."
+const approvalNotice = "A rollout needs an approval."
 
 // groupByService returns one line for each distinct text, with all services that have it.
 func groupByService[T any](items []T, formatServices func([]string) string, describe func(T) (service, text string)) (lines []string) {

@@ -12,6 +12,9 @@ const tableConsents Table = '+'
 // EventConsented is the approval by one of several owners.
 const EventConsented EventKind = "approved_in_part"
 
+// EventQueued is a start that waits for locks. It has consumed its consents.
+const EventQueued EventKind = "queued"
+
 // Consent is one owner's approval of a change under a policy with teams.
 type Consent struct {
 	Key       string    `json:"key"`
