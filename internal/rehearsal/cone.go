@@ -71,7 +71,8 @@ func (x *execution) executeConePair(ctx context.Context, run model.RunSpec) (_ *
 }
 
 // executeCauses adds the services whose differences reach the cone in its boundaries. A difference by chance would otherwise
-// recur in every pair that has those boundaries.
+// recur in every pair that has those boundaries. If they are many, it adds the nearest: exact pairs in place of only the harmful
+// boundaries would bias the mean.
 func (p *conePair) executeCauses(ctx context.Context, boundary model.RunSpec) error {
 	stored, err := p.getBoundary(ctx, boundary)
 	if err != nil {
@@ -94,7 +95,7 @@ func (p *conePair) executeEffects(ctx context.Context) error {
 		}
 		scope, affectsPlatform := p.listAffected()
 		switch {
-		case affectsPlatform:
+		case affectsPlatform || !p.fleet.Prepared.IsSmallCone(scope):
 			return errNeedsExactPair
 		case len(scope) == len(p.scope):
 			return nil
@@ -120,9 +121,6 @@ func (p *conePair) listAffected() (scope []int, affectsPlatform bool) {
 }
 
 func (p *conePair) executeScope(ctx context.Context) (err error) {
-	if !p.fleet.Prepared.IsSmallCone(p.scope) {
-		return errNeedsExactPair
-	}
 	p.control = p.controlBoundary
 	if p.run.Replicate != p.cone.Replicate || len(p.run.Faults) > len(p.cone.Faults) {
 		if p.control, err = p.executeScopedRun(ctx, verdict.ControlOf(p.run), p.controlBoundary); err != nil {

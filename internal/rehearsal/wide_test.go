@@ -22,7 +22,7 @@ type syntheticHarm struct {
 }
 
 // evaluateWithHarm returns the verdict, and the count of the replicates that need an exact run.
-func evaluateWithHarm(t *testing.T, changeFields string, harm syntheticHarm) (_ *verdict.Verdict, exactCount int) {
+func evaluateWithHarm(t *testing.T, changeFields string, harm syntheticHarm, onRequest func(verdict.PairRequest)) (_ *verdict.Verdict, exactCount int) {
 	t.Helper()
 	const margin = spec.One / 1000
 	fleet := newConeFleet(t, "")
@@ -34,6 +34,7 @@ func evaluateWithHarm(t *testing.T, changeFields string, harm syntheticHarm) (_ 
 	step := rule.Next()
 	for ; step.Verdict == nil; step = rule.Next() {
 		for _, request := range step.Needed {
+			onRequest(request)
 			pair, boundary, cone := *first, request.Run.Replicate, request.Run.Cone
 			if pair.Measurements = nil; cone != nil {
 				pair.ConeSize, boundary = len(cone.Services), cone.Replicate
@@ -77,7 +78,7 @@ func TestOnlyHarmThatRecursWithoutTheSharedBoundariesFails(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			actual, exactCount := evaluateWithHarm(t, test.change, test.harm)
+			actual, exactCount := evaluateWithHarm(t, test.change, test.harm, func(verdict.PairRequest) {})
 			if actual.Result == verdict.Fail && actual.ViolationCount != test.harm.victimCount {
 				t.Errorf("the verdict has %d violations; expected %d", actual.ViolationCount, test.harm.victimCount)
 			}
@@ -121,5 +122,23 @@ func TestAWideChangeFindsACollapseThatOnlyALaterChoiceOfHostsCauses(t *testing.T
 		return pair.Replicate < 12 && pair.ConeSize > 0 && pair.Score > spec.One
 	}) {
 		t.Errorf("no screening cone has a violation: %+v", actual.Pairs)
+	}
+}
+
+func TestAWideConeHasTheCalleesOfASubjectWithRepeatedErrors(t *testing.T) {
+	fleet := newConeFleet(t, "")
+	api, _ := fleet.Snapshot.FindService("api")
+	db, _ := fleet.Snapshot.FindService("db")
+	for _, test := range []struct {
+		scores   []float64
+		expected []int
+	}{{[]float64{0, 0, 3, 0}, []int{api}}, {[]float64{0, 0, 3, 0.8, 0}, []int{api, db}}} {
+		var services []int
+		evaluateWithHarm(t, "services: all, multiply: {cpu_cost: 1.01}", syntheticHarm{1, test.scores, true}, func(request verdict.PairRequest) {
+			if cone := request.Run.Cone; cone != nil && services == nil {
+				services = cone.Services
+			}
+		})
+		testsupport.AssertEqual(t, fmt.Sprint("first cone after the scores ", test.scores), services, test.expected)
 	}
 }

@@ -196,11 +196,34 @@ func (t *trial) planWideCone() {
 		return
 	}
 	cone := plannedCone{Cone: model.Cone{IsWide: true, Services: t.addFailingCallees(listServices(open, len(open)))}, sharesBoundaries: true}
+	if extended := model.MergeServices(cone.Services, t.listCalleesOfWorst()); t.prepared.IsSmallCone(extended) {
+		cone.Services = extended
+	}
 	if t.test.isScreening() {
 		sampled, isComplete := t.listSampledServices()
 		cone.Services, cone.addsExposed = model.MergeServices(cone.Services, sampled), !isComplete
 	}
 	t.cones = append(t.cones, t.addCone(cone))
+}
+
+// listCalleesOfWorst returns the direct callees of the worst open subjects whose errors rise in several pairs. A callee that is slower
+// in only some replicates has no errors of its own, and need not differ in the boundary of a cone.
+func (t *trial) listCalleesOfWorst() (callees []int) {
+	var worst []Subject
+	for _, current := range t.test.estimates {
+		if current.Check.measuresErrors() && current.countViolations() > 0 && current.countScoresAbove(suspectScore) > 1 &&
+			len(worst) < maxConfirmedCount && slices.Contains(t.test.open, current.Subject) {
+			worst = append(worst, current.Subject)
+		}
+	}
+	for _, subject := range worst {
+		for _, call := range listOutgoingCalls(t.prepared.Snapshot.Calls, subject.Service) {
+			if call.Kind != snapshot.CallAsync {
+				callees = append(callees, call.Callee)
+			}
+		}
+	}
+	return callees
 }
 
 // planWideConfirmation reports whether it has planned a cone of only the worst of many open subjects, because a failure needs
