@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/push/document"
@@ -22,6 +24,8 @@ import (
 const (
 	approvalLifetime = 24 * time.Hour
 	maxReasonBytes   = 2000
+	// cachedEvidenceCount exceeds the changes that are started or admitted at about the same time.
+	cachedEvidenceCount = 64
 )
 
 // listApprovalReasons fills in what the start needs approved, and the valid approval. Unverified keys are known once all its verdicts pass.
@@ -47,13 +51,38 @@ func (a *startAttempt) listApprovalReasons(reader *document.Reader) error {
 	if err != nil {
 		return err
 	}
-	_, unverified, err := a.readEvidence(reader.View, policy.required)
-	if len(unverified) > 0 && a.hasPassed(reader.View, policy.required) {
+	unverified, err := a.listUnverifiedKeys(reader.View, policy)
+	if len(unverified) > 0 {
 		first := unverified[0]
 		a.approvalReasons = append(a.approvalReasons, fmt.Sprintf("key %s of %s is unverified: %s", first.Key, first.Service, strings.TrimSuffix(first.Reason, ".")))
 	}
 	a.details.IsVerified = len(a.approvalReasons) == 0
 	return err
+}
+
+// evidenceKey identifies the verdicts that a start needs. Once they are saved, they never change.
+type evidenceKey struct {
+	changeDigest, snapshotID string
+	policy                   *decodedPolicy
+}
+
+func newUnverifiedKeyCache() *lru.Cache[evidenceKey, []verdict.UnverifiedKey] {
+	cache, _ := lru.New[evidenceKey, []verdict.UnverifiedKey](cachedEvidenceCount) // Fails only for a size below 1.
+	return cache
+}
+
+// listUnverifiedKeys returns nil until the change has passed on the snapshot of the start. It caches its result, because it runs under the mirror's mutex.
+func (a *startAttempt) listUnverifiedKeys(view *ledger.View, policy *decodedPolicy) ([]verdict.UnverifiedKey, error) {
+	key := evidenceKey{a.details.ChangeDigest, a.details.Snapshot, policy}
+	if unverified, isCached := a.unverifiedKeys.Get(key); isCached || !a.hasPassed(view, policy.required) {
+		return unverified, nil
+	}
+	saved := view.GetVerdicts(key.changeDigest, key.snapshotID)
+	_, unverified, err := decodeEvidence(saved, policy.required)
+	if _, isComplete := saved[getRollbackScenario().Digest]; isComplete && err == nil {
+		a.unverifiedKeys.Add(key, unverified)
+	}
+	return unverified, err
 }
 
 // checkApproval refuses unless the approval covers drift, the services without signals, and every other reason.

@@ -107,17 +107,7 @@ func (c *checkedReview) checkWithAdmittedEdits(ctx context.Context) error {
 func (l *leaderState) listAdmittedReviews(recordingID string) (reviews []*boundRehearsal, err error) {
 	err = l.ledger.ReadLocal(func(view *ledger.View) error {
 		recording, _ := view.GetSnapshot(recordingID)
-		var ids []string
-		for event := range view.ScanHistory("") {
-			if event.Time.Before(recording.RecordingEnd) || time.Since(event.Time) > bindingLifetime {
-				break
-			}
-			if event.Kind == ledger.EventAdmitted {
-				ids = append(ids, event.Rehearsal)
-			}
-		}
-		slices.Reverse(ids)
-		reviews, err = l.bindings.findRehearsals(view, ids...)
+		reviews, err = l.bindings.listAdmitted(view, recording.RecordingEnd)
 		return err
 	})
 	return reviews, err

@@ -35,6 +35,40 @@ type bindingIndex struct {
 	byKey       map[string][]*boundRehearsal
 	byID        map[string]*boundRehearsal
 	lastPruning time.Time
+	// admissions holds the history's, oldest first, up to the event with lastEventSequence. Of consecutive ones by one review it has the last.
+	admissions        []ledger.Event
+	lastEventSequence uint64
+}
+
+// listAdmitted returns the review of each admission from start on, oldest first.
+func (x *bindingIndex) listAdmitted(view *ledger.View, start time.Time) ([]*boundRehearsal, error) {
+	x.mutex.Lock()
+	var added []ledger.Event
+	expiry, knownSequence := time.Now().Add(-bindingLifetime), x.lastEventSequence
+	for event := range view.ScanHistory("") {
+		if event.Sequence <= knownSequence || event.Time.Before(expiry) {
+			break
+		}
+		if x.lastEventSequence = max(x.lastEventSequence, event.Sequence); event.Kind == ledger.EventAdmitted {
+			added = append(added, ledger.Event{Time: event.Time, Rehearsal: event.Rehearsal})
+		}
+	}
+	for _, event := range slices.Backward(added) {
+		if last := len(x.admissions) - 1; last >= 0 && x.admissions[last].Rehearsal == event.Rehearsal {
+			x.admissions = x.admissions[:last]
+		}
+		x.admissions = append(x.admissions, event)
+	}
+	for len(x.admissions) > 0 && x.admissions[0].Time.Before(expiry) {
+		x.admissions = x.admissions[1:]
+	}
+	var ids []string
+	for index := len(x.admissions) - 1; index >= 0 && !x.admissions[index].Time.Before(start); index-- {
+		ids = append(ids, x.admissions[index].Rehearsal)
+	}
+	x.mutex.Unlock()
+	slices.Reverse(ids)
+	return x.findRehearsals(view, ids...)
 }
 
 // listRehearsals returns the rehearsals of view that have a binding of key for which matches is true, newest first.

@@ -15,6 +15,7 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/push/outcome"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -31,6 +32,7 @@ type leaderState struct {
 	// stepRequests holds a value while the scheduler has inputs that no step has seen.
 	stepRequests    chan struct{}
 	analysisResults *lru.Cache[analysisKey, json.RawMessage]
+	unverifiedKeys  *lru.Cache[evidenceKey, []verdict.UnverifiedKey]
 	eventTotals     eventTotals
 	searches        searchExecutions
 	bindings        bindingIndex
@@ -58,7 +60,7 @@ type leaderState struct {
 
 func newLeaderState(term context.Context, s *Server) *leaderState {
 	l := &leaderState{
-		Server: s, term: term, analysisResults: newAnalysisCache(),
+		Server: s, term: term, analysisResults: newAnalysisCache(), unverifiedKeys: newUnverifiedKeyCache(),
 		analysisWaiters: map[string]chan<- *twinv1.TaskResult{},
 		stepRequests:    make(chan struct{}, 1),
 		scheduler:       scheduler.New(time.Now(), scheduler.Config{QueueCapacity: s.config.QueueCapacity, ModelVersion: snapshot.ModelVersion}),
