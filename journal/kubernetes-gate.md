@@ -108,3 +108,16 @@ were rehearsed, the answer is 429. The mutex is never held during a rehearsal. A
 
 A step compared only the fields that its review edits, which are none for a review of a ConfigMap. It now compares the pods' whole spec, and fails closed on a field that the manifest lacks.
 Comparing only the stated fields would let an added container or argument advance. Comparing all of the pods' metadata would refuse every step after one `kubectl rollout restart`.
+
+## Latency with recorded admissions
+
+Once each admission had a ledger entry, a request decoded every event since the recording, and all verdicts twice under the mirror's mutex. A profile of the leader gave those 19% and 17% of its CPU.
+Both are cached now; they were measured only together. Old and new ran alternately, at load averages of 30 to 45. Each cell is the median and the p99 of an admitted request, in ms.
+
+| Run | One caller: old | New | Eight callers: old | New |
+|---|---|---|---|---|
+| 1 | 34; 62 | 23; 37 | 125; 204 | 42; 69 |
+| 2 | 33; 52 | 19; 27 | 102; 158 | 37; 55 |
+| 3 | 26; 35 | 20; 35 | 78; 111 | 46; 92 |
+
+Eight callers still miss 50 ms. A request makes about seven linearizable reads and one commit in sequence, and checks the rehearsal's 50 results twice under that mutex.
