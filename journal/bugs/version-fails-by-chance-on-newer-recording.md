@@ -9,4 +9,4 @@
 - Fix: the crash pair has no envelope (0 of 300 recordings fail), and the webhook fits again. The new rehearsal has the review's bindings.
 - Not built: counting a killed boot as a failure in simulated stages. It would reverse harmless versions on the same 6% of recordings.
 - Tests: `TestCrashContainmentDoesNotAssumeTheEnvelope`, `TestAVersionGetsANewEnvelopeOnANewerRecording`.
-- Changed tests: the recordings of `test/review` and `test/kubernetes` have fixed timestamps. `TestGate/recording` states its envelope, because twin would narrow its own on the overloaded recording, and admit the edit.
+- Changed tests: the recordings of `test/review` and `test/kubernetes` have fixed timestamps. `TestGate/recording` states its envelope's `cpu_cost`, because twin would narrow its own on the overloaded recording, and admit the edit.

@@ -115,7 +115,7 @@ func checkHaltClosesTheGate(_ *testing.T, i *installation) {
 }
 
 func checkNewRecordingIsRehearsed(t *testing.T, i *installation) {
-	i.Write("twin-review.yaml", "change: {envelope: {cpu_cost: 1.2, startup_time: 1.25}}") // twin would narrow its own.
+	i.Write("twin-review.yaml", "change: {envelope: {cpu_cost: 1.2}}") // twin would narrow its own.
 	i.Replace("deploy/cart.yaml", "cart:2", "cart:3")
 	i.reviewEdit(0)
 	overloaded := writeFleet(t, 5*time.Minute)
