@@ -142,3 +142,15 @@ func TestAWideConeHasTheCalleesOfASubjectWithRepeatedErrors(t *testing.T) {
 		testsupport.AssertEqual(t, fmt.Sprint("first cone after the scores ", test.scores), services, test.expected)
 	}
 }
+
+func TestTheScreeningOfAWideChangeNeedsNoExactPairIfNoServiceIsExposed(t *testing.T) {
+	var description snapshottest.Fleet
+	for index := range 100 {
+		description.Services = append(description.Services, snapshottest.Service{Name: fmt.Sprintf("api-%03d", index), HostCount: 2, CPU: 0.1})
+	}
+	fleet := testsupport.RequireValue(NewFleet(snapshottest.New(t, description)))
+	change, source := parseInput(t, "services: all, multiply: {cpu_cost: 1.01}", "faults: [{kind: mass_restart, fraction: 0.5, at: 2h}]")
+	source.Vary = false // Every replicate then selects one host of each service.
+	actual := testsupport.RequireValue(Executor{Cache: NewControlCache(1 << 30)}.Evaluate(t.Context(), fleet, change, source)).Verdict
+	testsupport.AssertEqual(t, "pairs and cones", [2]int{actual.Replicates, actual.ConePairs}, [2]int{12, 8})
+}

@@ -50,7 +50,7 @@ func (t *trial) reviewLook() {
 	switch {
 	case t.isConfirming:
 		t.reviewConfirmation()
-	case t.test.replicateCount == intermediateCount && t.usesSharedBoundaries(firstDecisionCount) && slices.ContainsFunc(t.firstOpenSubjects, t.isSporadic):
+	case t.test.replicateCount == intermediateCount && t.findSharingCone() != nil && slices.ContainsFunc(t.firstOpenSubjects, t.isSporadic):
 		t.rejectBoundaries()
 	}
 }
@@ -58,6 +58,16 @@ func (t *trial) reviewLook() {
 func (t *trial) usesSharedBoundaries(replicate int) bool {
 	cone := t.cones[findBatch(replicate)]
 	return t.getPair(PairChange, replicate).ConeSize > 0 && t.plannedCones[cone-1].sharesBoundaries
+}
+
+// findSharingCone returns a copy of the cone of the last pair so far that had another replicate's boundary, or nil.
+func (t *trial) findSharingCone() *plannedCone {
+	for replicate := t.test.replicateCount - 1; replicate >= firstDecisionCount; replicate-- {
+		if t.usesSharedBoundaries(replicate) {
+			return new(t.plannedCones[t.cones[findBatch(replicate)]-1])
+		}
+	}
+	return nil
 }
 
 // rejectBoundaries starts the test again. The later replicates get their own boundaries, or for a wide change exact pairs.
@@ -106,12 +116,7 @@ func (t *trial) reviewBoundaries() {
 // isIndependentOfBoundaries reports whether one of subjects has half of its mean on each shared boundary, and also in a few pairs
 // that no accident of those can reach. Severe harm needs no such pairs if its causes are in the cone.
 func (t *trial) isIndependentOfBoundaries(subjects []Subject) bool {
-	var cone *plannedCone
-	for replicate := firstDecisionCount; replicate < t.test.replicateCount; replicate++ {
-		if t.usesSharedBoundaries(replicate) {
-			cone = new(t.plannedCones[t.cones[findBatch(replicate)]-1])
-		}
-	}
+	cone := t.findSharingCone()
 	if cone == nil {
 		return true
 	}

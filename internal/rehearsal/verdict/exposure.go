@@ -61,6 +61,9 @@ func (e *Evaluation) listExposedServices(replicate int, faults []model.Fault) []
 			}
 		}
 	}
+	if len(services) == 0 { // A cone cannot be empty.
+		services = []int{replicate % len(e.prepared.Snapshot.Services)}
+	}
 	e.exposure.services[replicate] = services
 	return services
 }
