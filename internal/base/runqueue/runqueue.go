@@ -3,8 +3,8 @@
 // Runs get cores in order of priority. Within a priority the groups of tickets take turns, the oldest ticket first.
 // A run that loses its core pauses at its next call of Wait.
 //
-// Short and long runs of one priority do not wait for each other: each kind may use every core,
-// and the Go scheduler then shares the cores between them. So a short run starts at once, and no long run starves.
+// The short runs of a priority may take half of its cores from the long ones, so that neither kind waits for the other.
+// They share a single core, which the Go scheduler then divides.
 package runqueue
 
 import (
@@ -62,8 +62,8 @@ func (q *Queue) update(change func()) {
 	var freeForShort, freeForLong, freeForStarved, claimedCount int
 	for index, run := range q.runs {
 		if index == 0 || run.ticket.getPriority() != q.runs[index-1].ticket.getPriority() {
-			freeForShort = q.coreCount - claimedCount - q.countReservedCores(run.ticket.getPriority())
-			freeForLong, freeForStarved = freeForShort, 1
+			freeForShort, freeForLong = divideCores(q.coreCount-claimedCount-q.countReservedCores(run.ticket.getPriority()), q.runs[index:])
+			freeForStarved = 1
 		}
 		freeCount := &freeForLong
 		if run.isShort {
@@ -82,6 +82,25 @@ func (q *Queue) update(change func()) {
 			wakeup.Send(run.resumed)
 		}
 	}
+}
+
+// divideCores divides coreCount between the short and the long ones of the leading runs of equal priority.
+func divideCores(coreCount int, runs []*Run) (forShort, forLong int) {
+	var shortCount, longCount int
+	for _, run := range runs {
+		switch {
+		case run.ticket.getPriority() != runs[0].ticket.getPriority():
+		case run.isShort:
+			shortCount++
+		default:
+			longCount++
+		}
+	}
+	if coreCount <= 1 {
+		return coreCount, coreCount
+	}
+	forShort = min(shortCount, coreCount-min(longCount, coreCount/2))
+	return forShort, coreCount - forShort
 }
 
 type reservation struct{ priority, coreCount int }

@@ -55,6 +55,19 @@ func TestShortRunSharesTheCoreOfALongOneOfItsPriority(t *testing.T) {
 	assertCores(t, "after the short run has become long", "101", long, short, nextShort)
 }
 
+func TestShortAndLongRunsDivideSeveralCores(t *testing.T) {
+	ticket := New(4).NewTicket(1)
+	var runs []*Run
+	for index := range 8 {
+		runs = append(runs, ticket.Enqueue(index >= 4))
+	}
+	assertCores(t, "four of each kind", "11001100", runs...)
+	for _, run := range runs[:3] {
+		run.Finish()
+	}
+	assertCores(t, "one long run", "11110", runs[3:]...)
+}
+
 func TestSharedRunInheritsThePriorityOfItsWaiters(t *testing.T) {
 	queue := New(1)
 	shared, waiter := queue.NewTicket(2).NewSharedTicket(), queue.NewTicket(2)

@@ -184,7 +184,7 @@ func (s *Scheduler) shouldSaveCPU(a *attempt) bool {
 	rehearsalCount := 0
 	for _, f := range s.flows {
 		if f.kind == rehearsalJob && f.priority <= a.flow.priority {
-			rehearsalCount += len(f.jobs)
+			rehearsalCount += f.countJobsUpTo(a.level)
 		}
 	}
 	isLate := a.task.startCount > 1 || a.startedAt.Sub(a.task.owner.acceptedAt) > lateRehearsalAge

@@ -31,8 +31,21 @@ func (t *task) getLevelIn(j *job) int {
 	return getLevel(j.flow.priority, j.isExpress && !t.isSpeculative && (!t.input.IsWide || t.scenario.IsFaultFree))
 }
 
-func (f *flow) hasExpressJob() bool {
-	return slices.ContainsFunc(f.jobs, func(j *job) bool { return j.isExpress })
+// countJobsUpTo counts the jobs whose runs those of level do not pause.
+func (f *flow) countJobsUpTo(level int) int {
+	if getLevel(f.priority, false) <= level {
+		return len(f.jobs)
+	}
+	return countNarrowExpressJobs(f.jobs)
+}
+
+func countNarrowExpressJobs(jobs []*job) (count int) {
+	for _, j := range jobs {
+		if j.isExpress && !j.isWide {
+			count++
+		}
+	}
+	return count
 }
 
 // chargeJob adds the CPU time of an attempt of t to the job that waits for it.

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"sort"
 	"time"
 )
@@ -57,6 +58,17 @@ func (c *cursor) findTask() *task {
 	}
 	return nil
 }
+
+// compareCursors orders cursors that are at a task by their claim to the next core. Express jobs are short and about
+// equally long, so they wait least if they do not share the cores. Each submitter's oldest one precedes any second one.
+func compareCursors(a, b *cursor) int {
+	if !a.isExpress {
+		return compareFlows(a.flow, b.flow)
+	}
+	return cmp.Or(a.countOlderJobs()-b.countOlderJobs(), a.flow.jobs[a.jobIndex].acceptedAt.Compare(b.flow.jobs[b.jobIndex].acceptedAt))
+}
+
+func (c *cursor) countOlderJobs() int { return countNarrowExpressJobs(c.flow.jobs[:c.jobIndex]) }
 
 // skipTask moves past t, which has found no worker. A task that only lacks a paced slot, or room under a verdictLimit,
 // does not count toward maxSkippedTasks, because it may wait for minutes while the cores idle.

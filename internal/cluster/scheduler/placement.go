@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -48,18 +49,22 @@ func (s *Scheduler) placeQueuedTasks(now time.Time) {
 	}
 }
 
-// placeQueues assigns the tasks in one queue of each job. The flow with the fewest running tasks goes next.
+// placeQueues assigns the tasks in one queue of each job.
 func (p *placement) placeQueues(queueIndex int, mayPrewarm bool) {
 	var cursors []*cursor
 	isExpress := p.level == getLevel(p.priority, true)
 	for _, f := range p.flows {
-		if f.priority == p.priority && (mayPrewarm || f != p.prewarming.flow) && (!isExpress || f.hasExpressJob()) {
-			cursors = append(cursors, &cursor{flow: f, queueIndex: queueIndex, isExpress: isExpress, now: p.now})
+		if f.priority != p.priority || !mayPrewarm && f == p.prewarming.flow {
+			continue
+		}
+		if c := (cursor{flow: f, queueIndex: queueIndex, isExpress: isExpress, now: p.now}); c.findTask() != nil {
+			cursors = append(cursors, new(c))
 		}
 	}
+	slices.SortStableFunc(cursors, compareCursors)
 	var waitingForHolder []*task
 	for len(cursors) > 0 {
-		c := slices.MinFunc(cursors, func(a, b *cursor) int { return compareFlows(a.flow, b.flow) })
+		c := cursors[0]
 		t := c.findTask()
 		for t != nil && !p.placeTask(t, queueIndex == speculativeQueue) {
 			if t.isDifferential() && t.control.fullIn == p && t.lastFailedWorker == nil && t.probability == 1 {
@@ -68,9 +73,13 @@ func (p *placement) placeQueues(queueIndex int, mayPrewarm bool) {
 			c.skipTask(t, p.limitedTask == t)
 			t = c.findTask()
 		}
-		if t == nil {
-			cursors = removeElement(cursors, c)
+		if c.findTask() == nil {
+			cursors = cursors[1:]
+			continue
 		}
+		index := sort.Search(len(cursors)-1, func(index int) bool { return compareCursors(c, cursors[index+1]) < 0 })
+		copy(cursors, cursors[1:index+1])
+		cursors[index] = c
 	}
 	p.addHolders(waitingForHolder)
 }
