@@ -65,10 +65,16 @@ func compareCursors(a, b *cursor) int {
 	if !a.isExpress {
 		return compareFlows(a.flow, b.flow)
 	}
-	return cmp.Or(a.countOlderJobs()-b.countOlderJobs(), a.flow.jobs[a.jobIndex].acceptedAt.Compare(b.flow.jobs[b.jobIndex].acceptedAt))
+	return cmp.Or(a.rankExpressJob()-b.rankExpressJob(), a.flow.jobs[a.jobIndex].acceptedAt.Compare(b.flow.jobs[b.jobIndex].acceptedAt))
 }
 
-func (c *cursor) countOlderJobs() int { return countNarrowExpressJobs(c.flow.jobs[:c.jobIndex]) }
+// rankExpressJob puts the jobs of a single task first.
+func (c *cursor) rankExpressJob() int {
+	if c.flow.kind != rehearsalJob {
+		return -1
+	}
+	return countNarrowExpressJobs(c.flow.jobs[:c.jobIndex])
+}
 
 // skipTask moves past t, which has found no worker. A task that only lacks a paced slot, or room under a verdictLimit,
 // does not count toward maxSkippedTasks, because it may wait for minutes while the cores idle.
