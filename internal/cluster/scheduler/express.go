@@ -11,8 +11,8 @@ import (
 const (
 	levelCount = 2 * priorityCount
 	lastLevel  = levelCount - 1
-	// A job becomes regular once it has cost expressRunCount full runs, or blockedExpressRunCount with a failing verdict.
-	expressRunCount, blockedExpressRunCount = 40, 10
+	// A job becomes regular once it has cost expressRunCount times its costliest control, or blockedExpressRunCount times with a failing verdict.
+	expressRunCount, blockedExpressRunCount = 30, 8
 	// While a regular job waits, express ones may exceed expressCoreShare of the cores by maxExpressDebt of all cores.
 	expressCoreShare = 0.5
 	maxExpressDebt   = 4 * time.Second
@@ -51,11 +51,11 @@ func countNarrowExpressJobs(jobs []*job) (count int) {
 // chargeJob adds the CPU time of an attempt of t to the job that waits for it.
 func (s *Scheduler) chargeJob(t *task, cpuSeconds float64) {
 	j, runCount := t.getChargedJob(), float64(expressRunCount)
-	j.cpuSeconds += cpuSeconds
+	j.cpuSeconds, j.maxControlSeconds = j.cpuSeconds+cpuSeconds, max(j.maxControlSeconds, t.predictControlSeconds())
 	if !j.blockedAt.IsZero() {
 		runCount = blockedExpressRunCount
 	}
-	if j.isExpress && j.cpuSeconds > runCount*t.predictControlSeconds() {
+	if j.isExpress && j.cpuSeconds > runCount*j.maxControlSeconds {
 		s.demoteJob(j)
 	}
 }

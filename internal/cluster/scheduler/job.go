@@ -73,6 +73,8 @@ type job struct {
 	hasStarted bool
 	// isExpress never becomes true again. isWide is that of a rehearsal's Input.
 	isExpress, isWide bool
+	// maxControlSeconds is the highest predicted cost of the controls of the tasks that have ended.
+	maxControlSeconds float64
 	// fullRunCount counts the job's attempts that have started with longUsage.
 	fullRunCount int
 	// blockedAt is the time of the rehearsal's first failing verdict, or zero.
