@@ -2,6 +2,7 @@ package process
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -28,6 +29,16 @@ const (
 // decisionRecord is a request with the reply that a process gave.
 type decisionRecord struct {
 	request, reply []byte
+	// sequence counts the records that the verifier has queued before this one.
+	sequence uint64
+}
+
+// verification is a batch of records that a session repeats.
+type verification struct {
+	// records is sorted by sequence.
+	records []decisionRecord
+	// ended is closed once they are verified or back in the queue.
+	ended chan struct{}
 }
 
 // verifier repeats the decisions of one program in processes that never make an
@@ -38,13 +49,12 @@ type verifier struct {
 	// verification, since the table may hold replies that agreed by chance.
 	mismatch atomic.Pointer[Fault]
 
-	// inFlight is held for reading from the time that records leave the queue until they are verified or back in it.
-	inFlight sync.RWMutex
-
 	mutex sync.Mutex
-	// queue holds the unverified decisions of all sessions.
-	queue      []decisionRecord
-	queueBytes int
+	// queue, which is sorted by sequence, and inFlight hold the unverified decisions of all sessions.
+	queue        []decisionRecord
+	inFlight     []*verification
+	queueBytes   int
+	nextSequence uint64
 	// readyAt is clockProbeDelay after the program's first decision.
 	readyAt time.Time
 	// sample holds decisions of earlier verifications. Repeating them exposes
@@ -56,7 +66,7 @@ type verifier struct {
 func newDecisionRecords(requests, replies [][]byte) []decisionRecord {
 	records, copies := make([]decisionRecord, len(requests)), slices.Concat(requests...)
 	for index, request := range requests {
-		records[index], copies = decisionRecord{copies[:len(request)], replies[index]}, copies[len(request):]
+		records[index], copies = decisionRecord{request: copies[:len(request)], reply: replies[index]}, copies[len(request):]
 	}
 	return records
 }
@@ -68,10 +78,18 @@ func (v *verifier) enqueueRecords(records []decisionRecord) {
 	if v.readyAt.IsZero() {
 		v.readyAt = time.Now().Add(clockProbeDelay)
 	}
-	v.queue = append(v.queue, records...)
 	for _, record := range records {
-		v.queueBytes += len(record.request) + len(record.reply)
+		record.sequence = v.nextSequence
+		v.queue, v.nextSequence = append(v.queue, record), v.nextSequence+1
 	}
+	v.queueBytes += measureRecords(records)
+}
+
+func measureRecords(records []decisionRecord) (byteCount int) {
+	for _, record := range records {
+		byteCount += len(record.request) + len(record.reply)
+	}
+	return byteCount
 }
 
 // readBacklog returns the size of the queue, and how long its verification must still wait.
@@ -83,11 +101,10 @@ func (v *verifier) readBacklog() (byteCount int, delay time.Duration) {
 
 // verifyBacklog verifies the queue if it is large.
 func (v *verifier) verifyBacklog(session *Session) error {
-	if byteCount, delay := v.readBacklog(); byteCount < maxBacklogBytes || delay > 0 || !v.inFlight.TryRLock() {
+	if byteCount, delay := v.readBacklog(); byteCount < maxBacklogBytes || delay > 0 {
 		return nil
 	}
-	defer v.inFlight.RUnlock()
-	return v.verifyQueue(session)
+	return v.verifyQueue(session, false)
 }
 
 // verifyAll returns nil once every decision that was queued before the call is verified.
@@ -96,28 +113,31 @@ func (v *verifier) verifyAll(session *Session) error {
 	if err := sleep(session.ctx, delay); err != nil {
 		return err
 	}
-	v.inFlight.RLock()
-	err := v.verifyQueue(session)
-	v.inFlight.RUnlock()
-	if err != nil {
-		return err
-	}
-	// Other sessions may hold earlier records, and return them to the queue if they are canceled.
-	v.inFlight.Lock()
-	defer v.inFlight.Unlock()
-	return v.verifyQueue(session)
+	return v.verifyQueue(session, true)
 }
 
-// verifyQueue verifies the records that are queued at the call, in batches, so that concurrent callers share them.
-func (v *verifier) verifyQueue(session *Session) error {
-	records, remainingCount := v.takeRecords(maxBatchRequests)
-	for len(records) > 0 && v.mismatch.Load() == nil {
-		if err := v.verifyRecords(session, records); err != nil {
-			v.enqueueRecords(records)
-			return err
+// verifyQueue verifies the records that are queued at the call, in batches, so that concurrent callers share them. With
+// awaitsOthers it also waits for the earlier records that other sessions hold, which return them if they are canceled.
+func (v *verifier) verifyQueue(session *Session, awaitsOthers bool) error {
+	v.mutex.Lock()
+	endSequence := v.nextSequence
+	v.mutex.Unlock()
+	for hasRecords := true; hasRecords && v.mismatch.Load() == nil; {
+		switch own, other := v.startVerification(endSequence); {
+		case own != nil:
+			err := v.verifyRecords(session, own.records)
+			if v.endVerification(own, err == nil); err != nil {
+				return err
+			}
+		case other != nil && awaitsOthers:
+			select {
+			case <-other.ended:
+			case <-session.ctx.Done():
+				return context.Cause(session.ctx)
+			}
+		default:
+			hasRecords = false
 		}
-		records, _ = v.takeRecords(min(remainingCount, maxBatchRequests))
-		remainingCount -= len(records)
 	}
 	if fault := v.mismatch.Load(); fault != nil {
 		return fault
@@ -125,19 +145,36 @@ func (v *verifier) verifyQueue(session *Session) error {
 	return nil
 }
 
-// takeRecords removes up to maxCount records from the front of the queue.
-func (v *verifier) takeRecords(maxCount int) (records []decisionRecord, remainingCount int) {
+// startVerification takes a batch from the queue if that has a record before endSequence. Otherwise it returns another
+// session's batch with such a record, or nil.
+func (v *verifier) startVerification(endSequence uint64) (own, other *verification) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	count := min(maxCount, len(v.queue))
-	records, v.queue = v.queue[:count:count], v.queue[count:]
-	for _, record := range records {
-		v.queueBytes -= len(record.request) + len(record.reply)
+	if len(v.queue) == 0 || v.queue[0].sequence >= endSequence {
+		if index := slices.IndexFunc(v.inFlight, func(batch *verification) bool { return batch.records[0].sequence < endSequence }); index >= 0 {
+			return nil, v.inFlight[index]
+		}
+		return nil, nil
 	}
+	count := min(maxBatchRequests, len(v.queue))
+	own = &verification{records: v.queue[:count:count], ended: make(chan struct{})}
+	v.queue, v.inFlight = v.queue[count:], append(v.inFlight, own)
+	v.queueBytes -= measureRecords(own.records)
 	if len(v.queue) == 0 {
 		v.queue = nil // frees the array
 	}
-	return records, len(v.queue)
+	return own, nil
+}
+
+func (v *verifier) endVerification(batch *verification, isVerified bool) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.inFlight = slices.DeleteFunc(v.inFlight, func(other *verification) bool { return other == batch })
+	if !isVerified {
+		v.queue, v.queueBytes = slices.Concat(batch.records, v.queue), v.queueBytes+measureRecords(batch.records)
+		slices.SortFunc(v.queue, func(a, b decisionRecord) int { return cmp.Compare(a.sequence, b.sequence) })
+	}
+	close(batch.ended)
 }
 
 // verifyRecords repeats records in reverse order. It returns a Fault of kind FaultNondeterministic if a decision differs.
