@@ -228,8 +228,9 @@ func computeShares(intervals []interval) map[Activity]float64 {
 		waits[activityDisk] += (1 - load) * diskSeconds
 		waits[i.wait] += (1 - load) * (coreSeconds - diskSeconds)
 	}
-	// Most of a write's time is in the kernel.
-	seconds[activityKernel] = max(0, seconds[activityKernel]-seconds[activitySending])
+	// Most of a write's CPU time is in the kernel. Its wall-clock time also has that of the goroutines that preempt it.
+	seconds[activitySending] = min(seconds[activitySending], seconds[activityKernel])
+	seconds[activityKernel] -= seconds[activitySending]
 	seconds[activityComputing] = max(0, cpuSeconds-seconds[activityKernel]-seconds[activityCollecting]-seconds[activitySending])
 	waits[waitInRun] = max(0, busySeconds-cpuSeconds)
 	usedSeconds, waitSeconds := sumActivities(seconds), sumActivities(waits)
