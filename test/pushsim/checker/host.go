@@ -24,7 +24,7 @@ type Host struct {
 	hasHeld, wasWritten  map[pathValue]bool
 	// wasReplaced holds the values that a write has replaced.
 	wasReplaced map[pathValue]bool
-	// foreignLeaves have had a value from an edit or from a rollout that a restore has lost.
+	// foreignLeaves have had a value from an edit, from a release before a move, or from a rollout that a restore has lost.
 	foreignLeaves []string
 	// editTimes holds the edits that the ledger can tell from an image, and that are still in the file.
 	editTimes map[string]int
@@ -61,8 +61,23 @@ func (c *Checker) RecordNewIdentity(host *Host) {
 // MoveHost gives a host another service, or the empty one if it leaves the fleet.
 func (c *Checker) MoveHost(host *Host, service string) {
 	host.memberships[host.Service] = c.Now
+	// A value that its service has released is the host's own, also if the next service has pushed the same one.
+	for leaf := range host.written {
+		if c.wasReleased(host.Service, leaf) && !isCovered(leaf, c.managed[host.Service]) {
+			host.foreignLeaves = append(host.foreignLeaves, leaf)
+		}
+	}
 	host.Service, host.isNew, host.editTimes = service, true, map[string]int{}
 	c.recordOwnValues(host)
+}
+
+func (c *Checker) wasReleased(service, leaf string) bool {
+	for released := range c.releases {
+		if released.service == service && isUnder(leaf, released.leaf) {
+			return true
+		}
+	}
+	return false
 }
 
 // RecordJoined follows a reply which tells a host that it lacks nothing.
