@@ -100,3 +100,15 @@ func TestBusyFleetDependsOnItsNodeAutoscaler(t *testing.T) {
 		t.Error("every built-in scenario passes without the node autoscaler")
 	}
 }
+
+func TestTheFirstInteractionOfADisabledNodeAutoscalerHasPendingInstances(t *testing.T) {
+	built := testsupport.RequireValue(generator.GenerateSnapshot(t.Context(), generator.Options{
+		Profile: generator.ProfileBusy, HostCount: 1200, MachineCount: 100, ServiceCount: 40, CallCount: 160, Seed: 77, End: time.Unix(1799565840, 0),
+	}))
+	change := testsupport.RequireValue(spec.ParseChange("change.yaml", []byte("services: all\nset: {node_autoscaler.enabled: false}")))
+	zoneLoss := testsupport.RequireValue(spec.SelectScenarios(scenario.ListBuiltIn(), []string{"zone-loss-1"}))[0]
+	interactions := evaluateScenario(t, testsupport.RequireValue(rehearsal.NewFleet(built)), &change, zoneLoss).Interactions
+	if len(interactions) == 0 || !slices.Contains(interactions[0].Chain, "platform.pending") {
+		t.Errorf("the interactions are %+v: expected platform.pending in the first", interactions)
+	}
+}

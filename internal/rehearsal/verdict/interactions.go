@@ -32,6 +32,14 @@ func isAmplified(control, candidate int) bool {
 	return candidate > amplificationFactor*control+amplificationCount
 }
 
+// getAmplificationRank is 0 for a loop, and for a chain that the change creates or amplifies. It is 1 for any other.
+func (a *amplifiedChain) getAmplificationRank() int {
+	if a.isCyclic || a.control.Total == 0 || isAmplified(a.control.Total, a.candidate.Total) {
+		return 0
+	}
+	return 1
+}
+
 // isSustainedLoop reports whether the chain closes in a quarter of its occurrences, drives itself, and either goes round
 // twice or is frequent. Any other is a side effect: freezing one of its controllers changes little.
 func (a *amplifiedChain) isSustainedLoop(graph *causes.Graph) bool {
@@ -172,8 +180,11 @@ func (e *Evaluation) findInteractions(control, candidate *model.Result, findings
 			listed[index].countByService = current.countByService
 		}
 	}
+	// Reports take the first interaction for the cause, which one that the control has nearly as often rarely is.
+	listed = truncate(listed, maxInteractionCount)
+	slices.SortStableFunc(listed, func(a, b *amplifiedChain) int { return cmp.Compare(a.getAmplificationRank(), b.getAmplificationRank()) })
 	interactions := []Interaction{}
-	for _, current := range truncate(listed, maxInteractionCount) {
+	for _, current := range listed {
 		services := e.listMainServices(current)
 		current.isCyclic = current.isCyclic && current.drivesItself(graph, services) // They now include those of its variants.
 		interactions = append(interactions, e.describeChain(current, services))
