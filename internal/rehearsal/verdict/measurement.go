@@ -50,6 +50,15 @@ func (m *Measurement) allow(amount spec.Ratio) {
 	m.Allowance += max(0, min(amount, m.getExcess()))
 }
 
+// applyFirstPairLimit gives m the margin of an absolute limit that firstPair exceeds, because the scenario as written
+// decides whether the service is beyond its objective.
+func applyFirstPairLimit(m Measurement, firstPair *PairResult) Measurement {
+	if first := findMeasurement(firstPair.Measurements, m.Subject); first.ChangedMargin < first.Margin {
+		m.ChangedMargin = min(m.ChangedMargin, first.ChangedMargin)
+	}
+	return m
+}
+
 func compareByScore(a, b Measurement) int { return cmp.Compare(b.ComputeScore(), a.ComputeScore()) }
 
 // findMeasurement returns the measurement of subject in a list that is sorted by service, or one with a score of 0.

@@ -17,7 +17,8 @@ type PairSummary struct {
 	Variant string `json:"variant,omitempty"`
 	// ConeSize counts the executed services. It is 0 for an exact pair.
 	ConeSize int `json:"cone_size"`
-	// Score is the highest one before any allowance. Service and Check are empty unless it is above 0.
+	// Score is the highest one before an `accept`, a reference or an inert push adjusts it.
+	// Service and Check are empty unless it is above 0.
 	Score   spec.Ratio `json:"score"`
 	Service string     `json:"service,omitempty"`
 	Check   Check      `json:"check,omitempty"`
@@ -28,6 +29,7 @@ func (e *Evaluation) ListPairs() (pairs []PairSummary) {
 	for _, key := range e.addedKeys {
 		summary := PairSummary{Kind: pairKindNames[key.Kind], Replicate: key.Replicate, Variant: e.describeVariant(key), ConeSize: e.results[key].ConeSize}
 		for _, m := range e.results[key].Measurements {
+			m = e.applyChangeTerms(applyFirstPairLimit(m, e.getFirstPair()))
 			if score := m.ComputeScore(); score > summary.Score {
 				summary.Score, summary.Service, summary.Check = score, e.getServiceName(m.Service), m.Check
 			}
