@@ -193,6 +193,26 @@ func TestTheRehearsalOfAStageIsNeitherApprovedNorStarted(t *testing.T) {
 	ann.expectExit(1, "rollout", "start", own)
 }
 
+func TestAStartDoesNotSupersedeAForeignRolloutThatBeganDuringItsRehearsal(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api", "web")
+	c.applyPolicy(teamsPolicy)
+	ann, worker := c.newMember("ann", "--team", "backend"), c.ListProcesses(pki.RoleWorker)[0]
+	own := ann.rehearseFile("services: [api], set: {mode: slow}, " + canaryPlan)
+	c.storeRecording(fleetConfig)
+	shared := c.rehearseChange("services: [api, web], set: {mode: fast}", canaryPlan).ID
+	c.runCommand("rollout", "start", "--dry-run", shared)
+
+	worker.Kill()
+	start := ann.newCommand("rollout", "start", own, "--supersede")
+	testsupport.RequireNoError(t, start.Start())
+	c.waitForQueuedRehearsal()
+	foreign := c.startRollout(shared)
+	testsupport.RequireNoError(t, worker.Start())
+	_ = start.Wait()
+	testsupport.AssertEqual(t, "exit code of the start", start.ProcessState.ExitCode(), 4)
+	testsupport.AssertEqual(t, "status of the rollout to both teams' services", c.getRollout(foreign).Status, api.RolloutRunning)
+}
+
 func TestHistoryNamesWhoQueuedAStart(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	owner, _ := c.pushCanary("set: {mode: fast}")

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/kobaltline/twin/api"
@@ -110,6 +111,26 @@ func (l *leaderState) checkOwnedStart(ctx context.Context, owned ownedAdmission,
 		if err := l.checkRolloutOwner(ctx, caller, id); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// restrictToOwnedLocks follows passGate, during which further rollouts can take locks. It refuses unless caller owns
+// those that the start would now abort, and lets the start abort no later one.
+func (a *startAttempt) restrictToOwnedLocks(ctx context.Context, caller access.Caller) error {
+	rules, err := a.readRules()
+	if err != nil || !rules.HasTeams() {
+		return err
+	}
+	a.request.Supersede, a.request.SupersedeOnly = len(a.locks) > 0, nil
+	for _, lock := range a.locks {
+		if slices.Contains(a.request.SupersedeOnly, lock.Rollout.ID) {
+			continue
+		}
+		if err := a.checkRolloutOwner(ctx, caller, lock.Rollout.ID); err != nil {
+			return err
+		}
+		a.request.SupersedeOnly = append(a.request.SupersedeOnly, lock.Rollout.ID)
 	}
 	return nil
 }

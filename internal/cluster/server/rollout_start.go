@@ -68,6 +68,9 @@ func (l *leaderState) admitRequest(r *http.Request, id string, request api.Rollo
 	if err = a.passGateOrRefit(r.Context()); err == nil && request.Supersede {
 		err = l.checkAdmissionState(r, request.Rehearsal) // A superseded rollout may have been halted or reversed during the rehearsal.
 	}
+	if err == nil && request.Supersede {
+		err = a.restrictToOwnedLocks(r.Context(), convertCaller(getCaller(r)))
+	}
 	if err == nil && !request.DryRun {
 		err = a.checkHasHosts()
 	}
