@@ -169,7 +169,7 @@ func (s *State) planCandidate(host *hostState, staging *lock) *Write {
 // isCandidate reports whether planCandidate returns a write. It plans none for a host without any difference.
 func (s *State) isCandidate(host *hostState, staging *lock) bool {
 	view := s.getView(host)
-	if view.isWritable && view.isCurrent && len(view.drift)+len(view.Failed) == 0 {
+	if view.isWritable && view.isCurrent && len(view.drift)+len(view.own)+len(view.Kept)+len(view.Failed) == 0 {
 		return !view.holdsRollout(staging.rollout)
 	}
 	return s.planCandidate(host, staging) != nil
