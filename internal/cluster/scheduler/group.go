@@ -121,7 +121,15 @@ func (p *placement) placeGroups() {
 			remainingSeconds -= p.now.Sub(first.startedAt).Seconds()
 		}
 		isGroupFaster := p.predictOverhead()+groupCostShare*t.predictControlSeconds() <= maxGroupTimeShare*remainingSeconds
-		return isGroupFaster && p.startGroup(t) || t.isDifferential() && p.startOnOneCore(t)
+		if !t.isDifferential() {
+			return isGroupFaster && p.startGroup(t)
+		}
+		// A differential attempt may still end by spreading, which must not leave a group as the only attempt.
+		isStarted := p.startOnOneCore(t)
+		if isStarted && isGroupFaster {
+			p.startGroup(t)
+		}
+		return isStarted
 	})
 }
 

@@ -104,3 +104,12 @@ func TestLostGroupDelaysNothing(t *testing.T) {
 	s.requireWaitBelow("change", 13*time.Second)
 	s.requireNoReservedCore()
 }
+
+func TestSlowGroupDelaysNoDifferentialRunThatSpreads(t *testing.T) {
+	s := newGroupSimulation(t, 60, 12, 40)
+	s.setPlan(taskPlan{control: 12, candidate: 12, spreads: true, group: 40, untilSpread: 5})
+	s.mustSubmit("change", "alice", 1)
+	s.drainQueue()
+	s.requireWaitBelow("change", 16*time.Second)
+	s.requireNoReservedCore()
+}
