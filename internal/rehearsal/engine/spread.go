@@ -34,8 +34,8 @@ func isSpreadFaster(simulation sim.Simulation, previous, current progressSample,
 	remainingSeconds := float64(simulation.StepCount-current.step) * (meanStepSeconds + recentStepSeconds) / 2
 	oneCoreSeconds := (current.elapsed.Seconds() + remainingSeconds) * math.Pow(float64(simulation.ShardCount), speedupExponent)
 	roundSeconds := float64(simulation.StepCount) * (roundTime + contentionDelay).Seconds()
-	// Most costly periods end soon, so a run must first have taken half as long as the rounds would.
-	return current.elapsed.Seconds() >= roundSeconds/2 && roundSeconds+oneCoreSeconds/spreadSpeedup < maxRestartRatio*remainingSeconds
+	// Most costly periods end soon, so a run must first have taken as long as the rounds would.
+	return current.elapsed.Seconds() >= roundSeconds && roundSeconds+oneCoreSeconds/spreadSpeedup < maxRestartRatio*remainingSeconds
 }
 
 // reviewSpread returns errRestart, and sets hostingPeers, if the run would end sooner with idle peers. A run that records

@@ -20,16 +20,17 @@ func TestOnlyARunWithMuchTimeLeftIsSpread(t *testing.T) {
 	}{
 		"10 s in all":          {1, progressSample{}, progressSample{432, 2 * second}, false},
 		"the start of a fault": {1, progressSample{500, 2 * second}, progressSample{510, 4 * second}, false},
-		"40 s in all":          {1, progressSample{540, 10 * second}, progressSample{648, 12 * second}, false},
-		"120 s in all":         {1, progressSample{180, 10 * second}, progressSample{216, 12 * second}, true},
-		"120 s on four cores":  {4, progressSample{180, 10 * second}, progressSample{216, 12 * second}, false},
+		"40 s in all":          {1, progressSample{1188, 22 * second}, progressSample{1296, 24 * second}, false},
+		"120 s in all":         {1, progressSample{396, 22 * second}, progressSample{432, 24 * second}, true},
+		"120 s on four cores":  {4, progressSample{396, 22 * second}, progressSample{432, 24 * second}, false},
 		"120 s, half done":     {1, progressSample{1044, 58 * second}, progressSample{1080, 60 * second}, false},
-		"a lasting collapse":   {1, progressSample{660, 10 * second}, progressSample{680, 12 * second}, true},
+		"a long surge":         {1, progressSample{660, 10 * second}, progressSample{680, 12 * second}, false},
+		"a lasting collapse":   {1, progressSample{760, 22 * second}, progressSample{776, 24 * second}, true},
 	} {
 		simulation := sim.Simulation{ShardCount: test.shardCount, StepCount: 2160}
 		testsupport.AssertEqual(t, name, isSpreadFaster(simulation, test.previous, test.current, 3*time.Millisecond), test.expected)
 	}
-	previous, current := progressSample{180, 10 * second}, progressSample{216, 12 * second}
+	previous, current := progressSample{396, 22 * second}, progressSample{432, 24 * second}
 	isFaster := isSpreadFaster(sim.Simulation{ShardCount: 1, StepCount: 2160}, previous, current, 20*time.Millisecond)
 	testsupport.AssertEqual(t, "120 s in all, on a slow network", isFaster, false)
 }
