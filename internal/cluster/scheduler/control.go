@@ -18,6 +18,8 @@ type control struct {
 	// taskCount counts the tasks that use the run. queuedSeconds is the predicted cost of the queued differential ones.
 	taskCount     int
 	queuedSeconds float64
+	// minPairSeconds is the least CPU time of its finished differential pairs, or 0.
+	minPairSeconds float64
 	// lastStart is when a holder last got one of the tasks.
 	lastStart time.Time
 	// fullIn is the last placement that found no holder with room. holderCoreCount is valid during it.

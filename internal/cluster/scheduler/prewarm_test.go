@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -100,4 +101,30 @@ func TestNoTaskOfALargeFleetGoesToAHolderThatStillComputesItsLog(t *testing.T) {
 	for _, w := range s.scheduler.workers {
 		testsupport.AssertEqual(t, "attempts of "+w.address, len(w.attempts), map[bool]int{true: 2}[w == holders[0]])
 	}
+}
+
+func TestIdleCoresTakeThePairsThatTheHolderWouldFinishLater(t *testing.T) {
+	const pairCount, pairSeconds, controlSeconds = 12, 3, 12
+	s := newSimulation(t, 24, 1)
+	s.setPlan(taskPlan{control: 0.1, candidate: 0.1, batches: []int{1}})
+	s.mustSubmit("change", "alice", 1, func(r *Rehearsal) { r.HostCount = largeInput.HostCount })
+	s.advance(simulationStep)
+	verdict := s.scheduler.tasks[s.assignments[0].GetTask().GetId()]
+	for len(s.scheduler.tasks) < 2 {
+		s.advance(simulationStep)
+	}
+	parent := s.sessions[verdict.attempts[0].worker.session].tasks[0]
+	parent.requests, s.pairPlans["cone"] = nil, taskPlan{control: controlSeconds, candidate: pairSeconds}
+	for index := range pairCount {
+		parent.requests = append(parent.requests, &twinv1.RunRequest{
+			Id: fmt.Sprint("cone-", index), Kind: twinv1.TaskKind_TASK_KIND_PAIR, Run: []byte("cone"), Probability: 1,
+			Reuse: verdict.reuse, PredictedCosts: &twinv1.RunCosts{ControlSeconds: controlSeconds},
+		})
+	}
+	s.sendTaskMessage(s.sessions[verdict.attempts[0].worker.session], parent)
+	for index, request := range parent.requests { // The simulated worker drops all requests with the key of a result.
+		request.Reuse = &twinv1.Reuse{ControlKey: uint64(index)}
+	}
+	s.drainQueue()
+	s.requireWaitBelow("change", 25*time.Second)
 }

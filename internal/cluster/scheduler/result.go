@@ -49,6 +49,7 @@ func (s *Scheduler) ReceiveResult(now time.Time, session SessionID, result *twin
 		return
 	}
 	t.recordCosts(result.GetCosts())
+	t.recordPairSeconds(result)
 	s.chargeJob(t, result.GetCpuSeconds())
 	// There is no attempt if a previous leader assigned the task.
 	a := t.findAttempt(w)

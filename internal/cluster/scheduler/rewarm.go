@@ -1,8 +1,11 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 )
 
 // A control of a large fleet takes up to 30 s, and the runs that need its log a second. So no task should wait for a log that
@@ -40,21 +43,35 @@ func (s *Scheduler) restoreHolders(now time.Time) {
 	}
 }
 
+// recordPairSeconds keeps the least time, because some pairs include the control.
+func (t *task) recordPairSeconds(result *twinv1.TaskResult) {
+	if seconds := result.GetCpuSeconds(); t.run != nil && t.isDifferential() && result.GetFailure() == nil && result.GetSpread() == nil {
+		t.control.minPairSeconds = min(cmp.Or(t.control.minPairSeconds, seconds), seconds)
+	}
+}
+
+// exceedsHolders reports whether a new holder would finish t before the finished ones get to it. Every other holder has one task.
+func (t *task) exceedsHolders(finishedCount, finishedCoreCount int) bool {
+	c := t.control
+	backlogSeconds := float64(c.taskCount-(len(c.holders)-finishedCount)) * c.minPairSeconds / float64(finishedCoreCount)
+	return t.run != nil && len(t.attempts) == 0 && backlogSeconds > t.predictControlSeconds()+c.minPairSeconds
+}
+
 // placeOnFinishedHolder gives a differential task to the least loaded worker that has reported its control's log. If all of those
-// are full, mustWait is true until another worker could have computed the log.
+// are full, an idle core takes the pairs that they would finish later. Otherwise mustWait is true until another worker could have computed the log.
 func (p *placement) placeOnFinishedHolder(t *task, needsIdleCore bool) (isPlaced, mustWait bool) {
 	if !t.isDifferential() || t.lastFailedWorker != nil {
 		return false, false
 	}
 	var best *worker
-	hasHolder, holders := false, t.control.holders
+	holders, finishedCount, finishedCoreCount := t.control.holders, 0, 0
 	for range holders {
 		t.control.fetchCount++ // The idle holders take turns.
 		w := holders[t.control.fetchCount%len(holders)]
 		if !w.takesTasks() || !slices.Contains(w.heartbeat.GetControlKeys(), t.control.key) {
 			continue
 		}
-		hasHolder = true
+		finishedCount, finishedCoreCount = finishedCount+1, finishedCoreCount+w.countCores()
 		load := w.computeLoad(p.level)
 		if !w.hasRoom(p.level, shortUsage) || needsIdleCore && load >= 1 || !p.mayExecute(t, w) {
 			continue
@@ -66,5 +83,8 @@ func (p *placement) placeOnFinishedHolder(t *task, needsIdleCore bool) (isPlaced
 			break
 		}
 	}
-	return p.assignTask(t, best), hasHolder && (len(t.attempts) > 0 && needsIdleCore || p.now.Sub(t.readyAt).Seconds() < t.predictControlSeconds())
+	if best == nil && finishedCount > 0 && t.exceedsHolders(finishedCount, finishedCoreCount) {
+		best = p.selectWorker(t, true)
+	}
+	return p.assignTask(t, best), finishedCount > 0 && (len(t.attempts) > 0 && needsIdleCore || p.now.Sub(t.readyAt).Seconds() < t.predictControlSeconds())
 }
