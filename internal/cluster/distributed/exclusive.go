@@ -18,6 +18,11 @@ type slotRequest struct {
 	granted  chan struct{}
 }
 
+// ReserveMemory keeps every run with Settings.IsExclusive from this worker until release is called. It waits for its turn among them.
+func (n *Node) ReserveMemory(ctx context.Context, priority int) (release func(), _ error) {
+	return n.exclusiveSlot.acquire(ctx, priority)
+}
+
 func (s *exclusiveSlot) acquire(ctx context.Context, priority int) (release func(), _ error) {
 	request := &slotRequest{priority, make(chan struct{})}
 	s.addRequest(request)

@@ -18,8 +18,26 @@ const (
 // ErrSpread ends a run that differs too much from Options.Base, if it has Options.RequireDifferential.
 var ErrSpread = errors.New("the differential run has spread")
 
+// reserveMemory keeps the shards of a divided fleet from this worker during a scoped run that needs about as much memory.
+func (r *run) reserveMemory() (release func(), _ error) {
+	const minExclusiveScopePercent = 2
+	if !r.fleet.IsDivided() || r.engine.Node == nil || 100*len(r.options.Scope) < minExclusiveScopePercent*len(r.fleet.Snapshot.Services) {
+		return func() {}, nil
+	}
+	priority := 0
+	if r.options.GetPriority != nil {
+		priority = r.options.GetPriority()
+	}
+	return r.engine.Node.ReserveMemory(r.ctx, priority)
+}
+
 // executeDifferentially returns model.ErrNeedsFullRun or ErrSpread once a full run is likely to end sooner.
 func (r *run) executeDifferentially() (outcome Outcome, err error) {
+	release, err := r.reserveMemory()
+	if err != nil {
+		return outcome, err
+	}
+	defer release()
 	limit := computeNarrowLimit(len(r.fleet.Snapshot.Services))
 	options := model.DifferentialOptions{
 		Options: newModelOptions(r.session, 1),
