@@ -13,7 +13,7 @@ import (
 // therefore share the run with few rounds between them. Such a group executes a second attempt, on idle cores, so
 // neither a slow member nor a lost one delays the task. journal/predicted-groups.md has the measurements.
 //
-// A differential run that has become long may still spread. Its second attempt is a full run, on a group or on one core.
+// A differential run that has become long may still spread. Its second attempt is a full run on one core, which may get a group too.
 
 const (
 	// A group has peerGroupSize workers. It takes its overhead, plus groupCostShare of the run's time on one core.
@@ -79,13 +79,18 @@ func (s *Scheduler) offerToGroups(a *attempt) {
 	// A differential attempt may also be long because of its control or its cones.
 	isInCandidate := !t.isDifferential() || t.run == nil && t.reuse.GetFullControl() && a.progress != nil && a.progress.GetRunsCompleted() <= 1
 	isSlow := t.predictControlSeconds() >= minRepeatedRunSeconds && a.worker.countCores() < minShardingCoreCount && !a.worker.dividesFleet(t)
-	if isNarrowCandidate && isInCandidate && isSlow && a.usage == longUsage && len(t.attempts) == 1 {
+	if isNarrowCandidate && isInCandidate && isSlow && a.usage == longUsage && !t.hasHadGroup {
 		s.groups.firstAttempts = append(s.groups.firstAttempts, a)
 	}
 }
 
 func (a *attempt) isExecuting() bool {
 	return a.usage == longUsage && a.task.findAttempt(a.worker) == a
+}
+
+// isOnGroup is false once the attempt has executed its first pair.
+func (a *attempt) isOnGroup() bool {
+	return len(a.groupAddresses) > 0 && a.usage != noUsage && !a.progress.GetHasReleasedGroup()
 }
 
 // releaseGroups frees the members of the groups that have ended, and learns from their times.
@@ -108,38 +113,26 @@ func (s *Scheduler) releaseGroups(now time.Time) {
 
 // placeGroups follows the placement of the needed tasks of p.level.
 func (p *placement) placeGroups() {
+	var fullAttempts []*attempt
 	p.groups.firstAttempts = slices.DeleteFunc(p.groups.firstAttempts, func(first *attempt) bool {
 		t := first.task
-		if !first.isExecuting() || len(t.attempts) > 1 || t.queue != nil {
+		if !first.isExecuting() || t.hasHadGroup || t.isDifferential() && (len(t.attempts) > 1 || t.queue != nil) {
 			return true
 		}
 		if _, queueIndex, _ := t.selectOwner(); first.level != p.level || queueIndex != neededQueue || !p.maySpeculate(minSpeculationProbability) {
 			return false
 		}
-		remainingSeconds := t.predictControlSeconds()
-		if !t.isDifferential() {
-			remainingSeconds -= p.now.Sub(first.startedAt).Seconds()
+		if t.isDifferential() {
+			w := p.selectWorker(t, true) // The holders are left to differential runs.
+			if w != nil {
+				fullAttempts = append(fullAttempts, p.startSecondAttempt(t, w, nil))
+			}
+			return w != nil
 		}
-		isGroupFaster := p.predictOverhead()+groupCostShare*t.predictControlSeconds() <= maxGroupTimeShare*remainingSeconds
-		if !t.isDifferential() {
-			return isGroupFaster && p.startGroup(t)
-		}
-		// A differential attempt may still end by spreading, which must not leave a group as the only attempt.
-		isStarted := p.startOnOneCore(t)
-		if isStarted && isGroupFaster {
-			p.startGroup(t)
-		}
-		return isStarted
+		remainingSeconds := t.predictControlSeconds() - p.now.Sub(first.startedAt).Seconds()
+		return p.predictOverhead()+groupCostShare*t.predictControlSeconds() <= maxGroupTimeShare*remainingSeconds && p.startGroup(t)
 	})
-}
-
-// startOnOneCore reports whether a core is idle for the second attempt of t. It leaves the holders to differential runs.
-func (p *placement) startOnOneCore(t *task) bool {
-	w := p.selectWorker(t, true)
-	if w != nil {
-		p.startSecondAttempt(t, w, nil)
-	}
-	return w != nil
+	p.groups.firstAttempts = append(p.groups.firstAttempts, fullAttempts...)
 }
 
 // startSecondAttempt makes t a full run, and assigns it to w with a group of peers, which may be empty.
@@ -176,6 +169,7 @@ func (p *placement) startGroup(t *task) bool {
 	peers := members[1:peerGroupSize]
 	started := &group{attempt: p.startSecondAttempt(t, members[0], peers), peers: peers, level: p.level}
 	started.addToCounts(1)
+	t.hasHadGroup = true
 	p.groups.active = append(p.groups.active, started)
 	return true
 }

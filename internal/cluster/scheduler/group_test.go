@@ -95,6 +95,21 @@ func TestLongDifferentialRunGetsAFullOneBesideIt(t *testing.T) {
 	}
 }
 
+func TestSlowGroupIsNeverTheOnlyAttempt(t *testing.T) {
+	s := newGroupSimulation(t, 60, 12, 60)
+	s.setPlan(taskPlan{control: 12, candidate: 12, spreads: true, group: 60, untilSpread: 7})
+	s.mustSubmit("late spread", "alice", 1)
+	s.drainQueue()
+	s.requireWaitBelow("late spread", 16*time.Second)
+
+	s = newGroupSimulation(t, 60, 12, 60)
+	s.mustSubmit("lost core", "alice", 1)
+	s.advance(2 * time.Second)
+	s.sessions[s.scheduler.groups.active[0].attempt.task.attempts[0].worker.session].isFrozen = true
+	s.drainQueue()
+	s.requireWaitBelow("lost core", 16*time.Second)
+}
+
 func TestLostGroupDelaysNothing(t *testing.T) {
 	s := newGroupSimulation(t, 60, 12, 6)
 	s.mustSubmit("change", "alice", 1)

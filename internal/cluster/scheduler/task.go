@@ -63,6 +63,7 @@ type task struct {
 	// result is set once the task needs no further attempt. A verdict's task remains until the ledger has it.
 	result *twinv1.TaskResult
 
+	hasHadGroup              bool
 	startCount, failureCount int
 	// displacementCount counts the attempts that failed because others held their worker's memory. failureCount omits them.
 	displacementCount int
@@ -183,8 +184,8 @@ func (j *job) countCompetingJobs() int {
 // countActiveAttempts counts the attempts that are expected to produce a result, and the late ones among them.
 func (t *task) countActiveAttempts() (activeCount, lateCount int) {
 	for _, a := range t.attempts {
-		// A paced task takes equally long on any worker.
-		if a.worker.isStraggler && !t.isPaced() {
+		// A paced task takes equally long on any worker. A group may be slower than one core, so it is never the only attempt.
+		if a.worker.isStraggler && !t.isPaced() || a.isOnGroup() {
 			continue
 		}
 		activeCount++

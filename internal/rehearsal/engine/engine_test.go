@@ -100,7 +100,6 @@ func startWorker(t *testing.T, identity *pki.Identity) *Engine {
 	engine.Node = distributed.New(distributed.Config{
 		Listener: listener, Address: listener.Addr().String(), Identity: identity, Meter: cpumeter.New(cpumeter.ReadProcessTime),
 		Logger: slog.New(slog.DiscardHandler), LoadModel: engine.LoadPeerModel, BoundaryLogBytes: 1 << 30,
-		IsIdle: func(string) bool { return true },
 	})
 	engine.Node.Start()
 	t.Cleanup(engine.Node.Close)

@@ -22,6 +22,8 @@ const (
 	pollInterval = 2 * time.Millisecond
 	// maxPacedWindow is the wall-clock time by which a paced run may be ahead of its pace.
 	maxPacedWindow = 100 * time.Millisecond
+	// dividedShardCount is the most workers that exchange their frames in one hop.
+	dividedShardCount = 8
 	// maxSingleWorkerShardCount shards take 0.75 MiB for each step of their history.
 	maxSingleWorkerShardCount = 128
 )
@@ -45,10 +47,7 @@ type run struct {
 	// paceOrigin is the time at which a paced run would have executed step 0.
 	paceOrigin time.Time
 
-	// executionOrigin is the time at which the current execution would have started if it had not paused.
-	executionOrigin time.Time
-	reviewed        progressSample
-	// hostingPeers is nil unless the fleet is divided, the run has a group, or reviewSpread has chosen peers.
+	// hostingPeers is nil unless the fleet is divided or the run has a group.
 	hostingPeers []string
 	group        *Group
 }
@@ -139,7 +138,7 @@ func (r *run) executeOnShards() (_ distributed.Outcome, shardCount int, _ error)
 	shardCount = cmp.Or(limitShardCount(r.options.Partitions, 1+len(r.options.Peers)), len(config.Resume.GetParts()))
 	if r.fleet.IsDivided() {
 		r.hostingPeers = append([]string{}, r.options.Peers...)
-		shardCount = cmp.Or(shardCount, min(spreadWorkerCount, 1+len(r.hostingPeers)))
+		shardCount = cmp.Or(shardCount, min(dividedShardCount, 1+len(r.hostingPeers)))
 	}
 	if shardCount == 0 {
 		shardCount = roundShardCount(r.cores.resize(computeMaxShardCount(r.fleet)))
@@ -155,10 +154,6 @@ func (r *run) executeOnShards() (_ distributed.Outcome, shardCount int, _ error)
 			return outcome, shardCount, err
 		}
 		shardCount, config.Resume, discardedEventCount = roundShardCount(r.cores.count), nil, outcome.Stats.EventsExecuted
-		r.executionOrigin = time.Time{}
-		if r.hostingPeers != nil {
-			shardCount = spreadWorkerCount
-		}
 	}
 }
 
@@ -184,10 +179,7 @@ func (r *run) executeShards(config distributed.RunConfig, shardCount int) (_ dis
 		if !hasPolled || err != nil {
 			return err
 		}
-		if err := r.adjustCores(kernel, config.Simulation); err != nil {
-			return err
-		}
-		return r.reviewSpread(kernel.GVT(), config.Simulation)
+		return r.adjustCores(kernel, config.Simulation)
 	}
 	if r.engine.Node != nil {
 		return r.executeOnNode(config)
@@ -235,13 +227,9 @@ func (r *run) pause(step int, addresses []string) (hasPolled bool, err error) {
 	if r.options.OnProgress != nil {
 		r.options.OnProgress(min(spec.Duration(step)*spec.Duration(model.TickLength), r.fleet.Snapshot.Duration()), addresses)
 	}
-	yieldTime := time.Now()
 	if r.options.Yield != nil {
 		err = r.options.Yield()
 	}
 	r.lastPollTime = time.Now()
-	if !r.executionOrigin.IsZero() {
-		r.executionOrigin = r.executionOrigin.Add(r.lastPollTime.Sub(yieldTime))
-	}
 	return true, err
 }
