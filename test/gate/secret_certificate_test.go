@@ -102,3 +102,19 @@ func TestAgentWithoutCertifiedServicesGetsOnlyTheValuesOfItsOwn(t *testing.T) {
 		testsupport.AssertEqual(t, "values of api on "+host, c.readValue(host, "mode")+c.readValue(host, "banner"), "")
 	}
 }
+
+func TestCapturedSecretWithinATextReachesNoUnverifiedHost(t *testing.T) {
+	const original = `"--password=hunter1"`
+	c := startCluster(t, localcluster.Options{}, "api")
+	for _, host := range listHosts("api") {
+		c.writeHostConfig(host, `{"threads": 16, "args": `+original+`}`)
+	}
+	c.revertRollout(c.completeChange("set: {args: -v}"))
+	c.startCertifiedAgent("verified", "api", "api")
+	c.waitForValue("args", original, "verified")
+	c.startCertifiedAgent("unverified", "api", "")
+	c.waitUntil("the unverified host is excluded or has reloaded", func() bool {
+		return len(c.readReloads("unverified")) > 0 || strings.Contains(c.runCommand("config", "show", "api"), legacy.ExclusionError)
+	})
+	testsupport.AssertEqual(t, "args of the unverified host", c.readValue("unverified", "args"), "")
+}
