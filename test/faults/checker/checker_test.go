@@ -106,6 +106,10 @@ var defects = []struct {
 		f.rollout.Stages[0].Budget = len(f.hosts)
 		f.addFileVersion(1, f.hosts[1], "")
 	}},
+	{"stage that omits a rehearsed host of a rollout that completes later", history.CheckConfigFiles, func(f *fixture) {
+		f.addFileVersion(1, f.hosts[1], "")
+		f.addExchange(50, "GET /v1/history", nil, api.History{Events: []api.HistoryEvent{{Action: "completed", Rollout: "rollout", Time: convertSeconds(45)}}})
+	}},
 	{"attempt limit without a fault of a worker", history.CheckProgress, func(f *fixture) { f.addRehearsalAtAttemptLimit() }},
 	{"one request reverts twice", history.CheckAdmission, func(f *fixture) {
 		f.addExchange(40, "POST /v1/rollouts/rollout/revert", api.ResumeRequest{}, f.rollout)

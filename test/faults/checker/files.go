@@ -106,7 +106,7 @@ func (c *checker) checkFilesAtStage(pushed api.Rollout, stage api.RolloutStage) 
 			switch {
 			case slices.ContainsFunc(held, func(held heldValue) bool { return held.value == host.values[key] }):
 				c.report.Counts["values in files that equal the rehearsed ones"]++
-			case !isStaged && key == history.UniqueKey && (host.values[key] == "" || c.hasCompleted(c.findRolloutOfValue(host.service, host.values[key]))):
+			case !isStaged && key == history.UniqueKey && (host.values[key] == "" || c.wasCommittedBefore(host.service, host.values[key], stage.StartedAt)):
 				c.report.Counts["inert values in files that the mix omits"]++
 			case !isStaged && c.wasRolledBackDuringRehearsal(pushed, stage, host, key):
 				c.report.Counts["values that a rollback withdrew during a stage's rehearsal"]++
@@ -120,6 +120,12 @@ func (c *checker) checkFilesAtStage(pushed api.Rollout, stage api.RolloutStage) 
 			}
 		}
 	}
+}
+
+// wasCommittedBefore reports whether the rollout that gave history.UniqueKey a value had completed before deadline.
+func (c *checker) wasCommittedBefore(service string, value spec.Value, deadline time.Time) bool {
+	pushed := c.findRolloutOfValue(service, value)
+	return c.hasCompleted(pushed) && c.completionTimes[pushed.ID].Before(deadline)
 }
 
 // wasRolledBackDuringRehearsal reports whether the rollout of the rehearsed value listed host in a reverse stage between the time at which stage

@@ -123,7 +123,10 @@ func (c *Checker) RecordStage(started Stage) {
 func (c *Checker) yieldHaltedStages() {
 	for index := len(c.writes) - 1; index >= 0 && c.Now-c.writes[index].time < c.options.MinBake; index-- {
 		w := &c.writes[index]
-		w.hasYielded = w.hasYielded || w.stagedRollout != "" && slices.ContainsFunc(c.halts, func(h halt) bool { return h.rollout == "" || h.rollout == w.stagedRollout })
+		stopsStage := func(h halt) bool {
+			return h.rollout == w.stagedRollout || h.rollout == "" && !slices.Contains(h.incidents, w.stagedRollout)
+		}
+		w.hasYielded = w.hasYielded || w.stagedRollout != "" && slices.ContainsFunc(c.halts, stopsStage)
 	}
 }
 
