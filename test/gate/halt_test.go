@@ -44,3 +44,11 @@ func TestConfirmationsOfManyHaltsAreKept(t *testing.T) {
 		return !slices.ContainsFunc(halts, func(halt api.HaltProgress) bool { return halt.ConfirmedCount != hostsPerService })
 	})
 }
+
+func TestHistoryOfARevertHasTheHaltThatItOverrode(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	id := c.completeChange("set: {mode: fast}")
+	c.runCommand("halt", "--all", "--id", "outage")
+	c.revertRollout(id)
+	assertContains(t, c.runCommand("history", id, "--json"), `"outage"`)
+}

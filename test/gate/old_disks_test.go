@@ -60,6 +60,9 @@ func TestOldDisksOfAllServersRaiseAnAlarmAndAHalt(t *testing.T) {
 			}
 			if witnessRole == pki.RoleAgent {
 				c.waitUntil("the lost values are drift", func() bool { return strings.Contains(c.runCommand("status"), "DRIFT") })
+			} else {
+				fix := c.rehearseChange("services: [api], set: {mode: safe}", fastPlan).ID
+				c.assertRefusal(status.Halts[0].ID, "rollout", "start", fix, "--incident", "4711")
 			}
 
 			c.runCommand("rollout", "resume", "--all")

@@ -100,6 +100,7 @@ func TestAdmittedEditsCountUntilARecordingHasThem(t *testing.T) {
 	testsupport.AssertEqual(t, "the history has a dry run", strings.Contains(c.Run("twin history"), "admitted"), false)
 
 	c.requireAdmission(first, second, false)
+	testsupport.AssertEqual(t, "events of one admission", strings.Count(c.Run("twin history"), "by deployer"), 1)
 	c.requireAdmission(first, second, false) // A retry is not rehearsed on top of itself.
 	c.Expect(0, "twin history", "admitted", "Deployment web", "in namespace shop, by deployer")
 	if decision := c.requestAdmission(second, third, false); decision.Allowed || !strings.Contains(decision.Reason, "together with the edits of web") {

@@ -103,7 +103,12 @@ func TestRandomFaults(t *testing.T) {
 			w.isFrozen, w.isDraining, w.speed = false, false, 1
 		}
 		s.drainQueue()
-		s.advance(30*time.Second + 2*time.Second*time.Duration(s.scheduler.countPrewarmingTasks())) // One core may have to execute them all.
+		s.advance(30 * time.Second)
+		prewarmingCount := s.scheduler.countPrewarmingTasks()
+		if len(s.scheduler.tasks) > prewarmingCount {
+			t.Fatalf("seed %d: %d tasks remain after 30 s, of which only %d prewarm controls", seed, len(s.scheduler.tasks), prewarmingCount)
+		}
+		s.advance(2 * time.Second * time.Duration(prewarmingCount)) // One core may have to execute them all.
 		for id := range s.completed {
 			s.requireWaitBelow(id, time.Hour)
 		}

@@ -64,7 +64,7 @@ type tally struct{ comparedCount, harmedCount int }
 
 // compareGeneratedFleets treats each service as the target of a rollout between two recordings that are 6 to 24 hours apart.
 // edit changes the later workload. Without it, both recordings are as generated, with one mean request rate.
-func compareGeneratedFleets(t *testing.T, edit func(*rand.Rand, *workload)) (counts tally) {
+func compareGeneratedFleets(t *testing.T, keepsCalls bool, edit func(*rand.Rand, *workload)) (counts tally) {
 	var precision api.Precision
 	for seed := *firstSeed; seed < *firstSeed+*fleetCount; seed++ {
 		for _, profile := range []generator.Profile{generator.ProfileCalm, generator.ProfileBusy} {
@@ -82,7 +82,9 @@ func compareGeneratedFleets(t *testing.T, edit func(*rand.Rand, *workload)) (cou
 				edit(random, &own)
 				own.rewriteService(random, after, &after.Services[index])
 			}
-			after.Calls = nil // The errors of a workload do not reach its callers.
+			if !keepsCalls {
+				after.Calls = nil // The errors of a workload do not reach its callers.
+			}
 			change := before.Config.StartFit(spec.NewChange(spec.ServiceSet{Group: spec.GroupAll}, spec.Edit{Set: spec.Settings{"version": "2"}}), spec.NewDefaultPolicy().Envelope)
 			for _, name := range before.ServiceNames() {
 				effect := testsupport.RequireValue(ComputeEffect(EffectInput{Fleet: before, Inferred: inferred[name], Change: change, Service: name}))
@@ -107,7 +109,7 @@ func TestChangesOfDemandAreNoHarm(t *testing.T) {
 		"higher":       func(random *rand.Rand, later *workload) { later.demandFactor = 1 + 3*random.Float64() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			if counts := compareGeneratedFleets(t, edit); counts.harmedCount > counts.comparedCount/1000 {
+			if counts := compareGeneratedFleets(t, false, edit); counts.harmedCount > counts.comparedCount/1000 {
 				t.Errorf("%+v; expected at most one false alarm in 1,000", counts)
 			}
 		})
@@ -122,9 +124,21 @@ func TestPlantedRegressionsAreHarm(t *testing.T) {
 		"hourly-restarts":   func(_ *rand.Rand, later *workload) { later.failuresPerHostHour = 1 },
 	} {
 		t.Run(name, func(t *testing.T) {
-			if counts := compareGeneratedFleets(t, edit); counts.harmedCount < counts.comparedCount*4/5 {
+			if counts := compareGeneratedFleets(t, false, edit); counts.harmedCount < counts.comparedCount*4/5 {
 				t.Errorf("%+v; expected harm in at least four fifths", counts)
 			}
 		})
+	}
+}
+
+func TestErrorsOfAFewServicesAreHarmDespiteTheirCalls(t *testing.T) {
+	plantedCount := 0
+	counts := compareGeneratedFleets(t, true, func(random *rand.Rand, later *workload) {
+		if random.IntN(5) == 0 {
+			later.errorRate, plantedCount = 0.05, plantedCount+1
+		}
+	})
+	if t.Log("planted:", plantedCount); counts.harmedCount < plantedCount*4/5 || counts.harmedCount > plantedCount {
+		t.Errorf("%+v; expected harm in at least four fifths of the %d services with errors, and in no more", counts, plantedCount)
 	}
 }

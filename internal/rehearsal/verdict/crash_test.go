@@ -9,9 +9,11 @@ import (
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
-// Within the envelope, most hosts boot more slowly than their probes allow. Which ones depends on the recording's time.
+// Within either envelope, most hosts boot more slowly than their probes allow. Which ones depends on the recording's time.
+// Only the second fails if the crashing change keeps the envelope.
 func TestCrashContainmentDoesNotAssumeTheEnvelope(t *testing.T) {
 	assertCrashIsContained(t, "17s", "1.7")
+	assertCrashIsContained(t, "2m", "4")
 }
 
 func TestAFirstStageStopsACrashOnHostsThatRepairRestartsDuringTheirBoot(t *testing.T) {

@@ -93,6 +93,15 @@ func TestForwardStageNeedsAPassingVerdictOfEveryScenario(t *testing.T) {
 	m.requireDecision(Decision{Charge: &Charge{Stage: "2", HostCount: 1, IsReverse: true}}, nil)
 }
 
+func TestDeterminismAlarmStopsTheNextForwardStage(t *testing.T) {
+	m := newStateMachine(t, decisionPolicy)
+	passed := m.saveEvidence("safe", ResultPass)
+	m.requireDecision(Decision{Charge: &Charge{Stage: "1", HostCount: 1}, Evidence: passed}, nil)
+	m.saveEvidence("safe", ResultFail)
+	m.requireDecision(Decision{Charge: &Charge{Stage: "2", HostCount: 1}, Evidence: passed}, ErrNeedsVerdicts)
+	m.requireDecision(Decision{Charge: &Charge{Stage: "2", HostCount: 1, IsReverse: true}}, nil)
+}
+
 func TestStagesShareTheLimitsOfThePolicy(t *testing.T) {
 	m := newStateMachine(t, decisionPolicy)
 	newStage := func(id string, hostCount int, service string, released ...string) Decision {
