@@ -12,7 +12,9 @@ func TestProposerSupersedesNoHaltedOrRevertingRollout(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	c.restartWithBlockableReloads("api")
 	proposer := c.newMember("pipeline", "--role", "proposer")
-	rehearseMode := func(mode string) string { return c.rehearseChange("services: [api], set: {mode: "+mode+"}", slowPlan).ID }
+	rehearseMode := func(mode string) string {
+		return c.rehearseChange("services: [api], set: {mode: "+mode+"}", slowPlan).ID
+	}
 	c.startRollout(rehearseMode("first"))
 	second, third := proposer.readID("rollout", "start", rehearseMode("second"), "--supersede"), rehearseMode("third")
 	c.runCommand("halt", second)
