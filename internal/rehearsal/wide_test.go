@@ -69,6 +69,7 @@ func TestOnlyHarmThatRecursWithoutTheSharedBoundariesFails(t *testing.T) {
 		{"an accident of most services in each boundary", wide, syntheticHarm{90, []float64{2, 0, 4, 3, 0}, true}, verdict.Pass, 12},
 		{"mild harm through other services", wide, syntheticHarm{1, []float64{2, 0, 4, 3, 2}, true}, verdict.Fail, 7},
 		{"mild harm to most services", wide, syntheticHarm{90, []float64{2, 0, 4, 3, 2}, true}, verdict.Fail, 7},
+		{"harm near the margin through other services", wide, syntheticHarm{1, []float64{1.5, 0, 1.8, 1.6, 1.5}, true}, verdict.Fail, 32},
 		{"mild harm within the cone", wide, syntheticHarm{1, []float64{2, 0, 4, 3, 2}, false}, verdict.Fail, 4},
 		{"severe harm", wide, syntheticHarm{1, []float64{6, 0, 9, 7}, true}, verdict.Fail, 4},
 		{"steady harm below the margin", narrow, syntheticHarm{1, []float64{0.6, 1.5, 0.9, 0.7, 0.8}, false}, verdict.Pass, 4},

@@ -40,12 +40,12 @@ type plannedCone struct {
 	sharesBoundaries bool
 	// addsExposed adds the result of listExposedServices to each replicate's cone.
 	addsExposed bool
-	// omitsTargets is true if the cone of a wide change has the boundary without it, so that the change acts only on Services.
-	omitsTargets bool
+	// isIsolated is true if a wide change acts only on Services, and no run has the scenario's faults.
+	isIsolated bool
 }
 
 func (c *plannedCone) listFlags() [5]bool {
-	return [...]bool{c.IsFixed, c.IsWide, c.sharesBoundaries, c.addsExposed, c.omitsTargets}
+	return [...]bool{c.IsFixed, c.IsWide, c.sharesBoundaries, c.addsExposed, c.isIsolated}
 }
 
 // selectBoundary returns the replicate whose exact runs are the boundary of a replicate's cone.
@@ -307,7 +307,7 @@ func (e *Evaluation) addCone(cone plannedCone) int {
 	return index + 1
 }
 
-// buildCone returns the Cone of the run of a key, or nil if that pair is exact.
+// buildCone returns the Cone of the run of a key, or nil if that pair is exact. It removes the faults of an isolated run.
 func (e *Evaluation) buildCone(key PairKey, run *model.RunSpec) *model.Cone {
 	if key.Cone == exactCone {
 		return nil
@@ -317,12 +317,16 @@ func (e *Evaluation) buildCone(key PairKey, run *model.RunSpec) *model.Cone {
 	key.Cone, key.Replicate = exactCone, planned.selectBoundary(key.Replicate)
 	boundary := e.NewRequest(key).Run
 	cone.Replicate, cone.Faults, cone.PushDelay = boundary.Replicate, boundary.Faults, boundary.PushDelay
+	if planned.isIsolated { // Unrecorded costs follow the scenario's faults.
+		count := len(e.run.Faults)
+		run.Faults, cone.Faults = slices.Concat(run.Faults[count:]), slices.Concat(cone.Faults[count:])
+	}
 	if planned.addsExposed {
 		scoped := *run
 		scoped.Cone = &cone
 		cone.Services = model.MergeServices(cone.Services, e.listExposedServices(run.Replicate, scoped.GetScopedRun().Faults))
 	}
-	if !cone.IsWide && !planned.omitsTargets {
+	if !cone.IsWide && !planned.isIsolated {
 		targets, isNarrow := e.listConeTargets(run.Change)
 		if !isNarrow {
 			return nil

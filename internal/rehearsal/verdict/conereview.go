@@ -8,8 +8,12 @@ import (
 	"github.com/kobaltline/twin/internal/model"
 )
 
-// independentPairCount is the count of further pairs that a violation found on shared boundaries needs.
-const independentPairCount = 3
+const (
+	// independentPairCount is the count of further pairs that a violation found on shared boundaries needs.
+	independentPairCount = 3
+	// evidentScore is the mean on each shared boundary below which three fault times cannot decide a wide change.
+	evidentScore = 2 * spec.One
+)
 
 // isRecurring reports whether most pairs of a subject have a violation that would fail the scenario.
 func (t *trial) isRecurring(subject Subject) bool {
@@ -120,13 +124,16 @@ func (t *trial) isIndependentOfBoundaries(subjects []Subject) bool {
 	if cone == nil {
 		return true
 	}
-	var recurring []Subject
+	var recurring, evident []Subject
 	for _, subject := range subjects {
 		lowestMean := t.computeLowestBoundaryMean(subject)
 		if 2*lowestMean < t.test.findEstimate(subject).mean {
 			continue
 		}
-		if recurring = append(recurring, subject); lowestMean >= severeScore && !cone.IsFixed {
+		if recurring = append(recurring, subject); lowestMean >= evidentScore {
+			evident = append(evident, subject)
+		}
+		if lowestMean >= severeScore && !cone.IsFixed {
 			return true
 		}
 	}
@@ -134,9 +141,9 @@ func (t *trial) isIndependentOfBoundaries(subjects []Subject) bool {
 		cone.sharesBoundaries = false
 		return t.recursInCone(recurring, t.addCone(*cone))
 	}
-	// Most harm arises within the cone, and so also appears if both runs have the boundary without the change. That has no stages.
-	isolated := plannedCone{Cone: model.Cone{Services: cone.Services, IsFixed: true}, sharesBoundaries: true, omitsTargets: true}
-	return t.run.Mode == spec.ModeDeployed && t.recursInCone(recurring, t.addCone(isolated)) || len(t.missing) == 0 && t.recursInCone(recurring, exactCone)
+	// Harm that arises within the cone, without any fault or push, depends on no boundary.
+	isolated := plannedCone{Cone: model.Cone{Services: cone.Services, IsFixed: true}, sharesBoundaries: true, isIsolated: true}
+	return t.run.Mode == spec.ModeDeployed && t.recursInCone(recurring, t.addCone(isolated)) || len(t.missing) == 0 && t.recursInCone(evident, exactCone)
 }
 
 // computeLowestBoundaryMean returns the lowest of a subject's means over the cones of each shared boundary.
