@@ -136,7 +136,6 @@ type PeerRequest struct {
 	//	*PeerRequest_StoreSegment
 	//	*PeerRequest_LoadSegment
 	//	*PeerRequest_DeleteRunId
-	//	*PeerRequest_ReserveSnapshotId
 	//	*PeerRequest_DelegatedWork
 	Message       isPeerRequest_Message `protobuf_oneof:"message"`
 	unknownFields protoimpl.UnknownFields
@@ -252,15 +251,6 @@ func (x *PeerRequest) GetDeleteRunId() uint64 {
 	return 0
 }
 
-func (x *PeerRequest) GetReserveSnapshotId() string {
-	if x != nil {
-		if x, ok := x.Message.(*PeerRequest_ReserveSnapshotId); ok {
-			return x.ReserveSnapshotId
-		}
-	}
-	return ""
-}
-
 func (x *PeerRequest) GetDelegatedWork() []byte {
 	if x != nil {
 		if x, ok := x.Message.(*PeerRequest_DelegatedWork); ok {
@@ -314,11 +304,6 @@ type PeerRequest_DeleteRunId struct {
 	DeleteRunId uint64 `protobuf:"varint,15,opt,name=delete_run_id,json=deleteRunId,proto3,oneof"`
 }
 
-type PeerRequest_ReserveSnapshotId struct {
-	// Asks for an idle worker that has loaded the snapshot. Answered by is_reserved.
-	ReserveSnapshotId string `protobuf:"bytes,7,opt,name=reserve_snapshot_id,json=reserveSnapshotId,proto3,oneof"`
-}
-
 type PeerRequest_DelegatedWork struct {
 	// Opaque to the link. Answered by delegated_result.
 	DelegatedWork []byte `protobuf:"bytes,10,opt,name=delegated_work,json=delegatedWork,proto3,oneof"`
@@ -340,8 +325,6 @@ func (*PeerRequest_LoadSegment) isPeerRequest_Message() {}
 
 func (*PeerRequest_DeleteRunId) isPeerRequest_Message() {}
 
-func (*PeerRequest_ReserveSnapshotId) isPeerRequest_Message() {}
-
 func (*PeerRequest_DelegatedWork) isPeerRequest_Message() {}
 
 // PeerResponse answers a PeerRequest.
@@ -352,7 +335,6 @@ type PeerResponse struct {
 	//	*PeerResponse_Failure
 	//	*PeerResponse_Chunk
 	//	*PeerResponse_Checkpoint
-	//	*PeerResponse_IsReserved
 	//	*PeerResponse_DelegatedResult
 	//	*PeerResponse_Inventory
 	Message isPeerResponse_Message `protobuf_oneof:"message"`
@@ -426,15 +408,6 @@ func (x *PeerResponse) GetCheckpoint() *RunCheckpoint {
 	return nil
 }
 
-func (x *PeerResponse) GetIsReserved() bool {
-	if x != nil {
-		if x, ok := x.Message.(*PeerResponse_IsReserved); ok {
-			return x.IsReserved
-		}
-	}
-	return false
-}
-
 func (x *PeerResponse) GetDelegatedResult() []byte {
 	if x != nil {
 		if x, ok := x.Message.(*PeerResponse_DelegatedResult); ok {
@@ -476,10 +449,6 @@ type PeerResponse_Checkpoint struct {
 	Checkpoint *RunCheckpoint `protobuf:"bytes,5,opt,name=checkpoint,proto3,oneof"`
 }
 
-type PeerResponse_IsReserved struct {
-	IsReserved bool `protobuf:"varint,7,opt,name=is_reserved,json=isReserved,proto3,oneof"`
-}
-
 type PeerResponse_DelegatedResult struct {
 	DelegatedResult []byte `protobuf:"bytes,10,opt,name=delegated_result,json=delegatedResult,proto3,oneof"`
 }
@@ -493,8 +462,6 @@ func (*PeerResponse_Failure) isPeerResponse_Message() {}
 func (*PeerResponse_Chunk) isPeerResponse_Message() {}
 
 func (*PeerResponse_Checkpoint) isPeerResponse_Message() {}
-
-func (*PeerResponse_IsReserved) isPeerResponse_Message() {}
 
 func (*PeerResponse_DelegatedResult) isPeerResponse_Message() {}
 
@@ -1381,7 +1348,7 @@ const file_twin_v1_peer_proto_rawDesc = "" +
 	"\x05calls\x18\x01 \x01(\v2\x13.twin.v1.PeerSignalH\x00R\x05calls\x12/\n" +
 	"\bhost_run\x18\x02 \x01(\v2\x12.twin.v1.HostedRunH\x00R\ahostRun\x12'\n" +
 	"\x04mesh\x18\x03 \x01(\v2\x11.twin.v1.MeshLinkH\x00R\x04meshB\t\n" +
-	"\apurpose\"\xbe\x04\n" +
+	"\apurpose\"\x92\x04\n" +
 	"\vPeerRequest\x12<\n" +
 	"\vfetch_chunk\x18\x03 \x01(\v2\x19.twin.v1.PeerChunkRequestH\x00R\n" +
 	"fetchChunk\x124\n" +
@@ -1391,24 +1358,21 @@ const file_twin_v1_peer_proto_rawDesc = "" +
 	"\x15delete_checkpoint_key\x18\x06 \x01(\tH\x00R\x13deleteCheckpointKey\x12A\n" +
 	"\rstore_segment\x18\r \x01(\v2\x1a.twin.v1.CheckpointSegmentH\x00R\fstoreSegment\x12?\n" +
 	"\fload_segment\x18\x0e \x01(\v2\x1a.twin.v1.CheckpointSegmentH\x00R\vloadSegment\x12$\n" +
-	"\rdelete_run_id\x18\x0f \x01(\x04H\x00R\vdeleteRunId\x120\n" +
-	"\x13reserve_snapshot_id\x18\a \x01(\tH\x00R\x11reserveSnapshotId\x12'\n" +
+	"\rdelete_run_id\x18\x0f \x01(\x04H\x00R\vdeleteRunId\x12'\n" +
 	"\x0edelegated_work\x18\n" +
 	" \x01(\fH\x00R\rdelegatedWorkB\t\n" +
-	"\amessage\"\xcf\x02\n" +
+	"\amessageJ\x04\b\a\x10\b\"\xb2\x02\n" +
 	"\fPeerResponse\x120\n" +
 	"\afailure\x18\x02 \x01(\v2\x14.twin.v1.PeerFailureH\x00R\afailure\x12\x16\n" +
 	"\x05chunk\x18\x04 \x01(\fH\x00R\x05chunk\x128\n" +
 	"\n" +
 	"checkpoint\x18\x05 \x01(\v2\x16.twin.v1.RunCheckpointH\x00R\n" +
-	"checkpoint\x12!\n" +
-	"\vis_reserved\x18\a \x01(\bH\x00R\n" +
-	"isReserved\x12+\n" +
+	"checkpoint\x12+\n" +
 	"\x10delegated_result\x18\n" +
 	" \x01(\fH\x00R\x0fdelegatedResult\x127\n" +
 	"\tinventory\x18\f \x01(\v2\x17.twin.v1.ChunkInventoryH\x00R\tinventory\x12'\n" +
 	"\x0fcpu_nanoseconds\x18\x06 \x01(\x03R\x0ecpuNanosecondsB\t\n" +
-	"\amessage\"\f\n" +
+	"\amessageJ\x04\b\a\x10\b\"\f\n" +
 	"\n" +
 	"PeerSignal\"\xa4\x01\n" +
 	"\vPeerFailure\x12.\n" +
@@ -1572,14 +1536,12 @@ func file_twin_v1_peer_proto_init() {
 		(*PeerRequest_StoreSegment)(nil),
 		(*PeerRequest_LoadSegment)(nil),
 		(*PeerRequest_DeleteRunId)(nil),
-		(*PeerRequest_ReserveSnapshotId)(nil),
 		(*PeerRequest_DelegatedWork)(nil),
 	}
 	file_twin_v1_peer_proto_msgTypes[2].OneofWrappers = []any{
 		(*PeerResponse_Failure)(nil),
 		(*PeerResponse_Chunk)(nil),
 		(*PeerResponse_Checkpoint)(nil),
-		(*PeerResponse_IsReserved)(nil),
 		(*PeerResponse_DelegatedResult)(nil),
 		(*PeerResponse_Inventory)(nil),
 	}

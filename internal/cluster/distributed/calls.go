@@ -98,9 +98,6 @@ func (n *Node) answerRequest(ctx context.Context, request *twinv1.PeerRequest, r
 			response.CpuNanoseconds = int64(account.ReadTotal())
 			return err
 		}
-	case *twinv1.PeerRequest_ReserveSnapshotId:
-		response.Message = &twinv1.PeerResponse_IsReserved{IsReserved: n.tryReserve(message.ReserveSnapshotId)}
-		return nil
 	case *twinv1.PeerRequest_StoreCheckpoint:
 		n.storeCheckpoint(message.StoreCheckpoint)
 		return nil

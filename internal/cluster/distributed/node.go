@@ -62,8 +62,6 @@ type Config struct {
 	ServeChunk func(ctx context.Context, digest string) ([]byte, error)
 	// GetInventory, which is optional, answers a peer's FetchInventory.
 	GetInventory func(snapshotID string) *twinv1.ChunkInventory
-	// IsIdle, which is optional, reports whether the worker executes no run and has loaded a snapshot.
-	IsIdle func(snapshotID string) bool
 	// ServeDelegation, which is optional, answers Delegate, and charges its CPU time to account.
 	ServeDelegation func(ctx context.Context, work []byte, account *cpumeter.Account) ([]byte, error)
 	// ClassifyError, which is optional, types an error of LoadModel or of a shard for the coordinator. By default such
@@ -105,7 +103,6 @@ type Node struct {
 	suspects sync.Map
 
 	coordinatedTime                      timeIntegral
-	isReserved                           atomic.Bool
 	peerShardCount, linkCount, sentBytes atomic.Int64
 	counters                             Counters
 }

@@ -127,7 +127,7 @@ func Start(config Config) (*Worker, error) {
 	w.node = distributed.New(distributed.Config{
 		Listener: config.Listener, Address: config.Address, Identity: config.Identity, Meter: w.meter, Logger: config.Logger,
 		LoadModel: w.engine.LoadPeerModel, ServeDelegation: w.serveControl, ClassifyError: classifyErrorForPeer, Cores: config.Cores,
-		ServeChunk: w.chunks.getChunk, GetInventory: w.chunks.getInventory, IsIdle: w.isIdle, ReserveCores: w.queue.ReserveCores,
+		ServeChunk: w.chunks.getChunk, GetInventory: w.chunks.getInventory, ReserveCores: w.queue.ReserveCores,
 		SpillDirectory:       config.DataDirectory,
 		CheckpointStoreBytes: config.ComputeMemoryShare(checkpointStorePercent),
 		BoundaryLogBytes:     config.ComputeMemoryShare(boundaryLogPercent),
@@ -210,12 +210,6 @@ func (w *Worker) StartPreload(preload *twinv1.Preload) {
 		w.preload.finishPreload(ctx)
 		w.client.SendHeartbeat()
 	})
-}
-
-// isIdle is the worker's distributed.Config.IsIdle.
-func (w *Worker) isIdle(snapshotID string) bool {
-	busyCoreCount, _ := w.queue.ReadUsage()
-	return busyCoreCount == 0 && w.checkAdmission() == nil && w.fleets.findFleet(snapshotID) != nil
 }
 
 // loadPeerFleet is the worker's engine.Engine.LoadFleet.
