@@ -130,3 +130,4 @@ Over loopback, with rounds of 0.44 ms, one run took 4.4 s against 13.7 on one co
 With a measured round as its only cost, 26 candidates of a burst on 200 machines moved. They take 7 to 15 s on one core, and the four that finished took 25 to 96.
 They had extrapolated the cost of a fault, and the leader then gave their peers tasks. A run now adds 7 ms to each round, and first runs for half
 of the rounds' time. Letting the leader reserve the peers would allow more, and was not built. The new rule was not run on separate machines.
+When it was, it failed too, and [groups](predicted-groups.md) replaced it.

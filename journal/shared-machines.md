@@ -70,7 +70,7 @@ The cause is the ReplicaSet's order: among ready pods it first deletes those wit
 | The service chooses, from the machines of its instances | Not built. A grant would name a machine, so every difference in a pool would change replies. |
 | The service ends its latest slots, and the platform exchanges their machines with those that a ReplicaSet would free (**chosen**) | No reply and no charge changes, until a machine drains. The first execution gave 44 evictions; the rule has no constant to tune. |
 
-That the counts are equal is partly luck: it is one real run, and the test allows 10%. On 3,400 machines, the table of the spread is the same with the rule and without.
+That the counts are equal is partly luck: it is one real run, and the test allows 10%. At both sizes, the table of the spread is the same with the rule and without.
 The model still understates how closely the evictions follow each other, because removals come in batches.
 
 ## Other decisions
