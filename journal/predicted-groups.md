@@ -79,6 +79,11 @@ That is too few runs on too noisy a machine to state a gain in the wait. In the 
 On eight machines, with the digest of one core in each run: 11.6 s without a fault, 14.8 s with a member killed after 2 s, and 22.2 s with a further one frozen near the end.
 A group has no checkpoint, which would take about 10 s of its budget of 1 MiB a second. The attempt on one core bounds the wait instead.
 
+## A deadlock between two runs
+
+Two runs with `--partitions 4` each had a shard on the other's coordinator. The leader then lowered both priorities, while the shards kept their cores at the earlier one,
+so each coordinator paused for the other's shard. Passing each new priority to the peers would leave a race, and a paused run would still keep idle cores. A run on several workers now never pauses.
+
 ## Deleted tests
 
 TestOnlyARunWithMuchTimeLeftIsSpread and TestSlowRunMovesToIdlePeers pinned the deleted rule. TestLongRunThatSpreadsGetsAGroupOfItsOwn, TestNoGroupStartsWhereItCannotPay and

@@ -124,6 +124,37 @@ func TestControlOnPeersPredictsItsCandidate(t *testing.T) {
 	}
 }
 
+// A worker pauses its runs for the shards that it hosts if those were more urgent when they started.
+func TestRunsThatHostEachOthersShardsBothEnd(t *testing.T) {
+	identity := transporttest.LoadIdentity(t, transporttest.IssueCredentials(t)[pki.RoleWorker])
+	workers := []*Engine{startWorker(t, identity), startWorker(t, identity)}
+	var started, runs sync.WaitGroup
+	started.Add(len(workers))
+	for index, worker := range workers {
+		waitForOtherRun := sync.OnceFunc(func() {
+			started.Done()
+			started.Wait()
+		})
+		options := Options{
+			Settings: Settings{Partitions: 2}, Peers: []string{workers[1-index].Node.Address()},
+			OnProgress: func(spec.Duration, []string) { waitForOtherRun() },
+			Yield: func() error {
+				if worker.Node.PartitionCount() > 0 && workers[1-index].Node.PartitionCount() > 0 {
+					return errors.New("each run would wait for the core that the other's shard has reserved")
+				}
+				return nil
+			},
+		}
+		runs.Go(func() {
+			defer waitForOtherRun()
+			if _, err := worker.Execute(t.Context(), getTestFleet(), newTestRun(), options); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	runs.Wait()
+}
+
 func TestPartitionsAreLimitedToWhatTheWorkersCanHold(t *testing.T) {
 	source := testsupport.RequireValue(generator.GenerateSnapshot(t.Context(), generator.Options{
 		HostCount: 100, ServiceCount: 10, CallCount: 20, Seed: 1, End: time.Unix(1_767_600_000, 0),

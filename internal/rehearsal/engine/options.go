@@ -71,7 +71,7 @@ type Options struct {
 	// returns those that other work needs. The cores are free when Execute returns. Nil means one core.
 	ClaimCores func(maxCount int) int
 	// Yield is called every few milliseconds of work, never concurrently. It may block to pause the run,
-	// and an error ends the run.
+	// and an error ends the run. A run does not call it while other workers host its shards.
 	Yield func() error
 
 	// Peers lists other workers, most preferred first, that may host shards and copies of checkpoints.

@@ -227,7 +227,8 @@ func (r *run) pause(step int, addresses []string) (hasPolled bool, err error) {
 	if r.options.OnProgress != nil {
 		r.options.OnProgress(min(spec.Duration(step)*spec.Duration(model.TickLength), r.fleet.Snapshot.Duration()), addresses)
 	}
-	if r.options.Yield != nil {
+	// The peers of a run keep cores for it. If it paused, two runs could each wait for a core that the other keeps.
+	if r.options.Yield != nil && len(addresses) <= 1 {
 		err = r.options.Yield()
 	}
 	r.lastPollTime = time.Now()
