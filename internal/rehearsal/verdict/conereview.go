@@ -130,7 +130,7 @@ func (t *trial) isIndependentOfBoundaries(subjects []Subject) bool {
 		if 2*lowestMean < t.test.findEstimate(subject).mean {
 			continue
 		}
-		if recurring = append(recurring, subject); lowestMean >= evidentScore {
+		if recurring = append(recurring, subject); lowestMean >= evidentScore || len(t.run.Faults) == 0 {
 			evident = append(evident, subject)
 		}
 		if lowestMean >= severeScore && !cone.IsFixed {
