@@ -263,7 +263,7 @@ or a narrow abort or revert, 0.1 to show a fleet-wide rollout, 0.27 to revert it
 
 ### The audit's replacement
 
-Two additions to its `check.py`. The first is in `list_allowed_values`, whose early return also gets the condition `and not is_withdrawn`:
+[The review](test-review.md#the-audit-of-a-loaded-cluster) has a narrower version. Two additions to its `check.py`. The first is in `list_allowed_values`, whose early return also gets the condition `and not is_withdrawn`:
 
 ```python
 is_withdrawn = last_apply and any(a["host"] == host and a["direction"] == "reverse" and a["rollout"] not in ("", rollout_id) and last_apply["at"] < a["at"] <= at and self.get_state(rollout_id, a["at"] - PERMIT_SECONDS)[0] in (None, "started") for a in self.applies)

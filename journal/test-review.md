@@ -79,3 +79,95 @@ A model that wrote none of the changes read the edits of twelve test files in ff
 | `TestHostFilesFollowAnIndependentModel` | It passed when catch-ups were merged needlessly. |
 | Two tests of `membership_test.go` | They had lost inputs. One old expectation was wrong; that input needs an approval. |
 | `scripts/check-faults` | Process pushers and log compaction replaced six seeds' workloads. They are now further runs. |
+
+## The changes after bef07d70
+
+A model that wrote none of them read every changed expectation, and removed the product's rule where it was in doubt.
+
+### Weaker, and repaired
+
+| Test | How it was weaker | Repair |
+|---|---|---|
+| The fault checker's inert values (e1002071) | It excused the value of any rollout that ever completed, so a stage could again omit a rehearsed host of an inert change. | The rollout must have completed before the stage. A new defect case passed the old checker. One run with real agents and 144 stages has no violation. |
+| The simulator's "a halted stage yields to a rollback" (seed 440077) | The manual has that rule, and only a rollback's write is excused. But an incident's stage counted as halted under a halt from which it is exempt. | It no longer does. |
+| `TestCrashContainmentDoesNotAssumeTheEnvelope`, 12 s to 17 s | Since 911d1c64 it passed with the envelope in the crashing change. | A boot of 2 minutes times 4 fails without the rule. |
+| The scheduler's `TestRandomFaults`, 2 s more for each prewarmed control | Any other task got that time too. | After the old 30 s, only prewarming may remain. |
+| The outcomes test without calls | Its 2,992 of 3,000 were for a fleet in which no callee can hide an error, and the manual did not say so. | A test with calls and errors in a fifth of the services finds 535 of 567. The manual has both. |
+| `TestGate`: at least one admission in the history, instead of exactly one | The API server may ask twice, so the old count was wrong there. Nothing else counted. | `test/review` requires one event for one request. |
+
+### Right for the new behavior
+
+| Test | Reason |
+|---|---|
+| The simulator's writes of incidents under halts | Only the keys of an incident that named the halt, never after a restore, and no value of another running rollout. Its rollback may change other keys, as that of a revert may. The halt of an alarm had no test, and now has one. |
+| Its early values of controllers | Only for an incident of controller keys that has a stage. The file must still be a rehearsed config. |
+| Its steps that are rehearsed side by side | The mix must have each write of the earlier stage. Two new checks make it stricter: no value without a stage, and exactly the rehearsed hosts. |
+| Its images with a staged value, and released values after a move | Each excuses one leaf that the product cannot tell from the host's own. The first counts every earlier stage of the host, which is slightly wide. |
+| The fault checker's rollback during a rehearsal | The stage has its verdicts, and the manual repeats a rehearsal only once. The window starts at the previous stage's release, so it is wide after a long halt. It did not occur in the run above. |
+| `TestAnEnvelopeThatIsTooNarrow...`, 85% to 90% of CPU | Four hosts now measure 1.04, for which 85% in a surge of 1.1 has room. `TestStagesEnforceTheNarrowestEnvelope` shows the detection, but allows the reversal of 15% of harmless versions. |
+| The synthetic harm of wide changes | Harm within a cone fails without further exact pairs, as the manual says. "An accident in each boundary" now passes only if it comes from outside the cone; the other case blocks. |
+| `TestOnlyARunWithMuchTimeLeftIsSpread`, `TestSlowRunMovesToIdlePeers` | Deleted with their rule. Seven tests of the scheduler's groups replace them. |
+| `TestGate/recording` states `cpu_cost`; fixed times and a policy of any age | The edit is still refused on the overloaded recording, and admitted on the next. The stated startup factor was dropped because it was at a margin, and kubectl's retry is no longer exercised there. |
+| Golden digests of the pools and of `slow-start` | The model of this version changed. 11539bba names no commit as the cause of its two digests. |
+
+### As strict or stricter
+
+The divided fleet's test has exact event counts. The frozen worker's limit with a backlog fell from 800 to 500 ms, and the case without one keeps its limit and has the expected failure.
+`TestNoReuseRehearsalsShareNothing` counts attempts instead of messages. Two expected failures of `test/review` became assertions, and the migration's test omits no key any more.
+
+## The push core's switch
+
+The same model mapped the names that 5bbaea3b has and the switch removed, by their names and, where in doubt, by their bodies.
+
+| Removed tests | Successors |
+|---|---|
+| The ledger's `version3_*`, `released_log` and `rollout_*` | The frozen transcripts, the recorded histories, `test/gate/upgrade_*`, `variants_test.go` and `push_decision_test.go` |
+| Its `push_model*` and `push_schedule` | The random histories of `test/pushsim`, and the property test of `test/gate` |
+| Its `push_adopt`, `behind`, `catchup`, `disk`, `missed`, `reconcile`, `revert_order` and `zone*` | `TestPastBugs`, `TestRules` and the checker's rules on each write. Corrections, merged catch-ups and locks of single zones are deleted mechanisms. |
+| Its `push_join_*`, `image_secret*`, `late_halt` and `stranded` | Accepted losses: nothing is inferred from an image, and a host that lacks a halted value gets nothing. `unrehearsed_config_test.go` pins them. |
+| Its `push_exclusion` and `unverified` | `permit/trust_test.go`, `secret_certificate_test.go` and the checker's secrets, **except for a secret within a text** |
+| Its `push_restore` | `restore_revert_test.go` and four past bugs. The checker judges no final file after a restore, so five cases were ported. |
+| The planner's catch-ups, losses and unwritable hosts | `test/stagesim`, and the past bugs of failed catch-ups |
+| `push/mix` and the server's inverses | `control_test.go`, `measurement_test.go`, `recorded_test.go` and `revert_test.go` |
+| A catch-up under an alarm on its rollout's change | None: a catch-up now has its own change and verdicts. |
+
+The port of `TestRevertGivesOtherHostsSecretsOnlyToAVerifiedHost` failed, and showed [a leak](bugs/captured-secret-text-reaches-unverified-hosts.md), which is fixed. These successors are new too:
+
+| Harm | Test | Without its rule |
+|---|---|---|
+| A stage loses its share too early, or keeps it too long: to a rollback, under a halt, when it is superseded, to an incident | `TestRulesOfShares` | Each fails |
+| Rollouts to zones exceed the zone's or the service's limit | The same | Both fail |
+| A catch-up has the shorter of two bakes | The same | Not tried |
+| A revert loses or overwrites a write that a restore has lost | `TestRulesOfLostWrites` | Not tried |
+| A proposer ends a halt or a revert by superseding it | `TestProposerSupersedesNoHaltedOrRevertingRollout` | Fails |
+| A stage starts after an alarm | `TestDeterminismAlarmStopsTheNextForwardStage` | Passes with one of its two checks removed, because the verdicts are then suspect too |
+| A stage starts after a quarantine | `TestRunningUpgradeStopsAtTheQuarantineOfItsController` | Fails for the missing cause; no stage started then either |
+| A halt by the gate loses its cause | `TestCauseOfAHaltByTheGateStaysUntilTheResume` | Fails |
+| The platform adopts a minority's value | `TestPlatformAdoptsOnlyTheValueOfMostHosts` | Fails |
+| A revert's history lacks the halt that it overrode | `TestHistoryOfARevertHasTheHaltThatItOverrode` | Not tried |
+
+`push/mix` has no goroutine, lock or atomic, and the race step still covers its callers in `cluster/server` and whole rehearsals in `cluster/worker`. Its exclusion loses nothing of its own code.
+The wait in `pinned_history_test.go` only keeps the recording's end within the server's tolerance. Both assertions are unchanged.
+
+### The audit of a loaded cluster
+
+Six runs of `history/audit`, on the seeds 101 to 106 and a saturated machine: two passed the proposed replacement. No failure broke a promise.
+
+| Failure | Runs | Cause |
+|---|---|---|
+| A revert without a `reverted` event | 3 | It withdrew a queued start, which ends as `aborted`. The checker predates that. |
+| A rollback withdraws a value 5 ms after its completion | 106 | Its stage began before that. The replacement looks only at the time of the write. |
+| Three unfinished rehearsals | 106 | The load ends without waiting for them. One ran on the conservative engine and two waited behind it; such rehearsals took up to 102 s. A stall is not excluded. |
+| A revert gives a host no value, although one is committed | 106 | The product, by its documented rule. The host was behind, and so happened to hold the `unset` of a later rollout, whose abort made that its override. It then no longer counts as behind. |
+
+The replacement is too wide in two ways: it excuses a withdrawal by a stage that began up to 3 s after an abort, and a completing rollout's own reverse write. This version closes both and follows the first two rows.
+It passes the first five records, and its self-test detects all 11 corruptions.
+
+```python
+# In list_allowed_values:
+is_withdrawn = last_apply and any(a["host"] == host and a["direction"] == "reverse" and a["rollout"] not in ("", rollout_id) and last_apply["at"] < a["at"] and self.stages[a["rollout"]][a["stage"]]["at"] <= at and self.get_state(rollout_id, self.stages[a["rollout"]][a["stage"]]["at"])[0] in (None, "started") for a in self.applies)
+# In check_value_spread:
+if any(a["host"] == host and a["direction"] == "reverse" and a["rollout"] not in ("", rollout_id) and event["at"] - PERMIT_SECONDS < a["at"] < event["at"] for a in self.applies): continue
+# In check_requests, before the assertion history-complete:
+if action == "reverted" and r["reply"]["status"] == "aborted" and self.get_state(subject, r["time"])[0] == "aborted" and not any(e["action"] == "started" for e in self.events_by_rollout[subject]): continue
+```
