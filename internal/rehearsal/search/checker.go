@@ -17,8 +17,6 @@ type checker struct {
 	scenarios []spec.Scenario
 	// recentFailures names the scenarios that similar changes failed, the latest first.
 	recentFailures []string
-	// takesAnyFailure ends a trial with the failure that arrives first. Only its hasFailed is then reproducible.
-	takesAnyFailure bool
 }
 
 // trial is the rehearsal of one change, as far as a checker has taken it.
@@ -55,8 +53,8 @@ func (c *checker) checkChange(ctx context.Context, current *trial) error {
 	return c.evaluateScenarios(ctx, current, func(string) bool { return true })
 }
 
-// evaluateScenarios adds the missing verdicts of the selected scenarios to a trial, up to the first that fails. Without
-// takesAnyFailure, a failure cancels only the later scenarios, so the trial does not depend on the order in which tasks end.
+// evaluateScenarios adds the missing verdicts of the selected scenarios to a trial, up to the first that fails. A
+// failure cancels only the later scenarios, so the trial does not depend on the order in which tasks end.
 func (c *checker) evaluateScenarios(ctx context.Context, current *trial, isSelected func(name string) bool) error {
 	type evaluation struct {
 		task Task
@@ -64,8 +62,6 @@ func (c *checker) evaluateScenarios(ctx context.Context, current *trial, isSelec
 		// cancel also cancels all later evaluations.
 		cancel context.CancelFunc
 		result Result
-		// hasResult is false if the evaluation was canceled.
-		hasResult bool
 	}
 	var evaluations []*evaluation
 	parent := ctx
@@ -83,22 +79,16 @@ func (c *checker) evaluateScenarios(ctx context.Context, current *trial, isSelec
 		if e.ctx.Err() == nil {
 			e.result, err = c.RunTask(e.ctx, e.task)
 		}
-		if e.ctx.Err() != nil && ctx.Err() == nil { // Another evaluation has ended the trial.
+		if e.ctx.Err() != nil && ctx.Err() == nil { // An earlier evaluation has ended the trial.
 			return nil
 		}
 		if err != nil || !e.result.Passed {
 			e.cancel()
-			if c.takesAnyFailure {
-				evaluations[0].cancel()
-			}
 		}
-		e.hasResult = true
 		return err
 	})
 	for index := 0; index < len(evaluations) && err == nil && !current.hasFailed; index++ {
-		if e := evaluations[index]; e.hasResult {
-			c.addResult(current, e.task.Scenario.Name, e.result)
-		}
+		c.addResult(current, evaluations[index].task.Scenario.Name, evaluations[index].result)
 	}
 	return err
 }

@@ -46,22 +46,6 @@ func TestTrialEndsWithTheFirstFailureInScenarioOrder(t *testing.T) {
 	testsupport.AssertEqual(t, "recent failures", checker.recentFailures, []string{"2", "0"})
 }
 
-func TestBisectionWaitsForNoScenarioAfterAFailure(t *testing.T) {
-	checker, _ := newThresholdChecker(9*spec.One, 9*spec.One, 2*spec.One)
-	runTask := checker.RunTask
-	checker.RunTask = func(ctx context.Context, task Task) (Result, error) {
-		if task.Scenario.Name == "1" && task.Change.GetEdit("a", "").Multiply["cpu_cost"] > 2*spec.One {
-			<-ctx.Done()
-		}
-		return runTask(ctx, task)
-	}
-	s := &suggester{SuggestOptions: SuggestOptions{OnProgress: func(api.Suggestions) {}}, checker: checker}
-	testsupport.RequireValue(s.bisectAlternatives(t.Context(), []api.Suggestion{
-		{Description: "passes", Change: newCostChange(2 * spec.One)}, {Description: "fails", Change: newCostChange(3 * spec.One)},
-	}))
-	testsupport.AssertEqual(t, "suggestion", s.document.Suggestions[0].Description, "passes")
-}
-
 func TestBisectionFindsTheLimitOfAScenarioOutsideTheScreen(t *testing.T) {
 	const scenarioCount = 50
 	var alternatives []api.Suggestion

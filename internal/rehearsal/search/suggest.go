@@ -285,39 +285,36 @@ func (s *suggester) storeNearestValues(ctx context.Context, base api.Suggestion,
 	return nil
 }
 
-// bisectAlternatives stores the last passing one of alternatives, if their harm grows with the index. The bisection only
-// screens them, and the search descends from its result. Which scenario an alternative fails affects only the cost.
+// bisectAlternatives stores the last passing one of alternatives, if their harm grows with the index. The bisection
+// only screens them. If its result then fails another scenario, that joins the screen and the bisection is repeated.
 func (s *suggester) bisectAlternatives(ctx context.Context, alternatives []api.Suggestion) (found bool, err error) {
 	checker, trials := s.checker, make([]*trial, len(alternatives))
-	checker.takesAnyFailure = true
-	getTrial := func(index int) *trial {
-		if trials[index] == nil {
-			trials[index] = s.startTrial(alternatives[index])
+	for high := len(alternatives); ; high-- {
+		for low := 0; low < high; {
+			middle := (low + high) / 2
+			if trials[middle] == nil {
+				trials[middle] = s.startTrial(alternatives[middle])
+			}
+			if err := checker.screenChange(ctx, trials[middle]); err != nil {
+				return false, err
+			}
+			if trials[middle].hasFailed {
+				high = middle
+			} else {
+				low = middle + 1
+			}
 		}
-		return trials[index]
-	}
-	high := len(alternatives)
-	for low := 0; low < high; {
-		middle := (low + high) / 2
-		if err := checker.screenChange(ctx, getTrial(middle)); err != nil {
+		if high == 0 {
+			return false, nil
+		}
+		if err := checker.checkChange(ctx, trials[high-1]); err != nil {
 			return false, err
 		}
-		if trials[middle].hasFailed {
-			high = middle
-		} else {
-			low = middle + 1
-		}
-	}
-	for index := high - 1; index >= 0; index-- {
-		if err := checker.checkChange(ctx, getTrial(index)); err != nil {
-			return false, err
-		}
-		if !trials[index].hasFailed {
-			s.storeSuggestion(alternatives[index], trials[index])
+		if !trials[high-1].hasFailed {
+			s.storeSuggestion(alternatives[high-1], trials[high-1])
 			return true, nil
 		}
 	}
-	return false, nil
 }
 
 // combineCompanions stores the smallest passing combination that it reaches, also at the time limit.
