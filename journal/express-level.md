@@ -23,6 +23,21 @@ Its full runs queued behind those of fleet-wide changes, and its short ones shar
 | 615 | 3.9, 2.0 | 5.1, 4.6 | 24.5, 5.2 | 31.8, 28.7 |
 | 603 | 4.7, 2.1 | 6.0, 8.0 | 9.0, 7.5 | 30.5, 31.9 |
 
+Three further changes were measured together, on a later commit and a slower host, with two of them switched off in turn. Each cell is one run, and differences under a tenth are noise.
+
+| Variant: median and p90 for one service; longest wait | Seed 615 | Seed 603 |
+|---|---|---|
+| Before them, on a contended host | 6.5, 8.8; 28.3 | 5.4, 7.1; 29.0 |
+| Express rehearsals in order of acceptance, no more running threads than cores, and a budget by the costliest control | 3.2, 4.5; 21.1 | 4.0, 5.2; 27.4 |
+| The same with equal shares among express rehearsals | 2.7, 5.1; 20.9 | 3.8, 6.6; 27.8 |
+| The same with a thread for each core for short runs, and another for long ones | 2.8, 3.9; 19.7 | 3.4, 5.3; 23.8 |
+
+- I expected the order of acceptance to halve the median. It lowered only the p90.
+- The first budget was 40 times the control of whichever task had just ended. The control without faults costs a third of the others, so ordinary changes were demoted.
+- Twice as many threads as cores may be up to a tenth faster in a burst, because a worker then borrows the idle cores of others on its machine. It also halves the speed of an express run
+  beside a flood. The limit stayed for [that](teams.md#a-flood-by-one-team), although its part of that gain was not measured by itself.
+- Choosing the next submitter took time quadratic in their number, 35 of the 91 s of two tests. The cursors are now kept sorted.
+
 ## Changed tests
 
 | Test | Change |

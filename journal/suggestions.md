@@ -37,3 +37,11 @@ On `busy` with 3,000 services and 32 cores, at commit 18b5aa8, with new fleets a
 | 51 | 10 | 10 | 5.4 s, 36.4 s | 11 of 11 |
 | 52 | 10 | 10 | 4.1 s, 13.0 s | 11 of 11 |
 | 53 | 10 | 10 | 1.2 s, 12.1 s | 15 of 15 |
+
+## The slow start at the reference size
+
+`twin suggest` for `changes/slow-start.yaml` on `busy` took 27 s, and about 650 core-seconds. Cones for more replicates made that 21 s and 290.
+A bisection ends at the boundary between passing and failing, where verdicts need all 32 pairs in successive rounds. Over half of the cost is the controls of those later replicates.
+
+Commit 8457c6f0 ended a trial at any failure instead of waiting for the earlier scenarios, and descended linearly so that the result stayed reproducible.
+It gained nothing, and was reverted: the costliest trial took 144 core-seconds instead of 138, because its own failure came last. `scan` is unchanged at 7.8 s.

@@ -53,6 +53,16 @@ The machine had a load average of 75 to 130, so the worker did not get all its c
 Equal shares cannot keep the ratio at 2: the other team gets half of the cores, and first waits for running tasks. In the scheduler's simulation of 8 cores, a rehearsal of 6 s took 12.9 s with them,
 and takes under 12 s with the weight. A submitter without a running task still goes first, so nobody starves, and the weight gains nothing on 2 cores.
 
+On an idle machine with 32 cores and the reference size (`scripts/bench-flood ./twin 5`), that rule missed the target:
+
+| Rule | Ratio in each round |
+|---|---|
+| The weight of three | 3.78, 2.49 |
+| With [the express level](express-level.md) | 3.15, 3.07 |
+| Also: an express run uses shards beside regular ones, as it does when idle, and a worker runs no more threads than it has cores | 1.73, 1.85, 1.46 |
+
+The rest is probably that a run is slower while all cores of its machine are busy. A fleet-wide change under a flood was measured only in the simulation.
+
 ## A halt's reason
 
 It travels in the halt's notice, because a halt without a majority may survive only in the agents. A reason that is too long or has several lines is shortened, not refused: no text may prevent a halt.

@@ -95,6 +95,10 @@ encoding and pipes about 20%, and the model's additional polls about 10%. Warm t
 more distinct inputs than a table's 6 million entries, and repeating it saved only 19%. Verifying a sample instead of every decision would save at most an
 eighth, which is too little, and would weaken the test for nondeterminism. The gain of sharing was not measured by itself.
 
+Every run ended by verifying the queue under an exclusive lock, so a worker's short runs waited for each other. Records now have sequence numbers, and a run waits only for earlier ones.
+That was not timed by itself. With it, the burst with seed 731 on 32 idle cores answered all changes within 57 s, and took 1,563 core-seconds against 634 with the stock autoscaler, once each.
+Of the cores' time, 76% was computing and kernel, and 9% waiting inside runs.
+
 ## Upgrades
 
 Tests covered an upgrade's rehearsal, but nobody had started its rollout. It never ended: its first stage listed hosts that had no value to confirm.

@@ -46,3 +46,40 @@ Before the burst, 13 to 22% of the time goes to waiting for the snapshot, and 11
 - **The last workers are last because they wait for others.** No machine was slower, and none failed. The last verdicts ask for their replicates in successive rounds, which leave
   10 to 18% of the cores idle. The longest wait is always a fleet-wide change.
 - **A change to one service needs 7 core-seconds,** or 0.2 s of the machine, and waits 3 to 5 s. It arrives before the controls exist, and shares the cores equally with each other submitter.
+
+## 2. With four exact pairs for a wide change, and the express level (8457c6f0)
+
+Seed 731 was not tuned on. It ran alternately with bef07d70, the code of the first table. In the first pair, the cores waited 31 and 54 s for their host, in the others 1 to 31 s.
+
+| | bef07d70 | 8457c6f0 |
+|---|---|---|
+| The burst took, in s | 38.7, 32.2, 31.5 | 25.7, 21.8, 19.7 |
+| CPU limit | 33.5, 28.5, 28.5 | 20.4, 18.5, 17.1 |
+| Hardware's limit, as a fifteenth of that; with the arrivals | 1.9; 5 | 1.1; 5 |
+| Core-seconds of the workers; of the leader | 1,117, 953, 957; 11 to 13 | 691, 634, 589; 9 to 12 |
+| **Half, 90% and all workers had finished, in s (third run)** | | |
+| Loading the snapshot | 0.6, 0.6, 0.6 | 0.6, 0.6, 0.6 |
+| The burst | 31.1, 31.4, 31.4 | 19.6, 19.6, 19.6 |
+| **Waits, in s** | | |
+| All changes: median | 8.6, 5.5, 4.9 | 6.1, 3.5, 3.1 |
+| The slowest 1% | 36.9, 30.4, 29.7 | 21.0, 17.8, 15.8 |
+| One service: median | 6.8, 4.3, 4.1 | 5.8, 3.1, 2.7 |
+| A crash of one service: median | 23.5, 20.6, 23.1 | 7.1, 3.8, 3.1 |
+| 120 overloaded services | 7.1, 5.5, 4.8 | 13.7, 9.3, 9.8 |
+| **The cores' time in the burst, up to the 90%** | | |
+| Computing | 86, 88, 90%, with the next two rows | 76, 81, 83% |
+| Garbage collection; kernel | | 1.5%; 1.3% |
+| Sending; disk | | 0.4%; 0 |
+| Idle while tasks were queued | 5, 5, 6% | 9, 9, 10% |
+| Idle while none was | 7, 6, 4% | 6, 6, 4% |
+| The last worker: work relative to the median; idle (third run) | 0.95; 14% | 0.95; 16% |
+
+The last workers again only waited for others' runs. The fleet-wide changes fell from about 650 to 340 core-seconds, which is the rule's gain; [the express level](express-level.md) only reorders.
+
+## What stands in the way
+
+- **The longest wait is within 1.3 times the CPU limit,** and that is 15 times the hardware's. So the cost of [a run](step-roofline.md) and the count of exact pairs decide it. No schedule gains over a fifth.
+- **A median of 0.5 s for one service needs less work.** The 18 narrow changes take about 200 core-seconds, and the controls that the 2 s before the burst did not finish about 30. The machine has 160
+  while they arrive. An idle cluster answers one in 0.3 to 0.5 s.
+- **A tenth of the cores idle beside queued tasks,** which wait for the holders of their logs or are too improbable. Moving a log instead of executing it again was not built: before wide cones went to the holder of
+  their candidate's log, repeated full runs were 5 to 10% of a burst.
