@@ -164,6 +164,23 @@ func TestOneOfTwoSimultaneousEditsThatFailTogetherIsAdmitted(t *testing.T) {
 	testsupport.AssertEqual(t, "the count of admitted edits", admittedCount.Load(), 1)
 }
 
+func TestRefusalNamesTheRolloutOfAnEditThatWasNeverStored(t *testing.T) {
+	c := startWebhookCluster(t)
+	before := version{1, 1000}
+	requestStages := func(after version) api.ObjectDecision {
+		c.reviewVersions(0, before, after)
+		c.requireAdmission(before, after, true)
+		request := api.ObjectAdmissionRequest{OldObject: before.formatJSON(c.service), NewObject: after.formatJSON(c.service), IsStaged: true}
+		return testsupport.RequireValue(c.gate.AdmitObject(t.Context(), request))
+	}
+	abort := "twin rollout abort " + requestStages(version{2, 1000}).Rollout.ID
+	if decision := requestStages(version{3, 1000}); decision.Allowed || !strings.Contains(decision.Reason, abort) {
+		t.Fatalf("another edit gets %+v; expected a refusal with %q", decision, abort)
+	}
+	c.Try(abort)
+	testsupport.AssertEqual(t, "the edit is admitted after the abort", requestStages(version{3, 1000}).Allowed, true)
+}
+
 func TestAnotherTeamsReviewDoesNotHideTheOwners(t *testing.T) {
 	c := startWebhookCluster(t)
 	c.Run("twin policy apply <(echo '{" + reviewtest.AnyAge + ", teams: {shop: {services: [web]}, data: {services: [api]}}}')")

@@ -42,6 +42,8 @@ func (a *startAttempt) checkLocks(view *ledger.View) error {
 		case a.request.Queue && records.DecodeDetails(owner).ChangeDigest == a.details.ChangeDigest && !isReverting:
 			return api.Errorf(api.CodeGateRefused, "this change already has rollout %s", owner.ID)
 		case a.request.Queue:
+		case a.details.Workload != "":
+			return api.Errorf(api.CodeGateRefused, "rollout %s of service %s has not ended; if it has no pods, end it with `twin rollout abort %[1]s`", owner.ID, service)
 		case !a.request.Supersede:
 			return api.Errorf(api.CodeGateRefused, "rollout %s owns key %s of service %s until it ends; --supersede aborts it, and --queue waits for it",
 				owner.ID, lock.Path, service)
