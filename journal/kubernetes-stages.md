@@ -51,6 +51,9 @@ A pod that starts is no evidence, and no failure: an eviction would otherwise re
 
 `TestStages` has the real API server and controllers, and a stand-in for the kubelet. In one further run with 300 pods, bakes of 1 s and `maxSurge: 1`, the stages had 1, 75, 75, 75 and 74 pods, and began 2 to 5 s apart.
 That run showed that an ended update listed the recorded pods as hosts that must catch up, and its replicas as disconnected agents. Both are fixed.
+A tester's runs had two controllers behind a proxy, and a stand-in kubelet of their own. The budgets held with the leader killed, and paused for 16 s; with an autoscaler going from 8 to 20 to 4; and under a full quota.
+Under that quota, `twin rollout show` names no cause for the four minutes until the reversal. Ten halts during an update of 400 pods were each followed by 0 to 5 releases, the last within 0.07 s.
+Those runs found that [pruning broke a reversal](bugs/pruned-configmap-breaks-reversal.md).
 No real kubelet, Argo CD or Flux has run, and the signals of pods have only a unit test.
 
 ## Changed tests

@@ -42,8 +42,11 @@ func (c *controller) newWebhookHandler() http.Handler {
 			logger := slog.With("operation", request.Operation, "resource", request.Resource.Resource, "namespace", request.Namespace,
 				"name", request.Name, "user", request.UserInfo.Username)
 			decision := decide(ctx, mode, logger, func(ctx context.Context) (api.ObjectDecision, error) {
-				if mode == stageMode && request.Resource.Resource == "deployments" && request.SubResource == "" && request.Operation == admissionv1.Update {
+				switch {
+				case mode == stageMode && request.Resource.Resource == "deployments" && request.SubResource == "" && request.Operation == admissionv1.Update:
 					return c.judgeStagedEdit(ctx, request)
+				case mode == stageMode && request.Resource.Resource == configMapResource.Resource:
+					return c.judgeStagedConfigMap(ctx, request)
 				}
 				return c.judgeRequest(ctx, request, false)
 			})
@@ -126,7 +129,10 @@ func reportDecision(decision api.ObjectDecision) *admissionv1.AdmissionResponse 
 }
 
 // judgeRequest asks twin only about an edit that a review would compare, so that bookkeeping continues without it.
-func (c *controller) judgeRequest(ctx context.Context, request *admissionv1.AdmissionRequest, isStaged bool) (decision api.ObjectDecision, err error) {
+// updateReaders holds further workloads that read the request's ConfigMap.
+func (c *controller) judgeRequest(
+	ctx context.Context, request *admissionv1.AdmissionRequest, isStaged bool, updateReaders ...string,
+) (decision api.ObjectDecision, err error) {
 	question := api.ObjectAdmissionRequest{
 		OldObject: string(request.OldObject.Raw), NewObject: string(request.Object.Raw),
 		User: request.UserInfo.Username, DryRun: isDryRun(request), IsStaged: isStaged,
@@ -138,7 +144,8 @@ func (c *controller) judgeRequest(ctx context.Context, request *admissionv1.Admi
 		question.NewObject, err = convertScale(request, request.Object.Raw)
 		err = cmp.Or(oldErr, err)
 	case request.Resource.Resource == configMapResource.Resource:
-		if question.Readers, err = c.workloads.listReaders(request.Namespace, request.Name); err == nil && len(question.Readers) == 0 {
+		question.Readers, err = c.workloads.listReaders(request.Namespace, request.Name)
+		if question.Readers = append(question.Readers, updateReaders...); err == nil && len(question.Readers) == 0 {
 			return api.ObjectDecision{Allowed: true}, nil
 		}
 	}

@@ -40,8 +40,8 @@ func TestStages(t *testing.T) {
 	i.waitUntilEnforcing(t)
 	c.waitForPods(t, "8 cart:1")
 	i.runSteps(t, []step{
-		{"refusals", c.checkRefusals}, {"crash", c.checkCrashIsReversed}, {"budget", c.checkBudgetsAndHalts}, {"outages", c.checkOutages},
-		{"emergency", c.checkExemptEditEndsTheUpdate}, {"defaults", c.checkEachDeploymentGetsARollout},
+		{"refusals", c.checkRefusals}, {"crash", c.checkCrashIsReversed}, {"pruning", c.checkOldConfigMapIsKept}, {"budget", c.checkBudgetsAndHalts},
+		{"outages", c.checkOutages}, {"emergency", c.checkExemptEditEndsTheUpdate}, {"defaults", c.checkEachDeploymentGetsARollout},
 	}...)
 }
 
@@ -127,6 +127,24 @@ func (c *stagedCluster) checkCrashIsReversed(t *testing.T, _ *installation) {
 	c.waitForPods(t, "8 cart:1")
 	// A GitOps controller applies the object again.
 	c.Expect(1, apply+" --server-side", "its pods were reversed in rollout "+rollout.ID, "turned unhealthy")
+	c.Run("git reset --quiet --hard HEAD^")
+}
+
+// checkOldConfigMapIsKept renames a ConfigMap as Kustomize's generator does, and prunes the old one before, during and after the update.
+func (c *stagedCluster) checkOldConfigMapIsKept(t *testing.T, _ *installation) {
+	const prune, refusal = inShop + "delete configmap cart-settings", "the pods of Deployment cart need this ConfigMap"
+	c.pauseImage("cart:crash-2")
+	c.Run("sed -i 's/cart-settings/cart-settings-2/; s/cart:1/cart:crash-2/' deploy/cart.yaml")
+	c.reviewEdit(0)
+	c.Expect(1, prune, refusal)
+	id := c.applyUpdate()
+	c.waitForStarts(t, "cart:crash-2", 1)
+	c.Expect(1, prune, refusal, id)
+	c.Expect(1, inShop+`patch configmap cart-settings --patch '{"data": {"LOG_LEVEL": "debug"}}'`, unreviewed)
+	c.pauseImage("")
+	c.waitForEnd(t, id, api.RolloutReverted)
+	c.Expect(1, prune, refusal)
+	waitUntilSucceeds(t, c.Repository, inShop+"delete configmap cart-settings-2")
 	c.Run("git reset --quiet --hard HEAD^")
 }
 

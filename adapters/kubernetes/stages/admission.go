@@ -9,9 +9,12 @@ import (
 	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/api/equality"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/util/intstr"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/manifest"
 )
 
 // AdmitEdit decides on an edit of a Deployment, and begins its update if that replaces running pods. askGate starts the rollout if isStaged is true.
@@ -86,7 +89,33 @@ func (m *Manager) newRecord(ctx context.Context, before, after *appsv1.Deploymen
 		}
 	}
 	slices.Sort(added.FreeHashes)
+	for _, deployment := range []*appsv1.Deployment{before, after} {
+		object, err := runtime.DefaultUnstructuredConverter.ToUnstructured(deployment)
+		if err != nil {
+			return nil, err
+		}
+		added.ConfigMaps = append(added.ConfigMaps, manifest.ListConfigMaps(object)...)
+	}
 	return added, nil
+}
+
+// ListReaders returns the rollouts' IDs, by Deployment, of the updates in which either template reads a ConfigMap.
+func (m *Manager) ListReaders(ctx context.Context, namespace, configMap string) (map[string]string, error) {
+	list, err := m.records.configMaps.List(ctx, metav1.ListOptions{LabelSelector: holdsLabel + "=true"})
+	if err != nil {
+		return nil, err
+	}
+	rolloutIDs := map[string]string{}
+	for index := range list.Items {
+		running, err := decodeRecord(&list.Items[index])
+		if err != nil {
+			return nil, err
+		}
+		if running.Namespace == namespace && slices.Contains(running.ConfigMaps, configMap) {
+			rolloutIDs[running.Name] = running.Rollout.ID
+		}
+	}
+	return rolloutIDs, nil
 }
 
 // BuildPodPatch returns the JSON patch that holds a new pod of namespace, or nil unless an update holds the pods of its ReplicaSet.

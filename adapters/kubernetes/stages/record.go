@@ -35,6 +35,8 @@ type record struct {
 	OldHash        string `json:"old_hash"`
 	// FreeHashes names the ReplicaSets whose pods are not held.
 	FreeHashes []string `json:"free_hashes,omitempty"`
+	// ConfigMaps names those that either template reads.
+	ConfigMaps []string `json:"config_maps,omitempty"`
 	// Updated holds the indexes of the replicas with the new template, in the order of their writes. Others holds the rest.
 	Updated []int `json:"updated,omitempty"`
 	Others  []int `json:"others,omitempty"`

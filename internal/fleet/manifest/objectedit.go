@@ -126,9 +126,15 @@ func (e *ObjectEdit) listVersionPaths() []string {
 }
 
 // ListConfigMaps returns the sorted names of the ConfigMaps that the pods of a workload's object mount or read.
-func ListConfigMaps(workload map[string]any) (names []string) {
+func ListConfigMaps(workload map[string]any) []string { return listConfigMaps(workload, true) }
+
+// ListRequiredConfigMaps returns those of ListConfigMaps without which no pod starts.
+func ListRequiredConfigMaps(workload map[string]any) []string { return listConfigMaps(workload, false) }
+
+func listConfigMaps(workload map[string]any, includeOptional bool) (names []string) {
 	visitMappings(getMember[any](workload, "spec", "template"), "", func(field string, members map[string]any) {
-		if name, _ := members["name"].(string); name != "" && strings.HasPrefix(field, "configMap") {
+		isOptional, _ := members["optional"].(bool)
+		if name, _ := members["name"].(string); name != "" && strings.HasPrefix(field, "configMap") && (includeOptional || !isOptional) {
 			names = append(names, name)
 		}
 	})
