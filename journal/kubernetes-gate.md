@@ -73,6 +73,13 @@ The test of 20 pull requests has a fleet that it writes itself. A second set of 
 The two that remain lack telemetry: a probe's timeout, and the grace period. The model then restarted every start of over 20 s; [fitting](fitting.md) has its correction.
 At 15 s the cause was [a fault of the model](bugs/start-within-kubelet-deadline-is-restarted.md).
 
+A tester's third set, also model-written, ran on four recordings each for 8 pods that start in 5, 15 and 20 s. On all twelve, 14 of 20 pass without a person, which misses the target of 18, and none fails.
+The other six edit a pod's or container's security context, tolerations, the token's mount, a Service's type and a disruption budget. They need an approval [by design](change-diff.md), so the share depends on the mix of edits.
+
+With the drawn probe, a stated `startup_time: 1.25` fails `slow-starts` at 15 s on 34 of 60 recordings; before, on 0 of 100. That is a true harm. The scenario's starts take 22.5 s without the change and 28 s with it,
+and the third failed probe comes after 20 to 30 s. A separate simulation of only that rule and the restart backoff gives 7.2 further restarts for the two restarted pods; twin reports 7.7, against a margin of 5.8.
+The earlier model restarted nearly every such start in both runs, which hid the difference.
+
 ## Wrong guesses
 
 - The first bindings trusted the unchanged objects of a review. A second workload of the same service, a Rollout that the cluster lacks, or another autoscaler's target could then
