@@ -48,3 +48,25 @@ in 295 s. All 102 digests equal the sequential engine's, which took 855 and 521 
 The nine workers that remained had a peak resident size (`VmHWM`) of 558 to 580 MiB, and none refused work. In another run of the collapse the
 live heap reached 462 MiB, where 480 sheds work, so the margin is thin. The page cache of the temporary files is not in these figures, and
 no run had a control group's limit or a slow disk. Scans and explanations of a divided fleet were not tried.
+
+## Fleet-wide changes with cone pairs
+
+400,000 hosts with seed 41 and the platform rates of 40,000, on one-core workers of 600 MiB. Each row is one run on a machine with a load average of 35 to 85, and adds to the row above.
+The change multiplies `cpu_cost` of all services by 0.99, under `zone-loss-2`. Its first cones have about 2,400 services.
+
+| Code | Workers | Result | Core-seconds | Tasks or shards aborted at the memory limit | Peak resident MiB |
+|---|---|---|---|---|---|
+| No separate task for a pair's control | 8 | None after 277 s, when I canceled it | | 15 tasks | 631 to 683 |
+| Logs and their request indexes in a file | 8 | Pass in 198 s | 722 | 1 shard | 567 to 663 |
+| A cone of 2% of the services takes its worker's exclusive slot | 8 | Pass in 245 s | 577 | None | 560 to 591 |
+| The same, with one worker killed after 60 s and one frozen after 90 | 16 | Pass in 410 s | 872 | None | 549 to 601 |
+
+Before the first row, a factor of 1.01 failed `zone-loss-1` on exact pairs alone in 246 s. Of its 30 full runs, 13 were controls in tasks of their own, whose results no other worker could fetch.
+A mapped file would have needed no change to the log's readers, but its reads have no checksum.
+
+Five minutes are still missed with failures. What stands in the way:
+
+- A log in a file still has about 25 MB in the heap, for its services' parameters and locations. A worker evicts above 390 MiB of live heap, which any cone or shard reaches. So the
+  boundaries were executed again for each batch of cones, and on each worker that got one.
+- The first four pairs execute without logs, and then again as boundaries.
+- A prewarmed control is executed again if its pair goes to another worker.

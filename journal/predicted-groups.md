@@ -79,6 +79,9 @@ That is too few runs on too noisy a machine to state a gain in the wait. In the 
 On eight machines, with the digest of one core in each run: 11.6 s without a fault, 14.8 s with a member killed after 2 s, and 22.2 s with a further one frozen near the end.
 A group has no checkpoint, which would take about 10 s of its budget of 1 MiB a second. The attempt on one core bounds the wait instead.
 
+The restart storm on 200 processes of one loaded machine afterwards had a longest GVT stall of 0.35 s, once. No group can start in the burst at the reference size, whose controls take
+under a second; that burst was not timed for this change.
+
 ## A deadlock between two runs
 
 Two runs with `--partitions 4` each had a shard on the other's coordinator. The leader then lowered both priorities, while the shards kept their cores at the earlier one,
