@@ -99,6 +99,8 @@ type Checker struct {
 	// managed holds the paths of each service, and releases the time at which a path was last released.
 	managed  map[string][]string
 	releases map[pathValue]int
+	// captureTimes holds the time at which a start last added a path to managed.
+	captureTimes map[pathValue]int
 	// isOwnValue holds what files had while twin did not manage the leaf, and what people wrote into them.
 	isOwnValue map[pathValue]bool
 	// touchedPaths holds those whose final values a replay cannot predict, because of an edit or a release.
@@ -115,7 +117,7 @@ type Checker struct {
 func New(options Options) *Checker {
 	return &Checker{
 		options: options, changes: map[string]*changeState{}, managed: map[string][]string{}, releases: map[pathValue]int{},
-		isOwnValue: map[pathValue]bool{}, hosts: map[string]*Host{},
+		captureTimes: map[pathValue]int{}, isOwnValue: map[pathValue]bool{}, hosts: map[string]*Host{},
 	}
 }
 
@@ -204,6 +206,11 @@ func (c *Checker) RecordStart(id string, paths map[string][]string) {
 	}
 	c.changes[id].paths = paths
 	for service, locked := range paths {
+		for _, path := range locked {
+			if !isCovered(path, c.managed[service]) {
+				c.captureTimes[pathValue{service: service, leaf: path}] = c.Now
+			}
+		}
 		c.managed[service] = slices.Concat(c.managed[service], locked)
 	}
 }

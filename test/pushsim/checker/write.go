@@ -107,8 +107,9 @@ func (c *Checker) checkRehearsed(host *Host, changed []string, file Document, st
 func (c *Checker) checkReplacedValues(w Write, changed []string) {
 	host := w.Host
 	for _, leaf := range changed {
-		if host.file[leaf] == EmptyMapping && !isCovered(leaf, c.managed[host.Service]) {
-			continue // The mapping has got its first member.
+		capturedAt, wasCaptured := c.captureTimes[pathValue{service: host.Service, leaf: leaf}]
+		if host.file[leaf] == EmptyMapping && (!isCovered(leaf, c.managed[host.Service]) || wasCaptured && c.Now-capturedAt < permitLifetime) {
+			continue // The mapping, which twin did not manage at the time of the permit, has got its first member.
 		}
 		isRestored := w.File[leaf] == "" || host.wasReplaced[pathValue{leaf: leaf, value: w.File[leaf]}]
 		isLeftover := isRestored && host.wasWritten[pathValue{leaf: leaf, value: host.file[leaf]}] && len(host.memberships) > 0
