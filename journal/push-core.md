@@ -50,7 +50,7 @@ A start and a rehearsed revert are stored as queued, and the leader takes them, 
 - A new recording or an intervention voids a pass once. Either could as well have come directly after the step. Only a new scenario, or an operator's change of the step's own committed config, always voids it.
 - One catch-up step serves all services whose writes have equal sources. After a failure, each is rehearsed alone.
 
-In a connected call graph all modelled steps conflict, so they are still serial. For batching, `startRehearsal` would take the reserved steps that block each other, and `buildLiveMix` their writes together.
+In a connected call graph all modelled steps conflict. Stages among them are now [rehearsed side by side](gate-throughput.md).
 
 | Order of budgets | Completions in two simulated hours, with 20 fleet-wide and 180 narrow rollouts |
 |---|---|
@@ -136,7 +136,9 @@ The conversion repeats the bake of each running rollout's last stage, and keeps 
 
 The leader migrates once every server has version 4, and 4 s later, when the last old permit has expired. It stages the records in commands of 4 MiB, and the last command makes them count.
 Until then rehearsals and `config show` convert the old tables on each change, halts use those tables, and other commands wait.
-One conversion of 4,000 hosts, 300 services and 1,000 rollouts took 2.4 s of CPU and 0.7 MB. Larger ledgers were not measured.
+One conversion of 4,000 hosts, 300 services and 1,000 rollouts took 2.4 s of CPU and 0.7 MB. `BenchmarkMigration` has 40,000 hosts, 3,000 services and 1,000 rollouts, of which 20 are fleet-wide.
+On two cores of a saturated machine it took 26 s, and 20 s once the conversion skipped the fingerprints of values that the ledger states: 10.7 s to convert, 1.7 s to encode, 4.0 s to commit 25 commands
+and 3.1 s to load them. Each ran once, and needed no override. Rollbacks wait for that time.
 
 `test/pushsim/testdata/record_stopped_histories.sh` stops random histories of the old code. The simulator continues them with the agents' states, reverts every rollout, and compares the files with the old tests' independent model.
 The first 200 showed three faults of the conversion and one of the rules. The next 1,500 showed two more: an agent's write of an unmanaged key counted as drift, and so did a reimage just before the upgrade.
@@ -162,7 +164,7 @@ Running real processes and the old suites changed these rules of the draft:
 | A moved host lost the keys that its previous service had pushed, and an excluded one kept them. | Both get the agent's saved originals. | `test/gate` |
 | A permit that a halt overtook stayed in the host's record until its next poll, and delayed the end of a revert. | Such a host is invited. | `test/gate` |
 | A rollback filled its stage service by service, so the last services began late. | The services take turns: 7 reverse stages instead of 9. | 40,000 stand-in hosts |
-| A capture could give a host both a scalar and another host's member of it. A mapping with the names `org.example` and `org.example.sql` was written by the shorter one. Either reloaded the host forever. | The member displaces the scalar, and such a mapping is written whole. If only `org.example` is managed, a host that lacks the longer name stays behind. | Seed 501568, and a named case |
+| A capture could give a host both a scalar and another host's member of it. A mapping with the names `org.example` and `org.example.sql` was written by the shorter one. Either reloaded the host forever. | The member displaces the scalar, and such a mapping is written whole. | Seed 501568, and a named case |
 
 Tests that pinned a deleted mechanism, for review:
 
@@ -253,13 +255,45 @@ or a narrow abort or revert, 0.1 to show a fleet-wide rollout, 0.27 to revert it
 | Three other tests of a revert after a restore | A lost rollout's dependency also refuses after its adoption. Later stages of a known rollout, and its restored value, are no drift. |
 | Tests of controllers and restores with a canary that baked for an hour | A halted canary instead, because a host is in one stage at a time |
 
+## Later seeds
+
+A seed costs 0.31 core-seconds. Its profile is flat: the ledger's commands 28%, the mirrors 15%, permits 11%, files 12% and the gate 10%. All of that is production code,
+so a cheaper seed would test less, and I left it.
+
+About 43,500 unused seeds ran in batches, each on the rules of its time, over half of them with incidents. They showed 11 faults of the rules and 3 of the checker: one in 1,200 seeds at first, and one in 4,700 over the last 23,000.
+On the final rules, 3,000 further seeds from 840,000 and 10,140,000 passed. **20,000 clean seeds were not reached**, and a batch of that size will probably find more.
+All 41 removed rules failed, 26 in a seed and 15 in a named case, before the last three fixes. 398 further stopped histories of the old code converted without an override.
+
+| Seed or finder | Fault | Rule now |
+|---|---|---|
+| 700680, 700932 | The removal of a member restored a host's own scalar. That write had two sources, so the host was a candidate that no stage could list. | The restored value belongs to the staged rollout. |
+| 713448 | A rollout whose first stage was void waited forever if only reimaged hosts lacked it. | Without a passed stage, any host is a candidate. |
+| 703954 | A stage whose host was edited between its write and its report skipped its bake. | Any changed leaf counts as a write. |
+| 704127, 703369 | A host-specific key got a default at a revert, and a mapping with defaults counted as host-specific. | Neither happens. |
+| 713810 | The agent's original of a mapping held its own earlier write of a member, which a moved host got back. | `findOriginal` |
+| 10033270 | A value that a host had kept at an abort survived the revert of its own rollout. | `KeptLeaf.Origin` |
+| 10047427 | The committed mix lacked such kept values. | `addKeptValues` |
+| 800100 | As 700680, when the scalar looked like a missed revert. The shortcut of `isCandidate` also disagreed with `planCandidate`. | The shortcut covers no host with own values. |
+| 820031 | A leaf that another rollout had removed counted as a missed revert, so the host got a later rollout's value outside that one's budget. | Only the return of the value that it had counts. |
+| The migration's test | The hosts of a running rollback counted as behind, so the upgrade made them so. | They do not, and the conversion has no exception. |
+| A scan of scripted cases | What the ledger saw of `org.example.sql` beside `org.example` depended on whether the agent also reported their mapping. New hosts reloaded forever. | `OmitShadowed`; the agent also adds the longer name beside the shorter. |
+| The fault harness | A stage started without the rehearsed hosts that had changed. | It starts with all, or the rest is rehearsed again, and then halved. Planning it anew could starve a fleet-wide stage, in which some host always changes. |
+
+Changed checks, for review:
+
+| Check | Change |
+|---|---|
+| `test/pushsim`, seed 440077 | A rollback does not count the hosts of a halted stage that it follows. 5bbaea3b documents that yield; keeping the share would delay a revert in an incident by 2 minutes. |
+| `test/pushsim`, seed 10030815 | An image with the values of its host's stage counts as their write, because no server can tell the two apart. |
+| `test/pushsim`, seeds 806615 and 826548 | A released value stays the host's own after a move. An empty mapping may get its first member under a permit from before twin managed it. |
+| `test/pushsim`, the order of steps | A conflicting stage may start during a step's rehearsal if the mix has its values. New: a mix has no value of a stage that never started, and a stage has its rehearsal's hosts. |
+| `test/pushsim`, scripted cases with `isUnchecked` | The checker's violation no longer fails them at their end. |
+| `test/faults`, `config-files` | The excuse for omitted hosts is gone. One run then had 139 violations of two documented kinds, which are now excused: 137 inert values, where the mix has the service's committed one, and 2 values that a rollback withdrew during the stage's rehearsal. |
+
 ## What is left
 
 - The original checker of `history/audit` fails on every seed, because a rollback withdraws other unfinished rollouts. [Its replacement](#the-audits-replacement) excuses only that.
-- Modelled steps in one call graph are serial, and `configfile` still re-encodes its files.
-- The goal of 20,000 clean seeds on the final rules. About 10,000 seeds from 400,000 ran on rules that were still changing, and about one in 600 failed, so expect more faults. On the final rules, 1,750 from 450,000 passed.
-  Seed 440077 still fails: a stage yields its share at once under a halt, as documented, and the checker appears to lack that exception.
-- The fault harness last ran before the final rules on hosts that are down and on aborts.
+- The goal of 20,000 clean seeds: see [the later seeds](#later-seeds).
 
 ### The audit's replacement
 
