@@ -1,6 +1,6 @@
 # Cone pairs
 
-Model version 7. docs/evidence.md has the rules. CPU times are from one process on a loaded machine, where a full run took 0.35 to 0.5 s, unless they name the burst.
+Model version 7. docs/evidence.md has the rules, and [wide changes](wide-changes.md) the later ones, which replace several choices below. CPU times are from one process on a loaded machine, where a full run took 0.35 to 0.5 s, unless they name the burst.
 
 ## Problem
 
