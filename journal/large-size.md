@@ -1,9 +1,76 @@
 # The large size on separate machines
 
+470,000 instances of 28,000 services on 40,000 shared machines, `busy`. docs/performance.md has the results. Every figure is one run, on one-core virtual machines of
+4 GiB whose core also runs their network tunnel. A request for 1,000 machines was refused, so **the largest cluster had 500**. The four clusters took 372 core-hours.
+
 ## Questions that one machine cannot answer
 
-A one-core worker of 4 GiB holds the four logs of one scenario, and one machine has the memory of 30 such workers. The 50 scenarios need more holders than that.
+A one-core worker holds a few logs of 50 to 180 MiB, and one machine has the memory of 30 such workers. The 50 scenarios need more holders than that.
 
-1. On 100 machines: do two recordings and their logs stay on their holders, and which runs set the wait of a narrow change?
+1. On 100 and 300 machines: do two recordings and their logs stay on their holders, and which runs set the wait of a narrow change?
 2. On 1,000: do the leader and the distribution keep up, and what does a failed tenth add to a burst that has all the cores that it can use?
 3. On 500, after the fixes that question 2 led to: when does the same burst end, and what do the same narrow changes wait without slow workers?
+
+## What each cluster showed
+
+The clusters, the loads and other commits differ between rows, so no row is the gain of one fix.
+
+| Workers; commit | Wait of narrow changes | Cause | Fix |
+|---|---|---|---|
+| 110; 79ecc74b | 31 to over 240 s, half of them opaque | One core prewarmed four replicates for 100 s, and executed their cones in turn. It lacked the run without faults. Each cone executed all pools, for up to 2.8 s. | c70505dd, 206552a9, 87b973d4 |
+| 316; 911d1c64 with the express level | Median 21 s, longest 44 s, with 87% of the cores idle | A cone with a shared boundary made its worker drop that log's key. Tasks went to holders that still computed the log. An outage's verdict executed all its boundaries itself, for up to 82 s. | de26e139 |
+| 496; de26e139 | Median 8.7 s, p95 24 s | Exact pairs that spread. A group, or a move to peers, took 30 to 70 s where one core takes 15. Three holders executed a wide change's cones in turn. | bfc50131; the move was then deleted |
+| 496; bfc50131 | Median 13 s, p95 33 s | Its machines needed a fifth more CPU time for the same controls. The cones of a wide change that execute on the verdict's own worker were still serial. | Those are requested too; not measured |
+
+The first cluster also showed that every worker reconnected its link for revocations every five seconds, because a heartbeat was read as a document.
+
+By themselves, in one process on a loaded machine, with equal digests. These are core-seconds of a verdict in `aged-hosts`, as means of four changes:
+
+| Step | 1% more CPU | An image without an envelope |
+|---|---|---|
+| Before | 2.8 | 2.4 |
+| An index of each machine's instances, one hash for each charge, a heap for removals | 1.7 | 1.3 |
+| A cone reads the logged replies until its requests differ | 1.8 | 0.03 |
+
+Wrong guesses: I gave the later replicates a third as many holders as the first, but they get four times its tasks. I keyed a wide cone by its candidate's boundary,
+which cut the repeated boundaries from about 800 to 30, and expected a cone to cost a twentieth of a run. In `aged-hosts` a pair of them costs 7 to 10 s.
+
+## Where the time goes
+
+The last cluster, from `twin bench load`. The burst's limit is its CPU time divided by the cores, or its longest chain of runs if that is longer.
+
+| Phase | Took | Limit | Half of the workers; 90%; the last | Until the 90% |
+|---|---|---|---|---|
+| Upload and loading of a whole recording | 33 s | 9 s: one core's decoding and conversion | 13; 16; 33 s | Computing 41%, collecting 7%, sending 19%, disk 0.3%, waiting for chunks 30% |
+| With its warming | 77 s | 42 s: the 90% of loading, and the longest control | 67; 77; 77 s | Computing 41%, sending 9%, waiting for chunks 13%, for a task 37% |
+| 40 narrow changes in 40 s | Median 13 s, slowest 36 s | 4.3 s for all: the control under `callee-*` faults. 12 to 18 s for those that spread. | 67; 67; 67 s | Computing 13%, sending and disk 0.4%, waiting for other workers 64%, with tasks queued 23% |
+| A burst of 20 while a tenth fail | Over 190 s | CPU: 40 s. Chain: five rounds of about 15 s. | 149; 185; 195 s | Computing 23%, sending and disk 0.5%, waiting for other workers 38%, with tasks queued for their holders 38% |
+
+- **Narrow changes were last because of more work.** Half of them spread in one of four heavy scenarios: 2 to 5 s to find that out, 11 to 26 s for the full run, and 1 s for the cones.
+  The same control took 2.2 to 9.2 s between the tenth and the ninetieth percentile of the machines.
+- **The burst's last were waiting for one worker.** Both fleet-wide changes had 49 verdicts by 151 s. In `aged-hosts`, the verdict's worker executed eleven cone pairs in turn until 172 s,
+  and the rule then started again with exact pairs. That second test on cones and exact pairs is what makes five rounds.
+- Warming keeps 200 cores free for rehearsals, and ends at `--max-warming` before the optional copies do.
+- The leader used 0.5 to 0.7 cores, of which an unknown part served the benchmark's five status requests a second. The servers peaked at 1.9 to 3.5 GiB, and the workers at 3.3.
+
+## Budget for 1,000 machines
+
+| Work of a day | Core-seconds | Counted as |
+|---|---|---|
+| 96 warmings | 2.8 million | 3,600 controls of 8 s |
+| 13,650 narrow changes | 5.5 million | 400 each; the measured median of a first version is 160, and its p90 800 |
+| 350 fleet-wide changes | 3.5 million | 10,000 each, which is a lower bound |
+
+That is 14% of the cores, so throughput is no limit. More machines would prewarm all 32 replicates, and halve the CPU limit of the burst. They shorten no chain.
+
+## What stands in the way
+
+- A p95 of 10 s needs an exact run in a surge of under 7 s. It takes 11 to 18 s on one core, and eight machines were slower on this network.
+- A burst of 30 s needs two rounds for a fleet-wide change, instead of up to five.
+- A version that fails its default envelope repeats those rounds for each step of its fitting. Two of 30 had no answer after 150 s.
+- A cone whose requests differ still executes all pools, which takes 0.4 to 1 s.
+- A control's result has 20 to 85 MB, and its transfer takes 0.7 s in the median.
+
+## Changed tests
+
+`TestOnlyARunWithMuchTimeLeftIsSpread` got later sample times, and was then deleted with the move to peers. `CheckPools` now rounds the charges itself.
