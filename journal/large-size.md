@@ -18,7 +18,7 @@ The clusters, the loads and other commits differ between rows, so no row is the 
 | Workers; commit | Wait of narrow changes | Cause | Fix |
 |---|---|---|---|
 | 110; 79ecc74b | 31 to over 240 s, half of them opaque | One core prewarmed four replicates for 100 s, and executed their cones in turn. It lacked the run without faults. Each cone executed all pools, for up to 2.8 s. | c70505dd, 206552a9, 87b973d4 |
-| 316; 911d1c64 with the express level | Median 21 s, longest 44 s, with 87% of the cores idle | A cone with a shared boundary made its worker drop that log's key. Tasks went to holders that still computed the log. An outage's verdict executed all its boundaries itself, for up to 82 s. | de26e139 |
+| 316; 1f9318a8 with the express level | Median 21 s, longest 44 s, with 87% of the cores idle | A cone with a shared boundary made its worker drop that log's key. Tasks went to holders that still computed the log. An outage's verdict executed all its boundaries itself, for up to 82 s. | de26e139 |
 | 496; de26e139 | Median 8.7 s, p95 24 s | Exact pairs that spread. A group, or a move to peers, took 30 to 70 s where one core takes 15. Three holders executed a wide change's cones in turn. | bfc50131; the move was then deleted |
 | 496; bfc50131 | Median 13 s, p95 33 s | Its machines needed a fifth more CPU time for the same controls. The cones of a wide change that execute on the verdict's own worker were still serial. | Those are requested too; not measured |
 
@@ -33,7 +33,7 @@ By themselves, in one process on a loaded machine, with equal digests. These are
 | A cone reads the logged replies until its requests differ | 1.8 | 0.03 |
 
 Wrong guesses: I gave the later replicates a third as many holders as the first, but they get four times its tasks. I keyed a wide cone by its candidate's boundary,
-which cut the repeated boundaries from about 800 to 30, and expected a cone to cost a twentieth of a run. In `aged-hosts` a pair of them costs 7 to 10 s.
+which cut a burst's full candidates of replicates 1 to 3 from 1,113 to 331, and expected a cone to cost a twentieth of a run. In `aged-hosts` a pair of them costs 7 to 10 s.
 
 ## Where the time goes
 
@@ -51,7 +51,7 @@ The last cluster, from `twin bench load`. The burst's limit is its CPU time divi
 - **The burst's last were waiting for one worker.** Both fleet-wide changes had 49 verdicts by 151 s. In `aged-hosts`, the verdict's worker executed eleven cone pairs in turn until 172 s,
   and the rule then started again with exact pairs. That second test on cones and exact pairs is what makes five rounds.
 - Warming keeps 200 cores free for rehearsals, and ends at `--max-warming` before the optional copies do.
-- The leader used 0.5 to 0.7 cores, of which an unknown part served the benchmark's five status requests a second. The servers peaked at 1.9 to 3.5 GiB, and the workers at 3.3.
+- The leader used 0.5 to 0.7 cores, of which an unknown part served the benchmark's five status requests a second. The servers peaked at 1,900 to 3,500 MiB with `GOGC=200`, and the workers at 3,300.
 
 ## Budget for 1,000 machines
 
