@@ -164,3 +164,17 @@ func TestRemotePairsNeverChangeAVerdict(t *testing.T) {
 		assertVerdictEqualsFullRuns(drawer, fleet, drawChange(drawer, fleet), &source, executor)
 	})
 }
+
+func TestOnlyShortConesExecuteOnTheWorkerOfTheirVerdict(t *testing.T) {
+	fleet := newTestFleet(t, "")
+	change, source := parseInput(t, "services: all, multiply: {cpu_cost: 1.01}", "")
+	run := testsupport.RequireValue(fleet.PlanCandidate(change, source)).RunSpec
+	current := &evaluation{execution: Executor{Cache: NewControlCache(1 << 30)}.newExecution(fleet), hasFirstPair: true}
+	testsupport.RequireValue(current.getBoundary(t.Context(), run))
+	testsupport.RequireValue(current.getBoundary(t.Context(), verdict.ControlOf(run)))
+	run.Replicate, run.Cone = 6, &model.Cone{Services: []int{0}, IsWide: true}
+	for controlSeconds, expected := range map[float64]bool{0.5: true, 12: false} {
+		current.costs.Control.Seconds = controlSeconds
+		testsupport.AssertEqual(t, fmt.Sprintf("short after a control of %v s", controlSeconds), current.isShort(verdict.PairRequest{Run: run}), expected)
+	}
+}
