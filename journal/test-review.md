@@ -93,6 +93,7 @@ A model that wrote none of them read every changed expectation, and removed the 
 | `TestCrashContainmentDoesNotAssumeTheEnvelope`, 12 s to 17 s | Since 911d1c64 it passed with the envelope in the crashing change. | A boot of 2 minutes times 4 fails without the rule. |
 | The scheduler's `TestRandomFaults`, 2 s more for each prewarmed control | Any other task got that time too. | After the old 30 s, only prewarming may remain. |
 | The outcomes test without calls | Its 2,992 of 3,000 were for a fleet in which no callee can hide an error, and the manual did not say so. | A test with calls and errors in a fifth of the services finds 535 of 567. The manual has both. |
+| The simulator's cases with `isUnchecked` | The checker's violation no longer failed two older cases of `TestRules`, although they had none. | They have lost the flag. Of the cases without a migration, only the new test of dotted names keeps it. |
 | `TestGate`: at least one admission in the history, instead of exactly one | The API server may ask twice, so the old count was wrong there. Nothing else counted. | `test/review` requires one event for one request. |
 
 ### Right for the new behavior
@@ -103,10 +104,11 @@ A model that wrote none of them read every changed expectation, and removed the 
 | Its early values of controllers | Only for an incident of controller keys that has a stage. The file must still be a rehearsed config. |
 | Its steps that are rehearsed side by side | The mix must have each write of the earlier stage. Two new checks make it stricter: no value without a stage, and exactly the rehearsed hosts. |
 | Its images with a staged value, and released values after a move | Each excuses one leaf that the product cannot tell from the host's own. The first counts every earlier stage of the host, which is slightly wide. |
+| Its empty mapping that gets a first member | Only for the lifetime of a permit after the path became managed. |
 | The fault checker's rollback during a rehearsal | The stage has its verdicts, and the manual repeats a rehearsal only once. The window starts at the previous stage's release, so it is wide after a long halt. It did not occur in the run above. |
 | `TestAnEnvelopeThatIsTooNarrow...`, 85% to 90% of CPU | Four hosts now measure 1.04, for which 85% in a surge of 1.1 has room. `TestStagesEnforceTheNarrowestEnvelope` shows the detection, but allows the reversal of 15% of harmless versions. |
 | The synthetic harm of wide changes | Harm within a cone fails without further exact pairs, as the manual says. "An accident in each boundary" now passes only if it comes from outside the cone; the other case blocks. |
-| `TestOnlyARunWithMuchTimeLeftIsSpread`, `TestSlowRunMovesToIdlePeers` | Deleted with their rule. Seven tests of the scheduler's groups replace them. |
+| `TestOnlyARunWithMuchTimeLeftIsSpread`, `TestSlowRunMovesToIdlePeers` | Deleted with their rule. The scheduler's tests of groups pin when a run gets peers and when it does not, and the worker's that the result is the same. `TestBisectionWaitsForNoScenarioAfterAFailure` came and went with its rule. |
 | `TestGate/recording` states `cpu_cost`; fixed times and a policy of any age | The edit is still refused on the overloaded recording, and admitted on the next. The stated startup factor was dropped because it was at a margin, and kubectl's retry is no longer exercised there. |
 | Golden digests of the pools and of `slow-start` | The model of this version changed. 11539bba names no commit as the cause of its two digests. |
 
@@ -137,7 +139,7 @@ The port of `TestRevertGivesOtherHostsSecretsOnlyToAVerifiedHost` failed, and sh
 |---|---|---|
 | A stage loses its share too early, or keeps it too long: to a rollback, under a halt, when it is superseded, to an incident | `TestRulesOfShares` | Each fails |
 | Rollouts to zones exceed the zone's or the service's limit | The same | Both fail |
-| A catch-up has the shorter of two bakes | The same | Not tried |
+| A catch-up has the shorter of two bakes | The same | Fails |
 | A revert loses or overwrites a write that a restore has lost | `TestRulesOfLostWrites` | Not tried |
 | A proposer ends a halt or a revert by superseding it | `TestProposerSupersedesNoHaltedOrRevertingRollout` | Fails |
 | A stage starts after an alarm | `TestDeterminismAlarmStopsTheNextForwardStage` | Passes with one of its two checks removed, because the verdicts are then suspect too |
@@ -146,7 +148,7 @@ The port of `TestRevertGivesOtherHostsSecretsOnlyToAVerifiedHost` failed, and sh
 | The platform adopts a minority's value | `TestPlatformAdoptsOnlyTheValueOfMostHosts` | Fails |
 | A revert's history lacks the halt that it overrode | `TestHistoryOfARevertHasTheHaltThatItOverrode` | Not tried |
 
-`push/mix` has no goroutine, lock or atomic, and the race step still covers its callers in `cluster/server` and whole rehearsals in `cluster/worker`. Its exclusion loses nothing of its own code.
+`push/mix` has no goroutine, lock or atomic, and the race step still covers its callers in `cluster/server` and whole rehearsals in `cluster/worker`. Its exclusion loses nothing of its own code. Under the race detector, its tests did not end within 7 minutes on two busy cores.
 The wait in `pinned_history_test.go` only keeps the recording's end within the server's tolerance. Both assertions are unchanged.
 
 ### The audit of a loaded cluster

@@ -23,7 +23,8 @@ func TestProposerSupersedesNoHaltedOrRevertingRollout(t *testing.T) {
 
 	id := c.startRollout(third, "--supersede")
 	c.waitUntil("the canary is updated", func() bool { return c.getRollout(id).UpdatedHostCount == 1 })
+	fourth := rehearseMode("fourth")
 	defer c.blockReloads()()
 	c.runCommand("rollout", "revert", id)
-	assertContains(t, proposer.expectExit(1, "rollout", "start", rehearseMode("fourth"), "--supersede"), "only an operator may supersede")
+	assertContains(t, proposer.expectExit(1, "rollout", "start", fourth, "--supersede"), "only an operator may supersede")
 }
