@@ -103,8 +103,9 @@ What failed on the way:
 - **A mean of 4 passed.** Its causes exceeded a quarter of the fleet on the two harmful boundaries, so those pairs became exact, and the remaining cones were all harmless. A wide cone now stops growing instead.
 - **An empty cone** executed as two full runs.
 
-What is lost: the eight later screening pairs also had other fault times, which cones on three boundaries lack. Two collapses, of 27 and 57 margins in 5 and 7 of 32 pairs, occurred only at such times.
-Those verdicts are now plain passes instead of approvals. Both changes fail in other scenarios. Scenarios without a fraction never had those pairs.
+Cones also replaced the eight later screening pairs under a fault on a fraction of all hosts, and had the services that lose a larger share than in any exact pair. Commit 55828229 has that, in `exposure.go`.
+They lacked those pairs' fault times. Two collapses, of 27 and 57 margins in 5 and 7 of 32 pairs, occurred only at such times, and their verdicts became plain passes instead of approvals.
+A severe miss outweighs the saving of 184 to 269 full runs a burst, so **those pairs are exact again.** The tables of this page predate that, unless they say otherwise; the accuracy was not measured again.
 
 ## Rejected
 
@@ -135,4 +136,4 @@ Anything further needs a cheaper [step](step-roofline.md), or less evidence. A c
 
 ## Changed tests
 
-None was weakened or deleted. The golden digests of two verdicts of the incident `slow-start` changed with their cones; their results did not.
+With the exact screening, the test of its count expects no cone, and that of a later choice of hosts expects the first violation in replicates 4 to 11 instead of in a cone. The golden digests of two verdicts of the incident `slow-start` changed with their cones; their results did not.

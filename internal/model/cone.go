@@ -57,21 +57,6 @@ func (p *Prepared) IsSmallCone(services []int) bool {
 	return cost*maxConeDivisor <= serviceCost*len(p.recordings)+p.Snapshot.HostCount()
 }
 
-// ComputeSampledShares returns, by service, the share of its hosts that a valid fault selects. It returns nil unless the fault has a Fraction.
-func (p *Prepared) ComputeSampledShares(fault Fault) []spec.Ratio {
-	compiled, err := compileFaults([]Fault{fault})
-	if err != nil || !compiled[0].hasFraction() {
-		return nil
-	}
-	shares := make([]spec.Ratio, len(p.recordings))
-	for service := range shares {
-		if selected := p.selectHosts(&compiled[0], service); selected != nil {
-			shares[service] = spec.One * spec.Ratio(selected.slotCount) / spec.Ratio(len(selected.slots))
-		}
-	}
-	return shares
-}
-
 // MergeServices returns the sorted union of lists.
 func MergeServices(lists ...[]int) []int {
 	merged := slices.Concat(lists...)

@@ -8,6 +8,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
@@ -92,37 +93,23 @@ func TestOnlyHarmThatRecursWithoutTheSharedBoundariesFails(t *testing.T) {
 func TestAWideChangeFindsACollapseThatOnlyALaterChoiceOfHostsCauses(t *testing.T) {
 	// With the change, a service collapses if it loses one of its two hosts.
 	const serviceCount = 120
+	const victim = 4 // The fault selects one of its hosts in none of the first four replicates.
 	description := snapshottest.Fleet{ConfigYAML: "defaults: {autoscaler.enabled: false, repair.enabled: false}"}
 	for index := range serviceCount {
 		description.Services = append(description.Services, snapshottest.Service{Name: fmt.Sprintf("api-%03d", index), HostCount: 2, CPU: 0.1})
 	}
 	const change, scenario = "services: all, multiply: {cpu_cost: 1.6}", "faults: [{kind: host_loss, fraction: 0.1, at: 2h, duration: 1h}]"
-	fleet := testsupport.RequireValue(NewFleet(snapshottest.New(t, description)))
 	parsed, source := parseInput(t, change, scenario)
-	rule := testsupport.RequireValue(verdict.NewEvaluation(fleet.Prepared, fleet.resolver, parsed, source))
-	lossCounts := [2][serviceCount]int{} // in the exact pairs, and in the other screening pairs
-	for replicate := range 12 {
-		for service, share := range fleet.Prepared.ComputeSampledShares(rule.NewRequest(verdict.PairKey{Replicate: replicate}).Run.Faults[0]) {
-			if share > 0 {
-				lossCounts[min(replicate/4, 1)][service]++
-			}
-		}
-	}
-	victim := 0
-	for lossCounts[0][victim] > 0 || lossCounts[1][victim] < 3 {
-		victim++
-	}
 	description.Services[victim].CPU = 0.45
-	fleet = testsupport.RequireValue(NewFleet(snapshottest.New(t, description)))
+	fleet := testsupport.RequireValue(NewFleet(snapshottest.New(t, description)))
 	actual := testsupport.RequireValue(Executor{Cache: NewControlCache(1 << 30)}.Evaluate(t.Context(), fleet, parsed, source))
 	estimate := actual.Verdict.Estimate
 	if estimate == nil || estimate.Service != description.Services[victim].Name || estimate.Mean <= spec.One {
 		t.Errorf("the estimate is %+v; expected a violation of %s", estimate, description.Services[victim].Name)
 	}
-	if !slices.ContainsFunc(actual.Pairs, func(pair verdict.PairSummary) bool {
-		return pair.Replicate < 12 && pair.ConeSize > 0 && pair.Score > spec.One
-	}) {
-		t.Errorf("no screening cone has a violation: %+v", actual.Pairs)
+	firstViolation := slices.IndexFunc(actual.Pairs, func(pair verdict.PairSummary) bool { return pair.Score > spec.One })
+	if firstViolation < 0 || actual.Pairs[firstViolation].Replicate < 4 || actual.Pairs[firstViolation].Replicate >= 12 {
+		t.Errorf("the pairs are %+v; expected the first violation in a replicate from 4 to 11", actual.Pairs)
 	}
 }
 
@@ -144,14 +131,19 @@ func TestAWideConeHasTheCalleesOfASubjectWithRepeatedErrors(t *testing.T) {
 	}
 }
 
-func TestTheScreeningOfAWideChangeNeedsNoExactPairIfNoServiceIsExposed(t *testing.T) {
+func TestTheScreeningOfAWideChangeIsExactUnderAFaultOnAFractionOfAllHosts(t *testing.T) {
 	var description snapshottest.Fleet
 	for index := range 100 {
 		description.Services = append(description.Services, snapshottest.Service{Name: fmt.Sprintf("api-%03d", index), HostCount: 2, CPU: 0.1})
 	}
 	fleet := testsupport.RequireValue(NewFleet(snapshottest.New(t, description)))
 	change, source := parseInput(t, "services: all, multiply: {cpu_cost: 1.01}", "faults: [{kind: mass_restart, fraction: 0.5, at: 2h}]")
-	source.Vary = false // Every replicate then selects one host of each service.
 	actual := testsupport.RequireValue(Executor{Cache: NewControlCache(1 << 30)}.Evaluate(t.Context(), fleet, change, source)).Verdict
-	testsupport.AssertEqual(t, "pairs and cones", [2]int{actual.Replicates, actual.ConePairs}, [2]int{12, 8})
+	testsupport.AssertEqual(t, "pairs and cones", [2]int{actual.Replicates, actual.ConePairs}, [2]int{12, 0})
+}
+
+func TestAWideChangeWithHarmAtOnlyTheUnsharedFaultTimesIsBlocked(t *testing.T) {
+	harm := syntheticHarm{1, []float64{0, 3, 0, 0, 3}, false} // Exact pairs have a mean of 2.7.
+	actual, _ := evaluateWithHarm(t, "services: all, multiply: {cpu_cost: 1.01}", harm, func(verdict.PairRequest) {})
+	knownbug.Expect(t, "wide-cones-lose-approvals", actual.Result == verdict.Pass, "a harm of 3 margins in 29 of 32 replicates passes")
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // The first pair of every kind is exact, unless the change is an outage in itself. The later pairs of a narrow change are cones that grow from its targets and from
-// the subjects that are still open. Those of a wide change are exact up to the first decision, and then cones of the open subjects.
+// the subjects that are still open. Those of a wide change are exact during the screening, and then cones of the open subjects.
 // journal/cone-pairs.md and journal/wide-changes.md have the alternatives that were measured.
 
 const (
@@ -38,14 +38,12 @@ type plannedCone struct {
 	model.Cone
 	// sharesBoundaries is false if each replicate's boundary is its own control.
 	sharesBoundaries bool
-	// addsExposed adds the result of listExposedServices to each replicate's cone.
-	addsExposed bool
 	// isIsolated is true if a wide change acts only on Services, and no run has the scenario's faults.
 	isIsolated bool
 }
 
-func (c *plannedCone) listFlags() [5]bool {
-	return [...]bool{c.IsFixed, c.IsWide, c.sharesBoundaries, c.addsExposed, c.isIsolated}
+func (c *plannedCone) listFlags() [4]bool {
+	return [...]bool{c.IsFixed, c.IsWide, c.sharesBoundaries, c.isIsolated}
 }
 
 // selectBoundary returns the replicate whose exact runs are the boundary of a replicate's cone.
@@ -135,15 +133,27 @@ func (t *trial) countConePairs() (count int) {
 // resetCones plans the batches that are exact whatever their earlier pairs show. A wide cone saves nothing in a small fleet.
 func (t *trial) resetCones() {
 	exactCount := firstDecisionCount
-	switch {
+	switch _, isSmall := t.listSampledServices(); {
 	case t.isNarrow:
 		exactCount = 1
 	case t.test.tenfoldCount == 0:
 		exactCount = maxReplicateCount
-	case t.hasIntermittentDelay():
-		exactCount = intermediateCount
+	case !isSmall || t.hasIntermittentDelay(): // Shared boundaries would lack the fault times of the later screening pairs.
+		exactCount = max(exactCount, t.test.minCount)
 	}
 	t.cones = slices.Repeat([]int{exactCone}, 1+findBatch(exactCount-1))
+}
+
+// listSampledServices returns the services of which a fault selects a fraction. isSmall is true if they are a small cone.
+func (e *Evaluation) listSampledServices() (services []int, isSmall bool) {
+	for _, fault := range e.run.Faults {
+		if fault.Fraction > 0 && fault.Services == nil {
+			return nil, false
+		} else if fault.Fraction > 0 {
+			services = model.MergeServices(services, fault.Services)
+		}
+	}
+	return services, e.prepared.IsSmallCone(services)
 }
 
 // planCone sets the cone of the next look's batch, unless that has one. The first pair must have a result.
@@ -200,8 +210,8 @@ func (t *trial) planWideCone() {
 		cone.Services = extended
 	}
 	if t.test.isScreening() {
-		sampled, isComplete := t.listSampledServices()
-		cone.Services, cone.addsExposed = model.MergeServices(cone.Services, sampled), !isComplete
+		sampled, _ := t.listSampledServices()
+		cone.Services = model.MergeServices(cone.Services, sampled)
 	}
 	t.cones = append(t.cones, t.addCone(cone))
 }
@@ -320,11 +330,6 @@ func (e *Evaluation) buildCone(key PairKey, run *model.RunSpec) *model.Cone {
 	if planned.isIsolated { // Unrecorded costs follow the scenario's faults.
 		count := len(e.run.Faults)
 		run.Faults, cone.Faults = slices.Concat(run.Faults[count:]), slices.Concat(cone.Faults[count:])
-	}
-	if planned.addsExposed {
-		scoped := *run
-		scoped.Cone = &cone
-		cone.Services = model.MergeServices(cone.Services, e.listExposedServices(run.Replicate, scoped.GetScopedRun().Faults))
 	}
 	if !cone.IsWide && !planned.isIsolated {
 		targets, isNarrow := e.listConeTargets(run.Change)
