@@ -8,5 +8,7 @@
 - Cause 2: the webhook kept the fit of the review's recording, where a start fits again.
 - Fix: the crash pair has no envelope (0 of 300 recordings fail), and the webhook fits again. The new rehearsal has the review's bindings.
 - Not built: counting a killed boot as a failure in simulated stages. It would reverse harmless versions on the same 6% of recordings.
-- Tests: `TestCrashContainmentDoesNotAssumeTheEnvelope`, `TestAVersionGetsANewEnvelopeOnANewerRecording`.
+- A later find: the new fit's ID had the minute of the request, so one that ran across a full minute was submitted twice, and a retry could get the other rehearsal. With a period of 200 ms, that failed
+  `TestAVersionGetsANewEnvelopeOnANewerRecording` in 3 of 12 runs. A request now takes the earlier fit if that runs or has passed.
+- Tests: `TestRequestsOfLaterMinutesShareARefit`, `TestCrashContainmentDoesNotAssumeTheEnvelope`, `TestAVersionGetsANewEnvelopeOnANewerRecording`.
 - Changed tests: the recordings of `test/review` and `test/kubernetes` have fixed timestamps. `TestGate/recording` states its envelope's `cpu_cost`, because twin would narrow its own on the overloaded recording, and admit the edit.

@@ -21,6 +21,9 @@ const (
 	maxCandidateCount = 3
 	// pendingRetrySeconds is the pause between a client's attempts while the gate rehearses.
 	pendingRetrySeconds = 2
+	attemptPeriod       = time.Minute
+	// refitAttemptCount bounds the periods that are searched for an earlier new fit of a review.
+	refitAttemptCount = 60
 )
 
 // admitObject admits an edit of a Kubernetes object if a review has it, and the gate would start that review's change now.
@@ -174,8 +177,20 @@ func (l *leaderState) checkOwners(ctx context.Context, review *boundRehearsal) e
 
 var errRehearsing = errors.New("is being rehearsed on the current config and the newest recording")
 
-// getSharedAttempt makes the requests of one minute share a rehearsal. A later one replaces it if it has ended without verdicts.
-func getSharedAttempt() string { return time.Now().UTC().Truncate(time.Minute).String() }
+// formatSharedAttempt makes the requests of one attemptPeriod share a rehearsal. A later one replaces it if it has ended without verdicts.
+func formatSharedAttempt(now time.Time) string { return now.UTC().Truncate(attemptPeriod).String() }
+
+// selectRefitAttempt prefers an earlier attempt whose rehearsal runs or has passed. A second one would be a newer review of the same edit,
+// which starts a rollout of its own after the first one's reversal.
+func selectRefitAttempt(now time.Time, getStatus func(attempt string) string) string {
+	for age := range refitAttemptCount {
+		attempt := formatSharedAttempt(now.Add(-time.Duration(age) * attemptPeriod))
+		if status := getStatus(attempt); status == ledger.StatusAccepted || status == ledger.StatusPass {
+			return attempt
+		}
+	}
+	return formatSharedAttempt(now)
+}
 
 // checkedReview is the dry run of a review's start.
 type checkedReview struct {
@@ -197,7 +212,7 @@ func (l *leaderState) checkReview(ctx context.Context, review *boundRehearsal, s
 		return nil, err
 	}
 	a.rehearse = func(ctx context.Context, needed gateRehearsal) ([]string, error) {
-		needed.submitter, needed.attempt = submitter, getSharedAttempt()
+		needed.submitter, needed.attempt = submitter, formatSharedAttempt(time.Now())
 		ids, err := l.submitGateRehearsal(ctx, needed)
 		if err == nil && len(ids) > 0 {
 			err = errRehearsing
@@ -211,7 +226,18 @@ func (l *leaderState) checkReview(ctx context.Context, review *boundRehearsal, s
 	if !isGateRefusal(refusal) {
 		return checked, refusal
 	}
-	id, err := a.submitRefit(ctx, getSharedAttempt())
+	var attempt string
+	err = l.ledger.ReadLocal(func(view *ledger.View) error {
+		attempt = selectRefitAttempt(time.Now(), func(attempt string) string {
+			refit, _ := view.GetRehearsal(a.formatRefitID(attempt))
+			return refit.Status
+		})
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	id, err := a.submitRefit(ctx, attempt)
 	if err != nil || id == "" {
 		return nil, cmp.Or(err, refusal)
 	}

@@ -65,6 +65,10 @@ func (a *startAttempt) isFitOutdated(view *ledger.View) (bool, error) {
 	return a.details.Approval == nil && slices.ContainsFunc(verdicts, fitting.ExceedsMargin), err
 }
 
+func (a *startAttempt) formatRefitID(attempt string) string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte("refit"+attempt+a.details.Rehearsal+a.details.Snapshot)))[:rehearsalIDLength]
+}
+
 // submitRefit follows a refusal of passGate. If the fit is outdated, it submits the change as its author stated it, on the snapshot of the start.
 // Otherwise id is empty. The new rehearsal has the submitter and the teams of the old one, because they decide who may approve it, and its bindings.
 func (a *startAttempt) submitRefit(ctx context.Context, attempt string) (id string, err error) {
@@ -87,7 +91,7 @@ func (a *startAttempt) submitRefit(ctx context.Context, attempt string) (id stri
 	if err := normalizeGateRequest(&request); err != nil {
 		return "", err
 	}
-	id = fmt.Sprintf("%x", sha256.Sum256([]byte("refit"+attempt+record.ID+a.details.Snapshot)))[:rehearsalIDLength]
+	id = a.formatRefitID(attempt)
 	refit := submission{RehearsalRequest: request, isSealed: true, canFit: true, teams: record.request.Teams, reviewed: &record.request}
 	return id, a.acceptNormalizedRehearsal(ctx, id, record.Submitter, refit)
 }
