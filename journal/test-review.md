@@ -173,3 +173,8 @@ if any(a["host"] == host and a["direction"] == "reverse" and a["rollout"] not in
 # In check_requests, before the assertion history-complete:
 if action == "reverted" and r["reply"]["status"] == "aborted" and self.get_state(subject, r["time"])[0] == "aborted" and not any(e["action"] == "started" for e in self.events_by_rollout[subject]): continue
 ```
+
+## The hang of a control
+
+`TestHangOfAControlIsNotAwaitedForEachChange` failed once in seven runs. The manual shortens the timeout after two changes have hung, but the test rehearsed one, and relied on the prewarming as the other.
+A rehearsal now pauses the prewarming, so that need not hang twice. The test rehearses two changes first; its limit of 19 s is unchanged.

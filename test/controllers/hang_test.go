@@ -28,7 +28,10 @@ func TestHangOfAControlIsNotAwaitedForEachChange(t *testing.T) {
 	otherPath := filepath.Join(fleet, "changes", "other.yaml")
 	writeFile(t, otherPath, []byte("{services: all, set: {autoscaler.max_hosts: 5555}}"))
 	cluster := clustertest.Start(t, localcluster.Options{ServerCount: 1, WorkerCount: 1})
+	// The timeout is shortened after two changes have hung.
+	writeFile(t, filepath.Join(fleet, "changes", "second.yaml"), []byte("{services: all, set: {autoscaler.max_hosts: 6666}}"))
 	rehearseChange(t, cluster, fleet, "crash", exitNoAnswer, "--scenario", "no-fault")
+	rehearseChange(t, cluster, fleet, "second", exitNoAnswer, "--scenario", "no-fault")
 	// Two more hangs would take 20 s.
 	output := clustertest.RunCommand(t, cluster, "rehearse", otherPath, "--scenario", "no-fault", "--timeout", "19s")
 	if !strings.Contains(output.Stdout+output.Stderr, "no json response") {
