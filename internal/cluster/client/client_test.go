@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kobaltline/twin/api"
@@ -57,6 +58,36 @@ func TestFailoverTimeoutReportsTheServersExplanation(t *testing.T) {
 	c.FailoverTimeout = 4 * retryDelay
 	if _, err := c.GetPolicy(t.Context()); !api.HasCode(err, api.CodeUnavailable) || !strings.Contains(err.Error(), "scripted unavailable") {
 		t.Fatalf("error %v", err)
+	}
+}
+
+// A leader change ends each long poll, but the cluster answers every other request.
+func TestWaitForRehearsalOutlastsSeparateLeaderChanges(t *testing.T) {
+	var answerCount atomic.Int64
+	failLongPoll := respondWithError(api.CodeUnavailable, make(chan string, 1000))
+	c := testsupport.RequireValue(New(startServers(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("wait") {
+			failLongPoll(w, r)
+			return
+		}
+		status := api.StatusRunning
+		if answerCount.Add(1) > maxWaitFailures {
+			status = api.StatusPass
+		}
+		_ = json.NewEncoder(w).Encode(map[string]any{"status": status})
+	})))
+	c.FailoverTimeout = 0
+	if result, err := c.WaitForRehearsal(t.Context(), "0123456789abcdef", nil); err != nil || result.Status != api.StatusPass {
+		t.Fatalf("status %q, error %v", result.Status, err)
+	}
+}
+
+func TestWaitForRehearsalEndsInAnOutage(t *testing.T) {
+	requestIDs := make(chan string, 1000)
+	c := testsupport.RequireValue(New(startServers(t, respondWithError(api.CodeUnavailable, requestIDs))))
+	c.FailoverTimeout = 0
+	if _, err := c.WaitForRehearsal(t.Context(), "0123456789abcdef", nil); !api.HasCode(err, api.CodeUnavailable) || len(requestIDs) != maxWaitFailures {
+		t.Fatalf("error %v after %d requests", err, len(requestIDs))
 	}
 }
 

@@ -52,9 +52,14 @@ func (c *Client) WaitForRehearsal(ctx context.Context, id string, onProgress fun
 	}
 	var latest api.Rehearsal
 	for failureCount := 0; ; {
-		path := fmt.Sprintf("%s?wait=%v", formatRehearsalPath(id), longPollDuration)
-		if onProgress != nil {
-			path += "&verdict_count=" + strconv.Itoa(len(latest.Verdicts))
+		path := formatRehearsalPath(id)
+		// A long poll outlasts FailoverTimeout, so two separate leader changes can fail it. Only
+		// a request without a wait distinguishes those from an outage.
+		if failureCount == 0 {
+			path += fmt.Sprintf("?wait=%v", longPollDuration)
+			if onProgress != nil {
+				path += "&verdict_count=" + strconv.Itoa(len(latest.Verdicts))
+			}
 		}
 		current, err := Call[api.Rehearsal](ctx, c, http.MethodGet, path, nil)
 		if err != nil {
