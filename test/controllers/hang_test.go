@@ -31,7 +31,7 @@ func TestHangOfAControlIsNotAwaitedForEachChange(t *testing.T) {
 	// The timeout is shortened after two changes have hung.
 	writeFile(t, filepath.Join(fleet, "changes", "second.yaml"), []byte("{services: all, set: {autoscaler.max_hosts: 6666}}"))
 	rehearseChange(t, cluster, fleet, "crash", exitNoAnswer, "--scenario", "no-fault")
-	rehearseChange(t, cluster, fleet, "second", exitNoAnswer, "--scenario", "no-fault")
+	clustertest.RunJSON[struct{}](t, cluster, exitNoAnswer, "rehearse", filepath.Join(fleet, "changes", "second.yaml"), "--scenario", "no-fault")
 	// Two more hangs would take 20 s.
 	output := clustertest.RunCommand(t, cluster, "rehearse", otherPath, "--scenario", "no-fault", "--timeout", "19s")
 	if !strings.Contains(output.Stdout+output.Stderr, "no json response") {
