@@ -27,6 +27,7 @@ type oldHost struct {
 	timeline                 plan.Timeline
 	// isUnhealthy is true if the host has failed since an unfinished rollout wrote to it.
 	isUnhealthy bool
+	reachedBy   []string
 }
 
 func (h *oldHost) getScope() revision.Scope {
@@ -59,6 +60,17 @@ func (s *serviceConverter) addUnreportedHosts() {
 				s.hosts = append(s.hosts, &oldHost{HostConfig: legacy.HostConfig{Member: legacy.Member{Name: name, Service: s.record.Name, Zone: member.Zone}}})
 				slices.SortFunc(s.hosts, func(a, b *oldHost) int { return cmp.Compare(a.Name, b.Name) })
 			}
+		}
+	}
+}
+
+// markReachedHosts adds a running rollout to plan.Host.ReachedBy of the hosts that it has listed, or that have drifted in its paths.
+// A revert no longer states which hosts had its values, so it counts for all.
+func (s *serviceConverter) markReachedHosts(running *plan.Rollout, paths revision.Paths) {
+	layer := cmp.Or(s.config.FindLayer(running.ID), &legacy.Layer{})
+	for _, host := range s.hosts {
+		if _, isListed := layer.Hosts[host.Name]; isListed || running.Status == plan.StatusReversing || slices.ContainsFunc(paths, host.drifted.Overlaps) {
+			host.reachedBy = append(host.reachedBy, running.ID)
 		}
 	}
 }
@@ -116,7 +128,7 @@ func (s *serviceConverter) convertHosts() {
 			Identity: plan.Identity{Name: old.Name, Service: s.record.Name, Zone: old.Zone, Trust: plan.TrustVerified, IsController: old.IsController},
 			Instance: old.Instance, RequestID: old.RequestID, Incarnation: old.getScope().Incarnation, Generation: 1,
 			Observed: old.held, ReportedPaths: old.known.ListRoots(), ReconciledPaths: managed.Select(old.stated.Covers).ListRoots(),
-			Timeline: sortTimeline(old.timeline), IsUnhealthy: old.isUnhealthy,
+			Timeline: sortTimeline(old.timeline), IsUnhealthy: old.isUnhealthy, ReachedBy: old.reachedBy,
 			Released: old.stated.Select(func(path revision.Path) bool { return !managed.Covers(path) }),
 		}
 		if old.Error == legacy.ExclusionError {

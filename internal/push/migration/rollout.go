@@ -77,6 +77,9 @@ func (c *converter) convertRollout(old *oldRollout) {
 		service.addFix(old, edit)
 		target, change := service.convertTarget(old, edit)
 		service.addPast(old, &target, change)
+		if !old.HasEnded() {
+			service.markReachedHosts(converted, target.Paths)
+		}
 		if converted.Status == plan.StatusComplete || converted.Status == plan.StatusAborted {
 			service.record.AddLayout(target.Paths, converted.Layout, old.EndedAt)
 		}

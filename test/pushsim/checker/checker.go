@@ -56,6 +56,8 @@ type changeState struct {
 	stageCount                   int
 	endedAt, reversedAt          int
 	wasAborted, wasEverCommitted bool
+	// stagedHosts holds the hosts of its forward stages.
+	stagedHosts []string
 }
 
 func (c *changeState) isRunning() bool { return c.status == "forward" || c.status == "reversing" }
@@ -164,6 +166,17 @@ func (c *Checker) RecordOperatorCommit(configs []Config, paths []string) {
 		if slices.ContainsFunc(c.passed, isBase) || isBase(passedConfig{Config: Config{Service: config.Service}}) {
 			c.RecordPass([]Config{config}, nil)
 		}
+	}
+}
+
+// CheckAbortOverride requires that a stage of a change has listed a host to which its first abort commits its values, unless the host was edited.
+func (c *Checker) CheckAbortOverride(id, name, leaf string) {
+	change, host := c.changes[id], c.hosts[name]
+	if c.hasRestored || change.wasAborted || change.wasEverCommitted || host.IsController || slices.Contains(change.stagedHosts, name) {
+		return
+	}
+	if !slices.ContainsFunc(change.paths[host.Service], func(path string) bool { return isRelated(path, host.foreignLeaves) }) {
+		c.Failf("abort: %s keeps %s of rollout %s, which never reached it", name, leaf, id)
 	}
 }
 

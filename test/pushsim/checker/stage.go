@@ -101,6 +101,7 @@ func (c *Checker) RecordStage(started Stage) {
 		c.Failf("budget: a stage has %d hosts; max_stage_hosts is %d", len(started.Hosts), c.limits.MaxStageHosts)
 	}
 	if change := c.changes[started.Rollout]; change != nil {
+		change.stagedHosts = append(change.stagedHosts, started.Hosts...)
 		if budget := change.getMaxBudget(change.stageCount + 1); len(started.Hosts) > budget {
 			c.Failf("budget: stage %d of %s has %d hosts; its budget is %d", change.stageCount, change.ID, len(started.Hosts), budget)
 		}
