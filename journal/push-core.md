@@ -26,7 +26,7 @@ The gate starved too: in a compressed day, a quarter of the changes never starte
 
 1. **Capture** (`capturePaths`). A start commits the hosts' values of its new or drifted paths. A strict majority of the verified hosts sets the default, or else `fleet.yaml` does; other hosts get overrides.
    An adoption is the same function. A host that missed the capture keeps its values in `Host.Own`, which replace the captured ones for it. Nothing is inferred from an image.
-2. **Copy** (`commitTargets`). A commit copies the rollout's paths from `After`, a revert from `Before`, and an abort from `After` for the hosts that hold them. A revert is refused if those paths have changed since.
+2. **Copy** (`commitTargets`). A commit copies the rollout's paths from `After`, a revert from `Before`, and an abort from `After` for the hosts that it has [reached](bugs/abort-keeps-value-of-host-that-is-behind.md) and that hold them. A revert is refused if those paths have changed since.
 3. **Desired config** (`resolveHost`). It is the committed config plus each forward rollout whose values the host holds.
 4. **One write path** (`planWrite`). The sources of the differing leaves decide which halts, budgets and bakes apply. A value without a rollout has the limits of its path's last one.
 5. **A write without verdicts has exactly the committed config** (`convertToRollback`). These are rollbacks and joins. Neither gives a host a stopped value that it has not had.
