@@ -62,3 +62,18 @@ func TestRevertNamesADisconnectedHolderThatNoStageListed(t *testing.T) {
 	problems := c.getRollout(id).HostProblems
 	testsupport.AssertEqual(t, "problems", problems, []api.HostProblem{{Host: host, Service: "api", Problem: api.HostDisconnected}})
 }
+
+func TestAHostThatGetsItsRollbackLateNoLongerCountsAsUpdated(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	id, hosts := c.completeChange("set: {mode: reverted}"), listHosts("api")[:2]
+	for _, host := range hosts {
+		c.agents[host].Kill()
+	}
+	c.revertRollout(id)
+	for index, host := range hosts {
+		testsupport.AssertEqual(t, "updated hosts", c.getRollout(id).UpdatedHostCount, len(hosts)-index)
+		c.startAgent(host, "api")
+		c.waitForValue("mode", "", host)
+		c.waitUntil(host+" no longer counts as updated", func() bool { return c.getRollout(id).UpdatedHostCount < len(hosts)-index })
+	}
+}

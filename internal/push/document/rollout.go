@@ -117,15 +117,21 @@ func convertStatus(status plan.Status) api.RolloutStatus {
 	return api.RolloutStatus(status)
 }
 
-// countHosts adds the confirmations of a complete rollout's catch-ups to the counts of its end.
+// countHosts applies the confirmations of an ended rollout's catch-ups to the counts of its end.
 func (r *Reader) countHosts(record *plan.Rollout, targetHostCount int, stages []records.StageSummary) plan.HostCounts {
 	if open, _ := r.Mirror.State.GetRollout(record.ID); open != nil && open.Status != plan.StatusRevertQueued {
 		return r.Mirror.State.CountHosts(record.ID)
 	}
 	counts := record.EndCounts
 	for index, stage := range stages {
-		if stage.IsCatchUp && stage.ID != "" && !record.IsReversed && counts.Updated < targetHostCount {
+		switch {
+		case !stage.IsCatchUp || stage.ID == "":
+		case !record.IsReversed && counts.Updated < targetHostCount:
 			counts.Updated = min(targetHostCount, counts.Updated+r.Mirror.CountConfirmed(record.ID, &stages[index]))
+		case record.IsReversed && stage.IsReverse:
+			// The stage can also have hosts that EndCounts omits, because they had not confirmed the value.
+			behindCount := len(slices.Compact(slices.Clone(r.getCatchUp(record.ID).BehindHosts)))
+			counts.Updated = max(min(counts.Updated, behindCount), counts.Updated-r.Mirror.CountConfirmed(record.ID, &stages[index]))
 		}
 	}
 	counts.Unhealthy = max(counts.Unhealthy, len(r.getCatchUp(record.ID).Failures))
