@@ -233,3 +233,20 @@ func TestAVersionGetsANewEnvelopeOnAdmittedEdits(t *testing.T) {
 		t.Fatalf("the version of rehearsal %s gets %+v; expected an admission by another rehearsal", id, decision)
 	}
 }
+
+func TestAnotherTeamCannotAdmitAReviewedEdit(t *testing.T) {
+	c := startWebhookCluster(t)
+	c.Run("twin policy apply <(echo '{" + reviewtest.AnyAge + ", teams: {shop: {services: [web]}, data: {services: [api]}}}')")
+	before, after := version{1, 1000}, version{2, 1000}
+	c.reviewVersions(0, before, after)
+	config := testsupport.RequireValue(client.LoadConfig(strings.TrimSpace(c.Run("echo $TWIN_CONFIG"))))
+	for index, test := range []struct {
+		flags     string
+		isAllowed bool
+	}{{"--team data", false}, {"--team shop", true}, {"--role proposer", true}} {
+		config.Token = strings.TrimSpace(c.Run(fmt.Sprintf("echo $(twin token create --name caller-%d %s 2>/dev/null)", index, test.flags)))
+		c.gate = testsupport.RequireValue(client.New(config))
+		t.Cleanup(c.gate.Close)
+		testsupport.AssertEqual(t, "admission by a token with "+test.flags, c.requestAdmission(before, after, false).Allowed, test.isAllowed)
+	}
+}

@@ -35,6 +35,9 @@ func (l *leaderState) saveAdmission(r *http.Request, request api.ObjectAdmission
 		return nil
 	}
 	change := checked.review.change
+	if err := l.checkAdmitter(getCaller(r), change.Services.Names); err != nil {
+		return err
+	}
 	if slices.ContainsFunc(change.Services.Names, func(service string) bool {
 		return !selectModelledEdit(&checked.pinned.Fleet.Config, change, service).IsEmpty()
 	}) {
@@ -49,6 +52,17 @@ func (l *leaderState) saveAdmission(r *http.Request, request api.ObjectAdmission
 		Detail: fmt.Sprintf("%.1000s in namespace %.100s, by %.200s", edit, edit.Object.Namespace, cmp.Or(request.User, "an unknown user")),
 	}
 	return l.callLedger(r.Context(), func(ctx context.Context) error { return l.ledger.SaveAdmission(ctx, getRequestID(r), admission) })
+}
+
+// checkAdmitter refuses a team's member or a provider's identity that owns none of services. Only a token that an operator has
+// created without a team, such as the webhook's, admits the edits of all teams.
+func (l *leaderState) checkAdmitter(token ledger.Token, services []string) error {
+	rules, err := l.readRules()
+	caller := convertCaller(token)
+	if err != nil || !rules.HasTeams() || token.Issuer == "" && len(token.Teams) == 0 || rules.OwnsAnyService(caller, services) {
+		return err
+	}
+	return rules.CheckOwner(caller, "admit this edit", services)
 }
 
 // previewAdmission makes the checks of an admission that all objects of request.Rehearsal share.
