@@ -42,8 +42,10 @@ func Fit(
 		isDeployed bool
 	}
 	input, outcomesByKey := fitting.Input{Fleet: &fleet.Snapshot.Fleet, Change: change}, map[requestKey][]Outcome{}
-	for _, source := range scenarios {
-		input.Modes = append(input.Modes, source.Mode)
+	for index, source := range scenarios {
+		if input.Modes = append(input.Modes, source.Mode); fitting.IsZoneProbe(&source) {
+			input.ZoneProbeIndexes = append(input.ZoneProbeIndexes, index)
+		}
 	}
 	input.Evaluate = func(request fitting.Request) (verdicts []*verdict.Verdict, err error) {
 		key := requestKey{request.Change.Digest(), request.IsDeployed}
