@@ -42,10 +42,8 @@ func Fit(
 		isDeployed bool
 	}
 	input, outcomesByKey := fitting.Input{Fleet: &fleet.Snapshot.Fleet, Change: change}, map[requestKey][]Outcome{}
-	for index, source := range scenarios {
-		if input.Modes = append(input.Modes, source.Mode); fitting.IsZoneProbe(&source) {
-			input.ZoneProbeIndexes = append(input.ZoneProbeIndexes, index)
-		}
+	for _, source := range scenarios {
+		input.Modes = append(input.Modes, source.Mode)
 	}
 	input.Evaluate = func(request fitting.Request) (verdicts []*verdict.Verdict, err error) {
 		key := requestKey{request.Change.Digest(), request.IsDeployed}

@@ -45,3 +45,5 @@ The cost is that of all 30 fits in core-seconds, from one run on a loaded machin
 Build C, because only the gate knows a stage's hosts and its recording. It would also cover a stage that fails on a newer recording, and it costs nothing where stages pass.
 The rollout has to store its narrower envelope before the stage starts, as `FasterStages` stores an incident's bakes. Later stages, catch-ups and the live checks must all use it,
 and the evidence of earlier stages must be judged against it. Only a fitted factor may narrow, and not below what the stages can measure without an approval.
+
+Commit 72e4c633 has prototype B, without its wiring in the server.

@@ -23,8 +23,6 @@ type Input struct {
 	Change *spec.Change
 	// Modes has the mode of each scenario.
 	Modes []spec.ChangeMode
-	// ZoneProbeIndexes has the scenarios for which IsZoneProbe is true.
-	ZoneProbeIndexes []int
 	// Evaluate returns the verdicts of a request, parallel to its ScenarioIndexes. Fit repeats requests, so it should cache them.
 	Evaluate func(Request) ([]*verdict.Verdict, error)
 }
@@ -100,15 +98,7 @@ func Fit(input Input) (*spec.Change, error) {
 	for index := range allIndexes {
 		allIndexes[index] = index
 	}
-	current := f.narrowCandidate(f.getWidest(), allIndexes)
-	if f.tolerated == severityNone {
-		f.narrowCandidate(f.narrowForZones(current, input.ZoneProbeIndexes), allIndexes)
-	}
-	return f.evaluated, f.err
-}
-
-// narrowCandidate returns current, or a narrower candidate, without an objection in allIndexes. Its last request is for that result.
-func (f *fitter) narrowCandidate(current candidate, allIndexes []int) candidate {
+	current := f.getWidest()
 	for objections := f.listObjections(current, allIndexes); len(objections) > 0; objections = f.listObjections(current, allIndexes) {
 		probes, isCausedByPush := f.selectProbes(current, objections)
 		smallest := current
@@ -127,7 +117,7 @@ func (f *fitter) narrowCandidate(current candidate, allIndexes []int) candidate 
 		// Smaller stages cost only time, so the envelope is fitted to the smallest.
 		current = f.widenStages(f.narrowEnvelopes(smallest, probes, isCausedByCPU), current.stageStep, probes)
 	}
-	return current
+	return f.evaluated, f.err
 }
 
 // listObjections returns the most severe first.
