@@ -261,7 +261,7 @@ A seed costs 0.31 core-seconds. Its profile is flat: the ledger's commands 28%, 
 so a cheaper seed would test less, and I left it.
 
 About 43,500 unused seeds ran in batches, each on the rules of its time, over half of them with incidents. They showed 11 faults of the rules and 3 of the checker: one in 1,200 seeds at first, and one in 4,700 over the last 23,000.
-On the final rules, 3,000 further seeds from 840,000 and 10,140,000 passed. **20,000 clean seeds were not reached**, and a batch of that size will probably find more.
+On the final rules, 3,000 further seeds from 840,000 and 10,140,000 passed. After the fix of the abort, 10,000 from each of 2,200,000 and 12,200,000 had two failures, [2204395](bugs/abort-keeps-value-of-image.md) and [12208411](bugs/edited-scalar-blocks-catch-up.md). So **20,000 clean seeds were not reached.**
 All 41 removed rules failed, 26 in a seed and 15 in a named case, before the last three fixes. 398 further stopped histories of the old code converted without an override.
 
 | Seed or finder | Fault | Rule now |

@@ -76,6 +76,26 @@ Seed 731 was not tuned on. It ran alternately with bef07d70, the code of the fir
 
 The last workers again only waited for others' runs. The fleet-wide changes fell from about 650 to 340 core-seconds, which is the rule's gain; [the express level](express-level.md) only reorders.
 
+## 3. With the exact screening of wide changes restored (01cb0923)
+
+Neither seed was tuned on. Seed 31415 ran alternately with bef07d70, which took 1,691, 1,544 and 1,525 core-seconds, and 58, 52 and 53 s. Seed 731 ran on a contended host, so its
+difference from the second table is not only [the screening](wide-changes.md#accuracy).
+
+| | Seed 31415 | 731 |
+|---|---|---|
+| The burst took, in s | 38.7, 37.1, 38.3 | 28.0, 28.2, 30.2 |
+| CPU limit | 34.0, 33.3, 33.6 | 22.8, 23.4, 24.0 |
+| Hardware's limit, as a fifteenth of that; with the arrivals | 2.2; 5 | 1.6; 5 |
+| Core-seconds of the workers | 1,132, 1,111, 1,116 | 771, 786, 801 |
+| Half, 90% and all workers had finished the burst (third run) | 37.6, 38.2, 38.2 | 29.7, 30.1, 30.1 |
+| Median wait | 5.6, 5.8, 5.1 | 3.4, 5.6, 6.2 |
+| The slowest 1% | 36.4, 34.9, 36.0 | 25.2, 26.2, 28.4 |
+| Computing | 84 to 87% | 74 to 78% |
+| Garbage collection; kernel; sending | 1.5%; 1.3%; 0.4% | 1.6%; 2.4 to 3.9%; 0.5% |
+| Idle while tasks were queued; while none was; inside runs | 8 to 9%; 1 to 3%; 0 | 10%; 2 to 3%; 6 to 8% |
+
+With seed 31415, the last workers had 0.97 to 1.07 times the median work, and waited for others.
+
 ## What stands in the way
 
 - **The longest wait is within 1.3 times the CPU limit,** and that is 15 times the hardware's. So the cost of [a run](step-roofline.md) and the count of exact pairs decide it. No schedule gains over a fifth.
