@@ -23,7 +23,7 @@ linters:
         - name: receiver-naming
         - name: indent-error-flow
         - name: unreachable-code
-    # Import direction, as drawn in docs/architecture.md. test/lint holds the determinism rules.
+    # Import direction, as drawn in docs/internals/architecture.md. test/lint holds the determinism rules.
     depguard:
       rules:
         kernel:

@@ -54,7 +54,7 @@ hosts in one kind of action that the preceding kind accounts for. I ablated the 
 | Every link explains 40%, or one kind joins such a loop with 5% | Second | 233 of 266 | 285 of 298 |
 | The strength is measured on the services that the verdict lists. A repair of a host that is down anyway explains nothing. Under ten occurrences need 60%. | Second | 169 of 177 | 284 of 298 |
 
-The last row is fitted, and was measured while such a repair also ended its chain; [docs/accuracy.md](../docs/accuracy.md) has new seeds. The price is recall: over a quarter of the
+The last row is fitted, and was measured while such a repair also ended its chain; [docs/internals/accuracy.md](../docs/internals/accuracy.md) has new seeds. The price is recall: over a quarter of the
 loops that ablation supports are now listed as plain chains. `slow-start` has its loop through all three controllers in 25 of 33 failing scenarios, instead of 29. Its link from restarts
 to scale-ups explains as little as 8%, which is why a weak step may join a strong loop. Whether a scale-up is undone within 30 minutes did not separate the rest.
 

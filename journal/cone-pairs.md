@@ -1,6 +1,6 @@
 # Cone pairs
 
-Model version 7. docs/evidence.md has the rules, and [wide changes](wide-changes.md) the later ones, which replace several choices below. CPU times are from one process on a loaded machine, where a full run took 0.35 to 0.5 s, unless they name the burst.
+Model version 7. docs/reference/evidence.md has the rules, and [wide changes](wide-changes.md) the later ones, which replace several choices below. CPU times are from one process on a loaded machine, where a full run took 0.35 to 0.5 s, unless they name the burst.
 
 ## Problem
 
@@ -38,7 +38,7 @@ A wrong guess: hub cones first grew to 700 services, and I blamed the margins. T
 
 The harness of these comparisons is not part of the product. Commit 45fae4f7 has it, as `cmd/conebench`.
 
-docs/accuracy.md compares 1,008 changes with exact pairs. A run of the earlier rule with exact pairs, on 32 fleets from seed 520000, passed 0 of 367 harmful changes plainly and 3 with an approval,
+docs/internals/accuracy.md compares 1,008 changes with exact pairs. A run of the earlier rule with exact pairs, on 32 fleets from seed 520000, passed 0 of 367 harmful changes plainly and 3 with an approval,
 failed 0 of 1,077 harmless ones and 18 of 960 common-sense ones, and required an approval of 78 of the latter.
 
 I gave 188 narrow changes from seed 720000 at least 32 pairs in every scenario with a fault. Of 6,543 verdicts one changed, from a pass to an approval with a mean of 1.06, and no change's result did.

@@ -1,6 +1,6 @@
 # The large size on separate machines
 
-470,000 instances of 28,000 services on 40,000 shared machines, `busy`. docs/performance.md has the results. Every figure is one run, on one-core virtual machines of
+470,000 instances of 28,000 services on 40,000 shared machines, `busy`. docs/internals/performance.md has the results. Every figure is one run, on one-core virtual machines of
 4 GiB whose core also runs their network tunnel. A request for 1,000 machines was refused, so **the largest cluster had 500**. The four clusters took 372 core-hours.
 
 ## Questions that one machine cannot answer

@@ -7,7 +7,7 @@ machines that each hold its control's log, than on one core or in lockstep? Whic
 Only separate machines can show that: on one machine a round is ten times cheaper, and the shards share caches.
 
 The fleet is `busy` with 470,000 instances on 40,000 machines and seed 11. The changes multiply one large service's `cpu_cost` by 1.02. Only four of 36 shared controls take over 6 s there,
-and most changes to services of over 100 instances spread in those. docs/performance.md has the final table.
+and most changes to services of over 100 instances spread in those. docs/internals/performance.md has the final table.
 
 ## Where the prediction comes from
 

@@ -178,7 +178,7 @@ Tests that pinned a deleted mechanism, for review:
 | `test/pushsim`: the substitute for the health checks | It fails a stage without evidence if no host is left for another, as `push/evidence` does after a second bake. |
 | `test/gate`: an oversized value | Waits for the hosts' errors, because no stage starts on them |
 
-On the seeds of `docs/stages.md`, the stages decide as before: 37 harmless rollouts of 5,000 are wrong, instead of 38. Of 200 fleet-wide values that harm one service,
+On the seeds of `docs/reference/stages.md`, the stages decide as before: 37 harmless rollouts of 5,000 are wrong, instead of 38. Of 200 fleet-wide values that harm one service,
 18 crash loops are stopped late or only paused, instead of 14, and 1 late hang completes, instead of 21. The cause of the last difference was not isolated; the simulation's steps of 5 minutes may exaggerate it.
 
 ### B. Rehearsals

@@ -75,6 +75,6 @@ Comparing the runs and deciding take about 1% of the time of a harmful fleet-wid
 
 ## Result on new seeds
 
-[docs/accuracy.md](../docs/accuracy.md) has the figures, measured once with the rule frozen. It passes 1.6% of harmful changes and blocks none of 2,335 harmless ones,
+[docs/internals/accuracy.md](../docs/internals/accuracy.md) has the figures, measured once with the rule frozen. It passes 1.6% of harmful changes and blocks none of 2,335 harmless ones,
 but blocks 3.8% of the common-sense ones. Reverts are 49 of those 80, and 24 of the reverts are the rollback of a fixed startup time. One fleet first ended
 with a generated change that was out of range; I fixed the generator and ran that fleet again. Eight fleet-wide changes at 400,000 hosts did not finish in the 150 s that I gave each on eight cores.

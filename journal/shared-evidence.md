@@ -84,7 +84,7 @@ floating point made 1.0000000000000002, and five of them pass. I fixed that. Wit
 
 Three corrections followed the second time. Improvements of other services no longer raise a lone suspect's lower bound; the review had hidden a failure that way, and the fix costs one pair in a hundred. A repair is not charged
 with earlier steps, which unblocked two of that run's common-sense changes. And at 400,000 hosts 5 of 8 changes were still blocked, each for one of two bistable services whose shared control was lucky,
-so the bound now also grows beyond 4,000 changed services. On a further fleet, 5 of 8 were blocked again, but the oracle calls four of those harmful, against none before. I then rehearsed all changes of both runs again, against their stored labels. [docs/accuracy.md](../docs/accuracy.md) has those counts; its later snapshots,
+so the bound now also grows beyond 4,000 changed services. On a further fleet, 5 of 8 were blocked again, but the oracle calls four of those harmful, against none before. I then rehearsed all changes of both runs again, against their stored labels. [docs/internals/accuracy.md](../docs/internals/accuracy.md) has those counts; its later snapshots,
 steps, loops and versions are from the original runs.
 
 On the same 1,390 harmful changes, the old rule passes 27, and 9 severe ones. The new one passes 25 and 5. **The offline gain, from 16 misses to 6, was mostly fitted or hidden by the recording.** What held is the cost,

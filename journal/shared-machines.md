@@ -14,7 +14,7 @@ by the count of 160 narrow runs in which no other service's grants or evictions 
 | That with batched removals only; with waves only; with rounded charges only | 0; 0; 113 | 38; 0; 14 |
 | All three | 126 | 0 |
 
-Under faults its instances waited 14 to 72% longer than with the worse exact placement. docs/machines.md has the rules that were built.
+Under faults its instances waited 14 to 72% longer than with the worse exact placement. docs/reference/machines.md has the rules that were built.
 
 ## Where the model departs from the prototype
 

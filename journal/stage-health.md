@@ -19,7 +19,7 @@ reports would have cost every server about 5,000 messages a second at all times 
 ## Tuning
 
 `test/stagesim`, with the Google traces. Seeds from 0 and from 1,000,000 were used for tuning, and later ones for the
-figures in docs/stages.md. Each row keeps the changes above it. Rollouts to one service:
+figures in docs/reference/stages.md. Each row keeps the changes above it. Rollouts to one service:
 
 | Change | Harmless, wrong | Double CPU, missed | Rollouts |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Limits that narrow a promise
 
-A model listed each limit in the documents of a6dcb8e that narrows one of the [five promises](../docs/promises.md) or the purpose of twin, and each recorded bug without a case.
+A model listed each limit in the documents of a6dcb8e that narrows one of the [five promises](../docs/reference/promises.md) or the purpose of twin, and each recorded bug without a case.
 This page says how those ended that have no file of their own in [bugs](bugs). It rests on the documents and on those files; it has no new measurement.
 
 ## Reproducibility
@@ -39,7 +39,7 @@ This page says how those ended that have no file of their own in [bugs](bugs). I
 | `pass` covers only the requested scenarios | Breaks no promise. Each of those runs is complete, the answer has `partial` and `missing_required`, and the gate refuses it. |
 | Higher priorities starve a rehearsal | Fixed (higher-priorities-starve-a-rehearsal) |
 | A rehearsal ends after 12 failed or 50 lost attempts; `twin suggest` ends at its time limit | Breaks no promise: both end as `incomplete`, never as a pass. Attempts that were counted unfairly are fixed (two-failing-workers-use-up-attempts, memory-refusals-use-up-attempts). |
-| A run is as slow as its busiest shard; a divided run is not preempted; common steps; one core beats eight machines; every worker holds the topology | They cost time or memory, and change no answer. No fix was attempted. The missed targets are in [performance](../docs/performance.md). |
+| A run is as slow as its busiest shard; a divided run is not preempted; common steps; one core beats eight machines; every worker holds the topology | They cost time or memory, and change no answer. No fix was attempted. The missed targets are in [performance](../docs/internals/performance.md). |
 | A small worker may abort a large one's shard; controller processes are outside a worker's limit | The first costs an attempt. The second has its own limit (controller-memory-limit-is-per-process); the rest is worker-memory-limit-is-not-a-hard-bound. |
 
 ## Fidelity

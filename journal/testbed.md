@@ -3,7 +3,7 @@
 ## Problem
 
 The accuracy benchmark compared the model with labels that the model's own assumptions produced. A temporary testbed had found agreement in only 72 to 77% of experiments near
-tipping points. The measurement had to become permanent, and independent of the model. docs/testbed.md has the method and the results.
+tipping points. The measurement had to become permanent, and independent of the model. docs/internals/testbed.md has the method and the results.
 
 ## Decisions
 
@@ -36,7 +36,7 @@ There are two reasons, which this measurement cannot separate. The model was adj
 
 Four pilot sweeps failed at every dose and are not in the final set. The predictions are from commit 2353ba8. At 8473196 the source agrees in 123, and passes 9 costly changes instead of 10.
 
-The model's authors and the testbed's agreed on the meaning of each key beforehand, such as that probes wait in the queue. The attribution of the misses in docs/testbed.md comes from
+The model's authors and the testbed's agreed on the meaning of each key beforehand, such as that probes wait in the queue. The attribution of the misses in docs/internals/testbed.md comes from
 six traces and from the sweeps' definitions, not from ablations.
 
 On that set, version 5 had 21 false passes and 5 false blocks, passed 10 of 38 costly changes, predicted 28 of 68 runs that never recover, and had an error of 8.8 points.

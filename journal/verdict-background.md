@@ -73,7 +73,7 @@ A recorded incident puts violations into every scenario, so there about half of 
 
 ## Held-out measurement
 
-Seeds from 5001, used once, after the last change to the rule. [performance.md](../docs/performance.md#accuracy) has the counts.
+Seeds from 5001, used once, after the last change to the rule. [performance.md](../docs/internals/performance.md#accuracy) has the counts.
 
 - On 24 fleets of up to 40,000 hosts, no fleet-wide change got a wrong verdict. Five single-service changes were blocked wrongly, all on
   the incident recordings of seed 5004, and two `cold-calls-overload-callee` changes passed.

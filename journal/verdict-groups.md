@@ -42,7 +42,7 @@ of six replicates). That template stays, and such a verdict counts as an error.
 ## Held-out measurement
 
 Tuning used the six fleets above and six from seed 5202. The rule was then frozen at 1ae8979 and measured once, on seeds from 6001;
-[performance.md](../docs/performance.md#accuracy) has the counts. I ended the series at 400,000 hosts after 30 fleets, for time.
+[performance.md](../docs/internals/performance.md#accuracy) has the counts. I ended the series at 400,000 hosts after 30 fleets, for time.
 
 | Broad changes at 400,000 hosts | Model version 3 | Version 4 |
 |---|---|---|

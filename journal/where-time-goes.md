@@ -2,7 +2,7 @@
 
 The main job is `scripts/bench-burst ./twin SEED`: 20 changes within 5 s, from 2 s after a cold snapshot of `busy` at the reference size.
 It ran on one idle machine, with 8 workers of 4 cores and 3 servers. On a cluster of any size, `twin bench load --mode burst --profile busy --bursts 1` prints the same
-[time table](../docs/scheduling.md#load-benchmark). The kinds of run are from `TWIN_DEBUG=1 LOGS=DIRECTORY` and `scripts/summarize-runs`.
+[time table](../docs/internals/scheduling.md#load-benchmark). The kinds of run are from `TWIN_DEBUG=1 LOGS=DIRECTORY` and `scripts/summarize-runs`.
 
 There are two limits. The **CPU limit** is the CPU time that the burst used, divided by the 32 cores. The **hardware's limit** takes each full run at its
 [roofline](step-roofline.md) of 30 ms, and scales the other runs alike. No burst ends before its last change has arrived, which is after about 5 s.

@@ -1,6 +1,6 @@
 # The runs of a fleet-wide change
 
-Model version 7. This continues [cone pairs](cone-pairs.md); docs/evidence.md has the rules. All labels are model-labelled.
+Model version 7. This continues [cone pairs](cone-pairs.md); docs/reference/evidence.md has the rules. All labels are model-labelled.
 
 ## Problem
 

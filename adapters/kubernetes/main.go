@@ -1,4 +1,4 @@
-// Command twin-kubernetes connects a Kubernetes cluster to twin's gate. docs/kubernetes.md is its guide.
+// Command twin-kubernetes connects a Kubernetes cluster to twin's gate. docs/reference/kubernetes.md is its guide.
 package main
 
 import (

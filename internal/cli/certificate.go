@@ -108,7 +108,7 @@ func newCertificateRevokeCommand() *cobra.Command {
 				if request.Serial = subject.Serial; subject.IsEnrolled && len(subject.Hosts) == 1 {
 					request = api.Revocation{Host: subject.Hosts[0]} // Each renewal has another serial number, and the same key.
 				} else if subject.Role == "" {
-					return request, spec.Errorf(path, 0, "this is an authority's certificate; docs/security.md says how to replace one")
+					return request, spec.Errorf(path, 0, "this is an authority's certificate; docs/reference/security.md says how to replace one")
 				}
 			}
 			return client.Call[api.Revocation](ctx, cluster, http.MethodPost, "/v1/revocations", request)

@@ -41,9 +41,9 @@ func renderKeys() (page string) {
 
 func TestGeneratedPagesAreCurrent(t *testing.T) {
 	for path, page := range map[string]string{
-		"../../docs/cli.md": "# CLI reference\n\nEvery command takes `--json`. [Pipelines](pipelines.md) lists the exit codes and environment variables.\n" +
+		"../../docs/reference/cli.md": "# CLI reference\n\nEvery command takes `--json`. [Pipelines](pipelines.md) lists the exit codes and environment variables.\n" +
 			renderCommand(newRootCommand()),
-		"../../docs/config-keys.md": "# Config keys\n\n[Changes and fleet.yaml](changes.md) set these keys, and [the model](model.md) gives their formulas. " +
+		"../../docs/reference/config-keys.md": "# Config keys\n\n[Changes and fleet.yaml](changes.md) set these keys, and [the model](model.md) gives their formulas. " +
 			"`platform.*` and `node_autoscaler.*` keys are fleet-wide.\n\n| Key | Type | Default | Meaning |\n|---|---|---|---|\n" + renderKeys(),
 	} {
 		if *update {
@@ -61,7 +61,7 @@ func TestGeneratedPagesAreCurrent(t *testing.T) {
 func TestDocumentedCommandsAndFlagsExist(t *testing.T) {
 	commandLine := regexp.MustCompile("(?m)(?:^ *|[`(])twin ((?:\\\\\n|[^\n`|#&)])+)")
 	codeSpan := regexp.MustCompile("(?s)```.*?```|`[^`]*`")
-	paths, err := filepath.Glob("../../docs/*.md")
+	paths, err := filepath.Glob("../../docs/*/*.md")
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("no pages: %v", err)
 	}

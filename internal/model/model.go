@@ -1,5 +1,5 @@
 // Package model simulates a fleet, tick by tick. It replays the recorded demand and computes utilization, errors,
-// health and host counts from it, so that controller loops emerge from the mechanisms. docs/model.md gives the rules.
+// health and host counts from it, so that controller loops emerge from the mechanisms. docs/internals/model.md gives the rules.
 //
 // A run consists of shards, each of which owns some blocks of 16 services and a replica of the platform. Package
 // traffic computes a block's requests in columns. The life cycle of hosts and the controllers are scalar, have one file

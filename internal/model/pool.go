@@ -9,7 +9,7 @@ import (
 
 // In a fleet with shared machines, a host is an instance, and each zone has a pool of machines instead of spares. The
 // pool has the capacity, not the machine, and no service learns the identity of a machine. So one more instance rarely
-// changes the replies to another service. docs/machines.md gives the rules, and journal/shared-machines.md the reasons.
+// changes the replies to another service. docs/reference/machines.md gives the rules, and journal/shared-machines.md the reasons.
 
 // poolParameters is the part of platformParameters that describes shared machines.
 type poolParameters struct {

@@ -8,6 +8,6 @@ Found by a reviewer (a model). One agent can halt the fleet with an invented hal
   Refusing it loses a real halt, and accepting it admits every invented one. A replaced authority or a restore would invalidate real signatures too.
 
 No signature helps against a false health report: the agent is the only source of its host's health, and ignoring one host would ignore a canary.
-Both only stop or reverse a rollout. Neither breaks a promise, because docs/promises.md excludes processes that lie.
+Both only stop or reverse a rollout. Neither breaks a promise, because docs/reference/promises.md excludes processes that lie.
 
 Test: `TestServerIgnoresAHaltThatNoClientSent`, an expected failure. It replaces a test of a relay's forwarding of confirmations, which halt nothing.

@@ -2,7 +2,7 @@
 
 Found by a developer (a model), in the documents and the code.
 
-- **A failed catch-up stage stops the catch-up. It breaks no promise:** docs/stages.md promises that stop. Two bugs near it are fixed: see
+- **A failed catch-up stage stops the catch-up. It breaks no promise:** docs/reference/stages.md promises that stop. Two bugs near it are fixed: see
   catch-up-reload-is-not-retried.md and failed-catch-up-continues.md.
 - **A rollout whose key becomes opaque gets no further stage. It breaks no promise.** Its verdicts no longer describe the key, and promise 3 forbids a stage
   without verdicts. The rollout names the key, can be reverted, and continues once the key is declared again. Test: `TestRolloutNamesAKeyThatHasBecomeOpaque`.

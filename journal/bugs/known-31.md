@@ -10,4 +10,4 @@ Found by a developer (a model), in the documents and the code.
 - **Mixes within a stage or a revert are not rehearsed. It breaks no promise,** which is about each stage's resulting mix. A stage of n hosts has 2^n others.
 - **A recording is assumed never to reflect a reverted value. Fixed:** recording-ignores-reverted-value.md.
 - **Editing `controllers` in `fleet.yaml` needs no rehearsal. It breaks no promise.** That file states which controller the fleet runs, and twin deploys none.
-  `twin snapshot create` reports the replacement, as docs/controllers.md promises.
+  `twin snapshot create` reports the replacement, as docs/reference/controllers.md promises.

@@ -10,7 +10,7 @@ Found by a developer (a model), in the documents.
   Expected failure: `TestServerWithAnEmptyDiskBroadcastsHalt`.
 - **A paused virtual machine can apply on an old permit. No fix is possible.** If a pause freezes every clock of the guest, the agent's state is the
   same with and without it. A pause can begin after the agent's last check, be it of a clock or of a server, and before its write; a file system takes no
-  fencing token. A suspend, which `CLOCK_BOOTTIME` counts, is covered. docs/promises.md states the assumption.
+  fencing token. A suspend, which `CLOCK_BOOTTIME` counts, is covered. docs/reference/promises.md states the assumption.
   Expected failure: `TestHostAppliesNoPermitAfterAPauseOfItsClock`, on the agent's state machine with a stopped clock.
 - **Expired certificates block `twin halt`. It breaks no promise.** The client has no certificate, so only the server's or the authority's can expire.
   Relays refuse that server too, and close their connections to it (`TestConnectionClosesWhenACertificateExpires`), so no agent is reachable through it

@@ -1,7 +1,7 @@
 # mild-harm-passes
 
 - Found by a developer, as the remainder of rare-harm-passes.
-- Got: Some changes that the oracle calls harmful, by under two margins, pass. [docs/accuracy.md](../../docs/accuracy.md) has the rate.
+- Got: Some changes that the oracle calls harmful, by under two margins, pass. [docs/internals/accuracy.md](../../docs/internals/accuracy.md) has the rate.
 - Causes of the ten passes on seed 50000:
 
   | Changes | Cause | State |
@@ -25,5 +25,5 @@
   Both exemptions stayed, because without them twin blocked the relief of an overload.
 - Test: TestHarmAroundTheAbsoluteLimitIsBlocked.
 - Fix: [Model version 7](../one-page-rule.md) has neither exemption. The restarts of callers need an approval, and inherited errors count. None of 367 harmful changes on new seeds passes without an approval.
-  A mean close to the margin can still fall on either side of it; docs/accuracy.md has that limit.
+  A mean close to the margin can still fall on either side of it; docs/internals/accuracy.md has that limit.
 - Tests: TestMildHarmThatTheOracleFindsIsNoPlainPass, TestALowerCostThatHarmsAnotherServiceIsBlocked.

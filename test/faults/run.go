@@ -1,5 +1,5 @@
 // Package faults checks the promises on real processes: it injects faults into a local cluster under
-// load, records every client request and reply, and judges that history. See docs/testing.md.
+// load, records every client request and reply, and judges that history. See docs/internals/testing.md.
 package faults
 
 import (

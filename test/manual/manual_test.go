@@ -26,7 +26,7 @@ var (
 func readPage(path string) string { return string(testsupport.RequireValue(os.ReadFile(path))) }
 
 func listPages() (paths []string) {
-	for _, pattern := range []string{"*.md", "docs/*.md", "examples/*/*.md"} {
+	for _, pattern := range []string{"*.md", "docs/*/*.md", "examples/*/*.md"} {
 		paths = append(paths, testsupport.RequireValue(filepath.Glob(filepath.Join(repositoryRoot, pattern)))...)
 	}
 	return paths

@@ -43,7 +43,7 @@ func hasAnchor(path, anchor string) bool {
 // readLayers returns the layer of each package in the architecture page's table, counted from the top.
 func readLayers() map[string]int {
 	layers, layerIndex := map[string]int{}, 0
-	for _, row := range layerRow.FindAllStringSubmatch(readPage(filepath.Join(repositoryRoot, "docs/architecture.md")), -1) {
+	for _, row := range layerRow.FindAllStringSubmatch(readPage(filepath.Join(repositoryRoot, "docs/internals/architecture.md")), -1) {
 		if row[1] != "" {
 			layerIndex++
 		}
@@ -67,11 +67,11 @@ func TestArchitecturePageMatchesTheImports(t *testing.T) {
 		packages := internalPackage.FindAllStringSubmatch(line, -1)
 		name := packages[0][1]
 		if layers[name] == 0 {
-			t.Errorf("the table in docs/architecture.md does not list %s", name)
+			t.Errorf("the table in docs/internals/architecture.md does not list %s", name)
 		}
 		for _, imported := range packages[1:] {
 			if layer := layers[imported[1]]; layer != 0 && layer < layers[name] {
-				t.Errorf("%s imports %s, which is in a higher layer of docs/architecture.md", name, imported[1])
+				t.Errorf("%s imports %s, which is in a higher layer of docs/internals/architecture.md", name, imported[1])
 			}
 		}
 	}

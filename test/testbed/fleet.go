@@ -1,6 +1,6 @@
 // Package testbed runs a small fleet for real: a server process for each host, HAProxy, open-loop load,
 // Prometheus, and live controllers. It shares no code with the model, and uses twin only as an executable.
-// docs/testbed.md describes it.
+// docs/internals/testbed.md describes it.
 package testbed
 
 import (

@@ -23,7 +23,7 @@ func TestDocumentedMetricsAreExported(t *testing.T) {
 		exported = c.sendRequest(rawRequest{path: "/metrics", token: c.clientConfig.Token}).body
 		return strings.Contains(exported, `twin_rehearsal_duration_seconds_count{status="pass"} 1`)
 	})
-	documented := slices.Concat(testsupport.RequireValue(os.ReadFile(alertsPath)), testsupport.RequireValue(os.ReadFile("../../../docs/monitoring.md")))
+	documented := slices.Concat(testsupport.RequireValue(os.ReadFile(alertsPath)), testsupport.RequireValue(os.ReadFile("../../../docs/reference/monitoring.md")))
 	for _, name := range regexp.MustCompile(`\btwin_\w*[a-z]\b`).FindAllString(string(documented), -1) {
 		if !regexp.MustCompile(`\n` + name + `(_count)?[ {]`).MatchString(exported) {
 			t.Errorf("metric %s is documented but not exported", name)

@@ -1,5 +1,5 @@
 // Package promimport records a fleet directory from the HTTP API of Prometheus or a compatible
-// server. See docs/prometheus.md and journal/prometheus-import.md.
+// server. See docs/reference/prometheus.md and journal/prometheus-import.md.
 package promimport
 
 import (

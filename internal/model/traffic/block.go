@@ -1,6 +1,6 @@
 // Package traffic computes one tick's requests for a block of 16 services: the load of each host, its queue, errors,
 // latency, timeouts and retries. Each service is a lane of the block's columns. Times are in seconds. Load is relative
-// to the recording, and errors and latency are what a run has beyond it. docs/model.md gives the formulas.
+// to the recording, and errors and latency are what a run has beyond it. docs/internals/model.md gives the formulas.
 //
 // The files named kernel_*.go hold those formulas, written against the scalar back end of package vec. go generate
 // copies them for AVX2 and AVX-512. A kernel evaluates whole vectors, so it may evaluate more lanes than it was given.

@@ -5,7 +5,7 @@ import (
 	"github.com/kobaltline/twin/internal/model"
 )
 
-// docs/scan.md explains these thresholds.
+// docs/reference/scan.md explains these thresholds.
 const (
 	spanLength = spec.Duration(model.SpanLength)
 	// settlingTime is the time after a fault in which harm is ordinary recovery.

@@ -75,7 +75,7 @@ func TestSequentialTestDecidesRepeatingScores(t *testing.T) {
 		{"severe harm after four uneven scores below the margin", []float64{0, 0.76, 0, 0.84, 9, 0, 16, 9}, 0, 32, failure},
 		{"one accident", padScores(50), 0, 32, plainPass},
 		{"three accidents", padScores(0, 9, 9, 0, 0, 9), 0, 32, plainPass},
-		{"the example of docs/verdicts.md", []float64{3, 7, 3, 7}, 0, 4, failure},
+		{"the example of docs/reference/verdicts.md", []float64{3, 7, 3, 7}, 0, 4, failure},
 		{"a wide spread above the margin", []float64{3, 7, 1, 15}, 0, 12, failure},
 		{"harm in only the scenario as written", padScores(3, 0, -1), 0, 12, plainPass},
 		{"an outage in every third replicate", []float64{20, 0, 0}, 0, 32, failure},

@@ -4,7 +4,7 @@
 // A run is a sequence of rounds. In a round, each shard applies the corrections of the previous round, rolls back if
 // they changed an input that it has used, and runs ahead on predicted inputs. The nodes then exchange frames, which
 // carry the new corrections and yield global virtual time (GVT): the first step that is not committed everywhere.
-// Every round commits at least one step. docs/kernel.md describes the limits on speculation.
+// Every round commits at least one step. docs/internals/kernel.md describes the limits on speculation.
 package timewarp
 
 import (

@@ -116,7 +116,7 @@ type ConfigFile struct {
 	WrittenBefore time.Time `json:"written_before"`
 }
 
-// Check names a property. docs/testing.md maps the checks to the promises.
+// Check names a property. docs/internals/testing.md maps the checks to the promises.
 type Check string
 
 // The checks.

@@ -12,7 +12,7 @@ const (
 	tailMinutes   = 10
 	spikeMinutes  = 5
 
-	// The default margins of docs/checks.md.
+	// The default margins of docs/reference/checks.md.
 	failedFactor, failedShareMargin = 1.25, 0.001
 	spikeMargin                     = 0.1
 	recoveryMargin                  = 0.02

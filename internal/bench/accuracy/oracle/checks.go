@@ -8,7 +8,7 @@ import (
 	"github.com/kobaltline/twin/internal/model"
 )
 
-// The checks of docs/checks.md, with the default margins.
+// The checks of docs/reference/checks.md, with the default margins.
 const (
 	failedRequests = iota
 	errorSpike

@@ -1,5 +1,5 @@
 // Package nodeautoscaler is the stock node autoscaler. It launches machines for pending instances, and consolidates a
-// pool with a low utilization. docs/controllers.md gives the rules.
+// pool with a low utilization. docs/reference/controllers.md gives the rules.
 package nodeautoscaler
 
 import (

@@ -1,5 +1,5 @@
 // Command faultcheck runs the fault harness. It exits with 1 after a violation, and with 2 if the
-// harness itself fails. See docs/testing.md.
+// harness itself fails. See docs/internals/testing.md.
 package main
 
 import (

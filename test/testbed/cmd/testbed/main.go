@@ -1,5 +1,5 @@
 // Command testbed measures twin's predictions against a running system. Run it in the repository's root.
-// docs/testbed.md describes the method.
+// docs/internals/testbed.md describes the method.
 package main
 
 import (
