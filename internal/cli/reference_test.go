@@ -43,7 +43,7 @@ func TestGeneratedPagesAreCurrent(t *testing.T) {
 	for path, page := range map[string]string{
 		"../../docs/reference/cli.md": "# CLI reference\n\nEvery command takes `--json`. [Pipelines](pipelines.md) lists the exit codes and environment variables.\n" +
 			renderCommand(newRootCommand()),
-		"../../docs/reference/config-keys.md": "# Config keys\n\n[Changes and fleet.yaml](changes.md) set these keys, and [the model](model.md) gives their formulas. " +
+		"../../docs/reference/config-keys.md": "# Config keys\n\n[Changes and fleet.yaml](changes.md) set these keys, and [the model](../internals/model.md) gives their formulas. " +
 			"`platform.*` and `node_autoscaler.*` keys are fleet-wide.\n\n| Key | Type | Default | Meaning |\n|---|---|---|---|\n" + renderKeys(),
 	} {
 		if *update {
