@@ -1,6 +1,7 @@
 package pushsim
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/push/plan"
@@ -34,6 +35,24 @@ func TestHostThatIsBehindCatchesUpAfterAnAbortThatHasNotReachedIt(t *testing.T) 
 			f.advanceTime(5)
 			testsupport.RequireNoError(t, f.abortRollout("B"))
 			f.requireFiles("mode=new", "h2", "mode=old")
+		},
+		"reimaged-and-listed-by-the-rollback": func(t *testing.T) {
+			f := newFleet(t, "mode=old", 4)
+			f.startValues("A", "mode=new", slowSerial)
+			f.waitForHolders("mode=new", 1)
+			testsupport.AssertEqual(t, "values after the first stage", f.describeValues("mode"), "new,old,old,old")
+			f.setHostsConnected(false, "h0")
+			f.findAgent("h3").reimage(parseDocument("mode=new"))
+			f.advanceTime(5)
+			f.lossRate = 1 // No request of h3 arrives, so its permit stays pending.
+			testsupport.RequireNoError(t, f.revertRollout("A"))
+			f.waitUntil("the rollback's stage", func() bool {
+				return slices.ContainsFunc(f.getState().ListStages(), func(stage *plan.Stage) bool { return stage.IsReverse })
+			})
+			testsupport.RequireNoError(t, f.abortRollout("A"))
+			f.lossRate = 0
+			f.connectAgents()
+			f.requireFiles("mode=old", "h0", "mode=new")
 		},
 		"absent-since-an-earlier-write-of-the-same-value": func(t *testing.T) {
 			f := newFleet(t, "mode=old", 3)

@@ -249,6 +249,7 @@ func (a *agent) applyPermit(permit *twinv1.Permit) {
 	if a.needsRead = true; a.machine.DropOutdatedPermit(a.readValues(keys)) {
 		return
 	}
+	w.check.CheckConfig(convertPermit(permit))
 	var originals []configfile.Original
 	for _, key := range keys {
 		if a.originals[key] = testsupport.RequireValue(a.readDocument().AddOriginal(a.originals[key], key, a.Service)); rollout.IsRevert(permit) {
@@ -282,6 +283,15 @@ func (a *agent) applyPermit(permit *twinv1.Permit) {
 	}
 	a.checkWrite(permit)
 	a.machine.FinishApply(!w.failsHealthCheck(a))
+}
+
+// convertPermit returns the leaves that permit sets.
+func convertPermit(permit *twinv1.Permit) checker.Document {
+	document := checker.Document{}
+	for key, text := range permit.GetValues() {
+		maps.Copy(document, convertValues(testsupport.RequireValue(revision.ParseValues(revision.Path(key), text))))
+	}
+	return document
 }
 
 func (a *agent) checkWrite(permit *twinv1.Permit) {

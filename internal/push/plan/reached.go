@@ -32,8 +32,27 @@ func listUnpermittedPaths(report *Report, previous, host *Host, isSameFile bool)
 	return paths
 }
 
-// hasReached reports whether a running rollout has reached a host, or is about to with permitted, the result of listPermittedChanges.
-// Any other host with its values has them from an image or an earlier rollout. The targets of a reopened rollout already state its hosts.
-func (r *Rollout) hasReached(host *Host, permitted []revision.Change) bool {
-	return r.EndStatus != "" || slices.Contains(host.ReachedBy, r.ID) || len(host.Permitted) == 0 && len(permitted) > 0
+// addPermit records that write is permitted. Only its forward sources reach the host: a rollback also lists hosts that have a value from an image.
+func (h *Host) addPermit(service *serviceState, write *Write) {
+	h.Permitted = write.Changes
+	h.addReachingRollouts(service, func(l lock) bool { return l.rollout.Status == StatusForward && write.HasRollout(l.rollout.ID) })
+}
+
+// predictHost returns a host's record with the permit that another server may be about to give it for a rollout.
+// A decision that edits the host's record conflicts with the report of that permit.
+func (s *State) predictHost(view *hostView, rolloutID string) *Host {
+	if len(view.Permitted) == 0 && len(s.assignments[view.Name]) > 0 {
+		if write, _ := s.findPermittedWrite(view); write != nil && write.HasRollout(rolloutID) {
+			host := *view.Host
+			host.addPermit(view.service, write)
+			return &host
+		}
+	}
+	return view.Host
+}
+
+// hasReached reports whether a running rollout has reached a host. Any other host with its values has them from an image or an earlier rollout.
+// The targets of a reopened rollout already state its hosts.
+func (r *Rollout) hasReached(host *Host) bool {
+	return r.EndStatus != "" || slices.Contains(host.ReachedBy, r.ID)
 }

@@ -102,3 +102,18 @@ func TestCaptureTakesTheDefaultFromAStrictMajorityOrElseTheFallback(t *testing.T
 		testsupport.AssertEqual(t, "default of "+text, captured.SelectConfig(Scope{}).GetValue("mode"), expected)
 	}
 }
+
+func TestCapturedConfigNeverHasAScalarAndItsMember(t *testing.T) {
+	scalar, member, dottedMember := Leaf{Path: "db", Value: "1"}, Leaf{Path: "db.pool.max", Value: "2"}, Leaf{Path: "db.pool.max", Value: "2", DottedNames: 2}
+	prefix := Leaf{Path: "db.pool", Value: "3"}
+	for name, test := range map[string]struct{ config, leaves, expected Values }{
+		"both are captured":            {nil, Values{scalar, member}, Values{member}},
+		"both replace a value":         {Values{{Path: member.Path, Value: "9"}}, Values{scalar, member}, Values{member}},
+		"the config has the member":    {Values{member}, Values{scalar}, Values{member}},
+		"the config has the scalar":    {Values{scalar}, Values{member}, Values{scalar}},
+		"the scalar replaces a member": {Values{member}, Values{scalar, {Path: member.Path}}, Values{scalar}},
+		"a dotted name is no member":   {nil, Values{prefix, dottedMember}, Values{prefix, dottedMember}},
+	} {
+		testsupport.AssertEqual(t, name, Config{}.CaptureLeaves(test.config).CaptureLeaves(test.leaves).ListValues(), test.expected)
+	}
+}

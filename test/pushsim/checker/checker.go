@@ -27,6 +27,8 @@ type Options struct {
 	MaxStageAge int
 	// SecretPaths have secret values. InertPaths affect no verdict, and only ModelledPaths affect that of another step.
 	SecretPaths, InertPaths, ModelledPaths []string
+	// NestedPaths have no dot within the name of a member.
+	NestedPaths []string
 	// Groups is equal for the services that affect each other.
 	Groups map[string]string
 }
@@ -136,9 +138,21 @@ func (c *Checker) Failf(format string, arguments ...any) {
 // RecordPolicy follows the commit of a policy.
 func (c *Checker) RecordPolicy(limits Limits) { c.limits = limits }
 
+// CheckConfig requires that a file can hold a config that twin has rehearsed or permitted.
+func (c *Checker) CheckConfig(config Document) {
+	for member := range config {
+		for leaf := range config {
+			if leaf != member && isUnder(member, leaf) && isCovered(leaf, c.options.NestedPaths) {
+				c.Failf("config: %v has both a scalar and its member", config)
+			}
+		}
+	}
+}
+
 // RecordPass follows saved passing verdicts of scenarios, on a candidate that has configs.
 func (c *Checker) RecordPass(configs []Config, scenarios []string) {
 	for _, config := range configs {
+		c.CheckConfig(config.Document)
 		index := slices.IndexFunc(c.passed, func(known passedConfig) bool {
 			return known.Service == config.Service && slices.Equal(known.Paths, config.Paths) && maps.Equal(known.Document, config.Document)
 		})
