@@ -276,7 +276,7 @@ func (a *agent) applyPermit(permit *twinv1.Permit) {
 	if a.document = nil; a.writeError != nil {
 		w.recordEvent("write error", a.Name, permit.GetValues(), errors.Unwrap(a.writeError))
 		if a.machine.FailApply(a.writeError); !a.isReadOnly {
-			w.check.RecordUnwritablePath("db")
+			w.check.CheckFailedWrite(a.Host, convertPermit(permit))
 		}
 		a.nextReadAt = w.now + 2
 		return

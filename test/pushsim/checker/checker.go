@@ -138,13 +138,11 @@ func (c *Checker) Failf(format string, arguments ...any) {
 // RecordPolicy follows the commit of a policy.
 func (c *Checker) RecordPolicy(limits Limits) { c.limits = limits }
 
-// CheckConfig requires that a file can hold a config that twin has rehearsed or permitted.
+// CheckConfig requires that a file can hold a config that twin has captured or permitted.
 func (c *Checker) CheckConfig(config Document) {
-	for member := range config {
-		for leaf := range config {
-			if leaf != member && isUnder(member, leaf) && isCovered(leaf, c.options.NestedPaths) {
-				c.Failf("config: %v has both a scalar and its member", config)
-			}
+	for leaf := range config {
+		if isCovered(leaf, c.options.NestedPaths) && config.hasMember(leaf) {
+			c.Failf("config: %v has both a scalar and its member", config)
 		}
 	}
 }
@@ -152,7 +150,6 @@ func (c *Checker) CheckConfig(config Document) {
 // RecordPass follows saved passing verdicts of scenarios, on a candidate that has configs.
 func (c *Checker) RecordPass(configs []Config, scenarios []string) {
 	for _, config := range configs {
-		c.CheckConfig(config.Document)
 		index := slices.IndexFunc(c.passed, func(known passedConfig) bool {
 			return known.Service == config.Service && slices.Equal(known.Paths, config.Paths) && maps.Equal(known.Document, config.Document)
 		})
@@ -171,6 +168,7 @@ func (c *Checker) RecordPass(configs []Config, scenarios []string) {
 // Each of configs counts as passed if one that has passed differs from it only in those.
 func (c *Checker) RecordOperatorCommit(configs []Config, paths []string) {
 	for _, config := range configs {
+		c.CheckConfig(config.Document)
 		isBase := func(known passedConfig) bool {
 			return known.Service == config.Service && !slices.ContainsFunc(listDifferences(known.Document, config.Document), func(leaf string) bool {
 				isOwn := c.isOwnValue[pathValue{config.Service, leaf, config.Document[leaf]}]
@@ -200,8 +198,17 @@ func (c *Checker) RecordAdoption(service string, paths []string) {
 	c.touchedPaths = append(c.touchedPaths, paths...)
 }
 
-// RecordUnwritablePath follows the failed write of a member of a scalar, which a replay would have displaced.
-func (c *Checker) RecordUnwritablePath(path string) { c.touchedPaths = append(c.touchedPaths, path) }
+// CheckFailedWrite requires that a write of leaves to a writable file has failed because one of them is a member of a scalar of that file.
+// A replay would have displaced that scalar.
+func (c *Checker) CheckFailedWrite(host *Host, leaves Document) {
+	for leaf, value := range host.file {
+		if value != EmptyMapping && leaves.hasMember(leaf) {
+			c.touchedPaths = append(c.touchedPaths, leaf)
+			return
+		}
+	}
+	c.Failf("write: %s could not write %v into %v", host.Name, leaves, host.file)
+}
 
 // RecordRelease follows the release of a path.
 func (c *Checker) RecordRelease(service, path string) {

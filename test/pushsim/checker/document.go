@@ -69,6 +69,15 @@ func (d Document) SetPath(path, value string) Document {
 	return result
 }
 
+func (d Document) hasMember(path string) bool {
+	for leaf := range d {
+		if leaf != path && isUnder(leaf, path) {
+			return true
+		}
+	}
+	return false
+}
+
 func isUnder(leaf, path string) bool { return leaf == path || strings.HasPrefix(leaf, path+".") }
 
 func isCovered(leaf string, paths []string) bool {

@@ -108,8 +108,9 @@ func (c *Checker) checkReplacedValues(w Write, changed []string) {
 	host := w.Host
 	for _, leaf := range changed {
 		capturedAt, wasCaptured := c.captureTimes[pathValue{service: host.Service, leaf: leaf}]
-		if host.file[leaf] == EmptyMapping && (!isCovered(leaf, c.managed[host.Service]) || wasCaptured && c.Now-capturedAt < permitLifetime) {
-			continue // The mapping, which twin did not manage at the time of the permit, has got its first member.
+		wasUnmanagedAtPermit := !isCovered(leaf, c.managed[host.Service]) || wasCaptured && c.Now-capturedAt < permitLifetime
+		if host.file[leaf] == EmptyMapping && w.File.hasMember(leaf) && wasUnmanagedAtPermit {
+			continue // The first member of a mapping replaces no value.
 		}
 		isRestored := w.File[leaf] == "" || host.wasReplaced[pathValue{leaf: leaf, value: w.File[leaf]}]
 		isLeftover := isRestored && host.wasWritten[pathValue{leaf: leaf, value: host.file[leaf]}] && len(host.memberships) > 0
