@@ -55,7 +55,7 @@ var PlantedBugs = []PlantedBug{
 	{"stage-ignores-other-rollouts", history.CheckGate, "relay/one/delay", 15,
 		replaceText("push/plan/mix.go", "Hosts: live.hosts, Unmanaged: live.unmanaged, Running: s.listRunningTargets(service), ", "")},
 	{"start-ignores-approval", history.CheckGate, "relay/one/delay", 15,
-		replaceText("cluster/server/approval.go", "if a.details.Approval != nil || len(reasons) == 0 {", "if true {")},
+		replaceText("cluster/admission/approval.go", "if a.details.Approval != nil || len(reasons) == 0 {", "if true {")},
 	{"approval-is-not-consumed", history.CheckGate, "relay/one/delay", 15,
 		replaceText("store/ledger/push_rollout.go", "tx.batch.Delete(tableApprovals, key)", "_ = key")},
 	{"budget-off-by-one", history.CheckBudget, "agent/one/kill", 2,

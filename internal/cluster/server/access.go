@@ -23,16 +23,9 @@ const (
 	requestBurst      = 50000
 )
 
-type callerKey struct{}
-
 // getCaller returns the token of a request on a token route.
 func getCaller(r *http.Request) ledger.Token {
-	token, _ := r.Context().Value(callerKey{}).(ledger.Token)
-	return token
-}
-
-func convertCaller(token ledger.Token) access.Caller {
-	return access.Caller{Name: token.Name, Role: api.Role(token.Role), Teams: token.Teams}
+	return access.GetToken(r.Context())
 }
 
 // enforceAccess passes on only the requests that required admits.
@@ -55,7 +48,7 @@ func (s *Server) enforceAccess(required routeAccess, next http.Handler) http.Han
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyReadTimeout))
 		}
 		w.Header().Set(api.LeaderHeader, s.ledger.GetStatus().Leader)
-		next.ServeHTTP(deadlineWriter{w, writeTimeout}, r.WithContext(context.WithValue(r.Context(), callerKey{}, token)))
+		next.ServeHTTP(deadlineWriter{w, writeTimeout}, r.WithContext(access.WithToken(r.Context(), token)))
 	})
 }
 
@@ -94,13 +87,13 @@ func (s *Server) authorizeToken(r *http.Request, required routeAccess) (ledger.T
 
 // authenticateSecret returns the caller that a bearer token stands for, with the role and the teams that the policy gives it now.
 func (s *Server) authenticateSecret(ctx context.Context, secret string, required routeAccess) (token ledger.Token, rules access.Rules, err error) {
-	if err := s.checkNotDraining(); err != nil {
+	if err := s.ledger.CheckNotDraining(); err != nil {
 		return token, rules, err
 	}
 	isIdentityToken := signin.IsIdentityToken(secret)
 	authenticate := func(view *ledger.View) error {
 		// A policy that this release cannot decode has no teams and no provider, and must not prevent a halt.
-		policy, _ := s.readPolicy(view)
+		policy, _ := s.ledger.ReadPolicy(view)
 		rules = access.Rules{Access: policy.Access}
 		if isIdentityToken {
 			return nil
@@ -116,7 +109,7 @@ func (s *Server) authenticateSecret(ctx context.Context, secret string, required
 		if required != haltAccess && s.invalidTokenLimits.isExhausted(time.Now(), "") && s.ledger.ReadUnrecovered(authenticate) != nil {
 			return token, rules, newRateRefusal("requests with invalid tokens exceed")
 		}
-		err = s.readLedger(ctx, authenticate)
+		err = s.ledger.ReadWithTimeout(ctx, authenticate)
 	}
 	if err == nil && isIdentityToken {
 		var user signin.User
@@ -140,15 +133,6 @@ func checkNotExpired(token ledger.Token) error {
 		return api.Errorf(api.CodeUnauthenticated, "the sign-in expired at %s; sign in again, as with `twin login`", expiry)
 	default:
 		return api.Errorf(api.CodeUnauthenticated, "the token expired at %s", expiry)
-	}
-}
-
-func (s *Server) checkNotDraining() error {
-	select {
-	case <-s.draining:
-		return api.Errorf(api.CodeUnavailable, "server %s is shutting down", s.config.Address)
-	default:
-		return nil
 	}
 }
 

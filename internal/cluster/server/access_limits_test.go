@@ -20,7 +20,9 @@ func TestRateLimitsRefuseNoHaltAndNoStatusRequestOfAValidToken(t *testing.T) {
 	c.servers[0].stop()
 	s := testsupport.RequireValue(openServer(c.servers[0].config, t.Context().Done()))
 	defer s.ledger.Close()
-	testsupport.WaitUntil(t, "the ledger answers", func() bool { return s.readLedger(t.Context(), func(*ledger.View) error { return nil }) == nil })
+	testsupport.WaitUntil(t, "the ledger answers", func() bool {
+		return s.ledger.ReadWithTimeout(t.Context(), func(*ledger.View) error { return nil }) == nil
+	})
 	// Each limit admits one request.
 	s.invalidTokenLimits.limiters.Store("", rate.NewLimiter(rate.Every(testTimeout*100), 1))
 	s.rateLimits.limiters.Store("operator", rate.NewLimiter(rate.Every(testTimeout*100), 1))

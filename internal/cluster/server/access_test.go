@@ -16,6 +16,9 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/cluster/rehearsals"
+	"github.com/kobaltline/twin/internal/cluster/scenarioset"
+	"github.com/kobaltline/twin/internal/cluster/searches"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -166,11 +169,11 @@ func TestTokensOfATeamShareTheLimitOfSearches(t *testing.T) {
 		token := c.createToken(api.TokenRequest{Name: fmt.Sprint("bot-", index), Role: api.RoleProposer, Teams: []string{team}})
 		return c.sendRequest(rawRequest{method: http.MethodPost, path: "/v1/scans", token: token, body: "{}"}).statusCode
 	}
-	for index := range maxSearchesPerCaller {
+	for index := range searches.MaxSearchesPerCaller {
 		testsupport.AssertEqual(t, "status within the limit", startScan(index, "shop"), http.StatusOK)
 	}
-	testsupport.AssertEqual(t, "status beyond the limit", startScan(maxSearchesPerCaller, "shop"), http.StatusTooManyRequests)
-	testsupport.AssertEqual(t, "status of another team", startScan(maxSearchesPerCaller+1, "data"), http.StatusOK)
+	testsupport.AssertEqual(t, "status beyond the limit", startScan(searches.MaxSearchesPerCaller, "shop"), http.StatusTooManyRequests)
+	testsupport.AssertEqual(t, "status of another team", startScan(searches.MaxSearchesPerCaller+1, "data"), http.StatusOK)
 }
 
 func TestOnlyAnOperatorReadsTheCredentialsOfSignals(t *testing.T) {
@@ -255,10 +258,10 @@ func FuzzRehearsalRequest(f *testing.F) {
 		var request api.RehearsalRequest
 		err := decodeStrictJSON(data, &request)
 		if err == nil {
-			err = normalizeRequest(&request)
+			err = rehearsals.NormalizeRequest(&request)
 		}
 		if err == nil {
-			_, err = selectScenarios(request, getBuiltInScenarios())
+			_, err = scenarioset.Select(request, scenarioset.GetBuiltIn())
 		}
 		if err != nil && !api.HasCode(err, api.CodeInvalidInput) || err == nil && request.Change.Digest() == "" {
 			t.Fatalf("request %+v, error %#v", request, err)

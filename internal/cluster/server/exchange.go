@@ -24,8 +24,6 @@ const (
 	maxJSONBytes    = 8 << 20
 	maxJSONDepth    = 32
 	bodyReadTimeout = 2 * time.Minute
-	// ledgerTimeout bounds one ledger read or command. It outlasts an election.
-	ledgerTimeout = 3 * time.Second
 )
 
 // errorCodes classifies the errors of the stores.
@@ -62,7 +60,7 @@ func writeResult(w http.ResponseWriter, document any, err error) {
 }
 
 // jsonWriter is a document with its own encoder. encoding/json would parse a json.Marshaler's output again.
-type jsonWriter interface{ writeJSON(io.Writer) error }
+type jsonWriter interface{ WriteJSON(io.Writer) error }
 
 func writeJSON(w http.ResponseWriter, status int, document any) {
 	w.Header().Set("Content-Type", "application/json")
@@ -71,7 +69,7 @@ func writeJSON(w http.ResponseWriter, status int, document any) {
 	w.WriteHeader(status)
 	// An error means that the client has gone.
 	if custom, hasEncoder := document.(jsonWriter); hasEncoder {
-		_ = custom.writeJSON(w)
+		_ = custom.WriteJSON(w)
 	} else {
 		_ = json.NewEncoder(w).Encode(document)
 	}
@@ -215,7 +213,7 @@ func (s *Server) bindKey(r *http.Request) error {
 	if err != nil || options.DryRun || r.Header.Get(api.RequestIDHeader) == "" {
 		return err
 	}
-	return s.callLedger(r.Context(), func(ctx context.Context) error {
+	return s.ledger.CallWithTimeout(r.Context(), func(ctx context.Context) error {
 		isOldKey := false
 		err := s.ledger.Read(ctx, func(view *ledger.View) (err error) {
 			isOldKey, err = checkVersion2Key(r, view)
@@ -237,18 +235,24 @@ func newReusedKeyError(r *http.Request) error {
 	return api.Errorf(api.CodeConflict, "the %s was already used for %s with another path or body", api.RequestIDHeader, r.Pattern)
 }
 
-// readLedger makes a linearizable read within ledgerTimeout.
-func (s *Server) readLedger(ctx context.Context, read func(*ledger.View) error) error {
-	return s.callLedger(ctx, func(ctx context.Context) error { return s.ledger.Read(ctx, read) })
+// callCommand passes the ID and the decoded body of r to command.
+func callCommand[Request, Response any](r *http.Request, command func(context.Context, string, Request) (Response, error)) (response Response, err error) {
+	request, err := decodeBody[Request](r)
+	if err != nil {
+		return response, err
+	}
+	return command(r.Context(), getRequestID(r), request)
 }
 
-// callLedger bounds call by ledgerTimeout. It fails at once while this replica
-// is recovering, so that the client tries another server.
-func (s *Server) callLedger(ctx context.Context, call func(context.Context) error) error {
-	if status := s.ledger.GetStatus(); status.WaitingFor != "" && status.Leader == "" {
-		return api.Errorf(api.CodeUnavailable, "the ledger replica of %s is %s; it waits for %s", s.config.Address, status.State, status.WaitingFor)
+// parseQuery returns the value of a query parameter, or fallback if it is absent.
+func parseQuery[Value int | time.Duration](r *http.Request, name string, parse func(string) (Value, error), fallback, limit Value) (Value, error) {
+	text := r.URL.Query().Get(name)
+	if text == "" {
+		return fallback, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
-	defer cancel()
-	return call(ctx)
+	value, err := parse(text)
+	if err != nil || value < 0 || value > limit {
+		return 0, api.Errorf(api.CodeInvalidInput, "query parameter %s=%.80q must be between 0 and %v", name, text, limit)
+	}
+	return value, nil
 }

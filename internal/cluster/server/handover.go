@@ -35,5 +35,5 @@ func (l *leaderState) transferLeadership(r *http.Request) (api.LeadershipTransfe
 	}
 	result.To = slices.MaxFunc(followers, func(a, b ledger.ReplicaStatus) int { return cmp.Compare(a.AppliedIndex, b.AppliedIndex) }).Address
 	l.logger.Info("transferring the leadership", "successor", result.To, "caller", getCaller(r).Name)
-	return result, l.callLedger(r.Context(), func(ctx context.Context) error { return l.ledger.TransferLeadership(ctx, result.To) })
+	return result, l.ledger.CallWithTimeout(r.Context(), func(ctx context.Context) error { return l.ledger.TransferLeadership(ctx, result.To) })
 }

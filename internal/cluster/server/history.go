@@ -7,19 +7,10 @@ import (
 	"strconv"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/push/document"
 	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
-
-// automaticActor is the actor of the events that no token caused.
-const automaticActor = "twin"
-
-func convertEvent(event ledger.Event) api.HistoryEvent {
-	return api.HistoryEvent{
-		Sequence: event.Sequence, Time: event.Time, Action: string(event.Kind), Actor: cmp.Or(event.Actor, automaticActor),
-		Rollout: event.Rollout, Rehearsal: event.Rehearsal, Halt: event.Halt, Detail: event.Detail,
-	}
-}
 
 func (s *Server) getHistory(r *http.Request) (api.History, error) {
 	history := api.History{Events: []api.HistoryEvent{}}
@@ -29,7 +20,7 @@ func (s *Server) getHistory(r *http.Request) (api.History, error) {
 		return history, err
 	}
 	rolloutID := r.URL.Query().Get("rollout")
-	err := s.readLedger(r.Context(), func(view *ledger.View) error {
+	err := s.ledger.ReadWithTimeout(r.Context(), func(view *ledger.View) error {
 		if _, err := records.ReadRollout(view, rolloutID); err != nil && rolloutID != "" {
 			return err
 		}
@@ -39,7 +30,7 @@ func (s *Server) getHistory(r *http.Request) (api.History, error) {
 				break
 			}
 			if event.Sequence < uint64(before) {
-				history.Events = append(history.Events, convertEvent(event))
+				history.Events = append(history.Events, document.ConvertEvent(event))
 			}
 		}
 		return nil

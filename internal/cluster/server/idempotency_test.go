@@ -86,10 +86,12 @@ func TestGateStoresNothingOfADeletedRecording(t *testing.T) {
 	c.servers[0].stop()
 	s := testsupport.RequireValue(openServer(c.servers[0].config, nil))
 	defer func() { c.requireCode(s.close(), "") }()
-	c.waitUntil("the ledger answers", func() bool { return s.readLedger(t.Context(), func(*ledger.View) error { return nil }) == nil })
-	recording := testsupport.RequireValue(s.topologies.getTopology(t.Context(), id))
+	c.waitUntil("the ledger answers", func() bool {
+		return s.ledger.ReadWithTimeout(t.Context(), func(*ledger.View) error { return nil }) == nil
+	})
+	recording := testsupport.RequireValue(s.catalog.GetTopology(t.Context(), id))
 	for _, pinned := range []snapshot.Mix{{}, {Pushes: []snapshot.Push{{Service: "checkout"}}}} {
-		_, err := s.deriveSnapshot(t.Context(), recording, pinned)
+		_, err := s.catalog.DeriveSnapshot(t.Context(), recording, pinned)
 		testsupport.RequireError(t, err, ledger.ErrNotFound)
 	}
 }
@@ -99,7 +101,9 @@ func TestDeletionIncludesOtherModelVersions(t *testing.T) {
 	kept, copyID := c.uploadRecording(1), c.uploadRecording(2)
 	c.servers[0].stop()
 	s := testsupport.RequireValue(openServer(c.servers[0].config, nil))
-	c.waitUntil("the ledger answers", func() bool { return s.readLedger(t.Context(), func(*ledger.View) error { return nil }) == nil })
+	c.waitUntil("the ledger answers", func() bool {
+		return s.ledger.ReadWithTimeout(t.Context(), func(*ledger.View) error { return nil }) == nil
+	})
 	// An older release has stored the original, and no link between the two.
 	manifest := testsupport.RequireValue(snapshot.OpenManifest(t.Context(), copyID, s.blobs.Get))
 	manifest.ModelVersion--

@@ -31,7 +31,7 @@ func (s *Server) followLeadership(ctx context.Context) {
 			}
 			select {
 			case <-changed:
-				s.leaderChanges.notifyAll()
+				s.leaderChanges.NotifyAll()
 			case <-ctx.Done():
 			}
 		}
@@ -63,7 +63,7 @@ func (s *Server) findLeaderExcept(ctx context.Context, excludedAddress string) (
 	ctx, cancel := context.WithTimeout(ctx, leaderWaitTimeout)
 	defer cancel()
 	for {
-		changed := s.leaderChanges.subscribe()
+		changed := s.leaderChanges.Subscribe()
 		if l := s.leaderState.Load(); l != nil && l.term.Err() == nil {
 			return l, ""
 		}
@@ -77,31 +77,6 @@ func (s *Server) findLeaderExcept(ctx context.Context, excludedAddress string) (
 		case <-s.draining:
 			return nil, ""
 		}
-	}
-}
-
-// broadcast wakes any number of waiters. Its zero value is ready to use.
-type broadcast struct {
-	mutex sync.Mutex
-	next  chan struct{}
-}
-
-// subscribe returns a channel that the next notifyAll closes.
-func (b *broadcast) subscribe() <-chan struct{} {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.next == nil {
-		b.next = make(chan struct{})
-	}
-	return b.next
-}
-
-func (b *broadcast) notifyAll() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.next != nil {
-		close(b.next)
-		b.next = nil
 	}
 }
 

@@ -10,20 +10,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/internal/cluster/scheduler"
-	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/internal/cluster/dispatch"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
 // metrics holds one server's Prometheus registry.
 type metrics struct {
-	registry         *prometheus.Registry
-	requestSeconds   *prometheus.HistogramVec
-	rehearsalSeconds *prometheus.HistogramVec
-	batchSizes       prometheus.Histogram
-	results          *prometheus.CounterVec
-	events           *prometheus.CounterVec
+	registry       *prometheus.Registry
+	requestSeconds *prometheus.HistogramVec
+	dispatch       *dispatch.Metrics
 }
 
 func newMetrics(s *Server) *metrics {
@@ -37,19 +33,7 @@ func newMetrics(s *Server) *metrics {
 			Name: "twin_http_request_duration_seconds", Help: "Duration of client requests, long polls included.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 9),
 		}, []string{"route", "code"}),
-		rehearsalSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "twin_rehearsal_duration_seconds", Help: "Time from the acceptance of a rehearsal to its final status.",
-			Buckets: []float64{0.5, 1, 2, 5, 10, 20, 30, 60, 120, 360, 1800},
-		}, []string{"status"}),
-		batchSizes: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "twin_verdict_batch_size", Help: "Verdicts in one proposed ledger command.", Buckets: prometheus.ExponentialBuckets(1, 4, 5),
-		}),
-		results: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "twin_verdict_results_total", Help: "Reported verdicts, by how they relate to the saved one.",
-		}, []string{"source", "outcome"}),
-		events: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "twin_simulation_events_total", Help: "Simulation events of reported verdicts.",
-		}, []string{"state"}),
+		dispatch: dispatch.NewMetrics(registry),
 	}
 }
 
@@ -59,16 +43,6 @@ func (m *metrics) newHandler() http.Handler {
 
 func (m *metrics) instrumentRoute(pattern string, next http.Handler) http.Handler {
 	return promhttp.InstrumentHandlerDuration(m.requestSeconds.MustCurryWith(prometheus.Labels{"route": pattern}), next)
-}
-
-func (m *metrics) recordResult(kind twinv1.TaskKind, outcome ledger.SaveOutcome, stats verdict.Stats) {
-	source := "rehearsal"
-	if kind == twinv1.TaskKind_TASK_KIND_AUDIT {
-		source = "audit"
-	}
-	m.results.WithLabelValues(source, string(outcome)).Inc()
-	m.events.WithLabelValues("committed").Add(max(0, float64(stats.EventsCommitted)))
-	m.events.WithLabelValues("executed").Add(max(0, float64(stats.EventsExecuted)))
 }
 
 // stateCollector reads the ledger and the scheduler at scrape time.
@@ -106,7 +80,7 @@ func (sink metricSink) addRecordingMetrics(s *Server) {
 		if latest, found := view.GetLatestRecording(); found {
 			age = time.Since(latest.RecordingEnd).Seconds()
 		}
-		policy, err := s.readPolicy(view)
+		policy, err := s.ledger.ReadPolicy(view)
 		if err == nil {
 			sink.addGauge("twin_recording_age_seconds", "Time since the end of the newest recording; infinite without one.", age)
 			sink.addGauge("twin_recording_max_age_seconds", "The policy's max_snapshot_age.", policy.MaxSnapshotAge.Standard().Seconds())
@@ -116,7 +90,7 @@ func (sink metricSink) addRecordingMetrics(s *Server) {
 }
 
 func (sink metricSink) addSchedulerMetrics(l *leaderState) {
-	status, counters := readScheduler(l, (*scheduler.Scheduler).GetStatus), readScheduler(l, (*scheduler.Scheduler).Counters)
+	status, counters := l.dispatcher.GetStatus(), l.dispatcher.GetCounters()
 	workerCount, coreCount := 0, 0
 	for _, worker := range status.Workers {
 		if !worker.Incompatible {
@@ -153,4 +127,29 @@ func (sink metricSink) addFlag(name, help string, isSet bool) {
 		value = 1
 	}
 	sink.addGauge(name, help, value)
+}
+
+// addPushMetrics reports this server's view of the live push.
+func (sink metricSink) addPushMetrics(s *Server) {
+	sink.addGauge("twin_relays", "Relays connected to this server.", float64(len(s.hub.Presence.ListRelays())))
+	sink.addGauge("twin_agents", "Hosts with a stream to one of those relays.", float64(s.hub.Presence.Connected().CountMembers()))
+	sink.addGauge("twin_halts", "Halts that this server holds.", float64(len(s.hub.ListHalts())))
+	// A recovering replica reports no rollout metrics.
+	_ = s.push.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) error {
+		open, activeHostCount, unhealthyHostCount, incidentCount := mirror.State.ListRollouts(), 0, 0, 0
+		for _, r := range open {
+			if r.Incident != nil {
+				incidentCount++
+			}
+			unhealthyHostCount += mirror.State.CountHosts(r.ID).Unhealthy
+		}
+		for _, stage := range mirror.State.ListStages() {
+			activeHostCount += len(stage.Writes)
+		}
+		sink.addGauge("twin_rollouts", "Rollouts under way.", float64(len(open)))
+		sink.addGauge("twin_incident_rollouts", "Rollouts under way that started with an incident.", float64(incidentCount))
+		sink.addGauge("twin_rollout_active_hosts", "Hosts in the current stages of all rollouts.", float64(activeHostCount))
+		sink.addGauge("twin_rollout_unhealthy_hosts", "Hosts that turned unhealthy in a rollout under way.", float64(unhealthyHostCount))
+		return nil
+	})
 }

@@ -2,45 +2,25 @@ package server
 
 import (
 	"cmp"
-	"context"
 	"math"
 	"net/http"
 	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/push/outcome"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"
-	"github.com/kobaltline/twin/internal/push/recordstore"
 	"github.com/kobaltline/twin/internal/store/ledger"
-	"github.com/prometheus/client_golang/prometheus"
 )
-
-func (l *leaderState) newOutcomeMonitor() *outcome.Monitor {
-	return outcome.NewMonitor(outcome.Config{
-		Ledger: l.ledger, Logger: l.logger, LoadTopology: l.topologies.getTopology, LoadInferred: l.topologies.getInferred,
-		LoadRehearsal: l.loadRolloutRehearsal, ReadPolicy: l.readPolicyFields,
-		CommitDecision: func(ctx context.Context, decide recordstore.Decider) error { return l.commitDecision(ctx, "", decide) },
-	})
-}
-
-// readOutcomes calls read once the stored outcomes cover the newest recording. If they cannot, it gets the earlier ones, and the log has the cause.
-func (l *leaderState) readOutcomes(ctx context.Context, read func(*ledger.View) error) error {
-	if err := l.readLedger(ctx, func(*ledger.View) error { return nil }); err != nil {
-		return err
-	}
-	if err := l.outcomes.UpdateOutcomes(ctx); err != nil && ctx.Err() == nil {
-		l.logger.Warn("the outcomes of some rollouts are out of date", "error", err)
-	}
-	return l.readLedger(ctx, read)
-}
 
 func (l *leaderState) listOutcomes(r *http.Request) (list api.OutcomeList, err error) {
 	limit, err := parseQuery(r, "limit", strconv.Atoi, defaultListLimit, maxListLimit)
 	if err != nil {
 		return list, err
 	}
-	err = l.readOutcomes(r.Context(), func(view *ledger.View) (err error) {
+	err = l.livePush.ReadOutcomes(r.Context(), func(view *ledger.View) (err error) {
 		list, err = outcome.ListOutcomes(view, limit)
 		return err
 	})
@@ -48,7 +28,7 @@ func (l *leaderState) listOutcomes(r *http.Request) (list api.OutcomeList, err e
 }
 
 func (l *leaderState) getOutcome(r *http.Request) (found *api.Outcome, err error) {
-	err = l.readOutcomes(r.Context(), func(view *ledger.View) error {
+	err = l.livePush.ReadOutcomes(r.Context(), func(view *ledger.View) error {
 		record, err := records.ReadRollout(view, r.PathValue("id"))
 		if err != nil {
 			return err

@@ -7,99 +7,18 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"sync"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/access"
-	"github.com/kobaltline/twin/internal/cluster/scheduler"
+	"github.com/kobaltline/twin/internal/cluster/replica"
 	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// encodedScenario is a scenario with its digest and its JSON encoding.
-type encodedScenario struct {
-	scheduler.Scenario
-	definition spec.Scenario
-}
-
-type scenarioSet []encodedScenario
-
-// decodedPolicy is one revision of the policy. Its Scenarios are never empty.
-type decodedPolicy struct {
-	spec.Policy
-	// revision is zero for the default policy.
-	revision uint64
-	required scenarioSet
-}
-
-var getBuiltInScenarios = sync.OnceValue(func() scenarioSet {
-	set, err := encodeScenarios(scenario.ListBuiltIn())
-	if err != nil {
-		panic(err)
-	}
-	return set
-})
-
-func encodeScenarios(definitions []spec.Scenario) (scenarioSet, error) {
-	set := make(scenarioSet, 0, len(definitions))
-	names := map[string]bool{}
-	for _, definition := range definitions {
-		if names[definition.Name] {
-			return nil, api.Errorf(api.CodeInvalidInput, "two scenarios have the name %q", definition.Name)
-		}
-		names[definition.Name] = true
-		encoded, err := json.Marshal(definition)
-		if err != nil {
-			return nil, api.Errorf(api.CodeInvalidInput, "encode scenario %q: %v", definition.Name, err)
-		}
-		set = append(set, encodedScenario{scheduler.Scenario{
-			Name: definition.Name, Digest: definition.Digest(), JSON: encoded,
-			IsRelative: scenario.IsRelative(&definition), IsFaultFree: len(definition.Faults) == 0,
-		}, definition})
-	}
-	return set, nil
-}
-
-func (set scenarioSet) findDigest(digest string) (scheduler.Scenario, bool) {
-	for index := range set {
-		if set[index].Digest == digest {
-			return set[index].Scenario, true
-		}
-	}
-	return scheduler.Scenario{}, false
-}
-
-// readPolicy returns the policy of view. Callers must not modify it.
-func (s *Server) readPolicy(view *ledger.View) (*decodedPolicy, error) {
-	stored, _ := view.GetPolicy()
-	if cached := s.policy.Load(); cached != nil && cached.revision == stored.Revision {
-		return cached, nil
-	}
-	policy, err := decodePolicy(stored)
-	if err == nil {
-		s.policy.Store(policy)
-	}
-	return policy, err
-}
-
-func decodePolicy(stored ledger.Policy) (policy *decodedPolicy, err error) {
-	policy = &decodedPolicy{Policy: spec.NewDefaultPolicy(), revision: stored.Revision}
-	if stored.Revision > 0 {
-		if err := json.Unmarshal(stored.Document, &policy.Policy); err != nil {
-			return policy, api.Errorf(api.CodeInternal, "decode revision %d of the policy: %v", stored.Revision, err)
-		}
-	}
-	if len(policy.Scenarios) == 0 {
-		policy.Scenarios = scenario.ListBuiltIn()
-	}
-	policy.required, err = encodeScenarios(policy.Scenarios)
-	return policy, err
-}
-
 func (s *Server) getPolicy(r *http.Request) (document spec.Policy, err error) {
-	err = s.readLedger(r.Context(), func(view *ledger.View) error {
-		policy, err := s.readPolicy(view)
+	err = s.ledger.ReadWithTimeout(r.Context(), func(view *ledger.View) error {
+		policy, err := s.ledger.ReadPolicy(view)
 		document = policy.Policy
 		return err
 	})
@@ -159,9 +78,9 @@ func (s *Server) applyPolicy(r *http.Request) (spec.Policy, error) {
 		return document, fmt.Errorf("encode the policy: %w", err)
 	}
 	var difference string
-	err = s.readLedger(r.Context(), func(view *ledger.View) error {
+	err = s.ledger.ReadWithTimeout(r.Context(), func(view *ledger.View) error {
 		// A policy that does not decode must be replaceable.
-		if previous, err := s.readPolicy(view); err == nil {
+		if previous, err := s.ledger.ReadPolicy(view); err == nil {
 			difference = describePolicyDifference(previous.Policy, document)
 		}
 		return checkPolicyVersion(view, &document)
@@ -170,7 +89,7 @@ func (s *Server) applyPolicy(r *http.Request) (spec.Policy, error) {
 		return document, err
 	}
 	var stored ledger.Policy
-	err = s.callLedger(r.Context(), func(ctx context.Context) (err error) {
+	err = s.ledger.CallWithTimeout(r.Context(), func(ctx context.Context) (err error) {
 		stored, err = s.ledger.SetPolicy(ctx, getRequestID(r), encoded, getCaller(r).Name, difference)
 		return err
 	})
@@ -178,6 +97,6 @@ func (s *Server) applyPolicy(r *http.Request) (spec.Policy, error) {
 		return document, err
 	}
 	s.logger.Info("policy applied", "revision", stored.Revision, "caller", getCaller(r).Name)
-	policy, err := decodePolicy(stored)
+	policy, err := replica.DecodePolicy(stored)
 	return policy.Policy, err
 }

@@ -1,86 +1,59 @@
 package server
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
-	"sync"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/document"
-	"github.com/kobaltline/twin/internal/push/mix"
-	"github.com/kobaltline/twin/internal/push/records"
+	"github.com/kobaltline/twin/internal/cluster/access"
+	"github.com/kobaltline/twin/internal/cluster/rehearsalrecord"
+	"github.com/kobaltline/twin/internal/cluster/rollouts"
+	"github.com/kobaltline/twin/internal/push/recordstore"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-func (s *Server) newDocumentReader(view *ledger.View, mirror *records.Mirror) *document.Reader {
-	return &document.Reader{View: view, Mirror: mirror, Recording: s.getRecording(), Agents: s.hub.Presence.Agents(), Controllers: s.hub.Presence.GetControllers()}
+// interventionCommand is an operator's command on a rollout. It is idempotent by requestID.
+type interventionCommand func(ctx context.Context, requestID string, intervention ledger.Intervention) error
+
+// newCall identifies a request that may start a rollout, or be conditional.
+func newCall(r *http.Request) rollouts.Call {
+	return rollouts.Call{RequestID: getRequestID(r), RolloutID: getKeyDigest(r)[:rehearsalrecord.IDLength], ExpectedState: r.URL.Query().Get(api.ExpectedStateParameter)}
 }
 
-// readDocuments makes a linearizable read of the live push within ledgerTimeout. read must not block.
-func (s *Server) readDocuments(ctx context.Context, read func(*document.Reader) error) error {
-	return s.callLedger(ctx, func(ctx context.Context) error {
-		return s.push.Read(ctx, func(view *ledger.View, mirror *records.Mirror) error { return read(s.newDocumentReader(view, mirror)) })
-	})
-}
-
-func (s *Server) describeRollout(ctx context.Context, id string, includeHosts bool) (described api.Rollout, err error) {
-	if !s.hub.IsRecordingLost.Load() {
-		_ = s.requireRecording(ctx) // A rollback needs this document, so a failure only hides the values.
-	}
-	var edits []records.ServiceEdits
-	err = s.readLedger(ctx, func(view *ledger.View) (err error) {
-		edits, err = records.ListEdits(view, id)
-		return err
-	})
+func (l *leaderState) startRollout(r *http.Request) (api.Rollout, error) {
+	request, err := decodeBody[api.RolloutRequest](r)
 	if err != nil {
-		return described, err
+		return api.Rollout{}, err
 	}
-	err = s.push.ReadLocal(func(view *ledger.View, mirror *records.Mirror) error {
-		record, err := records.ReadRollout(view, id)
-		if err == nil {
-			described, err = s.newDocumentReader(view, mirror).DescribeRollout(record, edits, includeHosts)
-		}
-		return err
-	})
-	if err != nil {
-		return described, err
-	}
-	err = s.ledger.ReadLocal(func(view *ledger.View) error {
-		described.Edits = s.describeRolloutEdits(view, described.Rehearsal, edits...)
-		return nil
-	})
-	return described, err
+	return l.admissions.StartAsOwner(r.Context(), newCall(r), request)
 }
 
-func (s *Server) describeRolloutEdits(view *ledger.View, rehearsalID string, stored ...records.ServiceEdits) []api.KeyEdit {
-	var edits mix.Edits
-	recording := s.getRecording()
-	_, hasRecording := view.GetLatestRecording()
-	mayBeSecret := hasRecording && recording.ID == "" // Only fleet.yaml tells which keys are secret.
-	for _, service := range stored {
-		for _, edit := range service.Edits {
-			edit.IsSecret = edit.IsSecret || mayBeSecret
-			edits = append(edits, mix.KeyEdit{Service: service.Service, Edit: edit})
+// requireRolloutOwner refuses unless the caller owns every service of the rollout in the request's path.
+func (s *Server) requireRolloutOwner(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := s.rollouts.CheckRolloutOwner(r.Context(), access.GetCaller(r.Context()), r.PathValue("id")); err != nil {
+			writeError(w, err)
+			return
 		}
-	}
-	fleet := &recording.Config
-	getPrevious := sync.OnceValue(func() map[string]spec.Settings {
-		return fleet.RemovePreviousSecrets(readChangeOrEmpty(view, rehearsalID)).Previous
+		next.ServeHTTP(w, r)
 	})
-	described := edits.Describe(fleet)
-	for index, edit := range described {
-		if !mayBeSecret && edit.Old == nil && getPrevious()[edit.Service][edit.Key] != "" {
-			described[index].Old = new(getPrevious()[edit.Service][edit.Key])
+}
+
+// requireRolloutState refuses a conditional request if the rollout in its path has another state.
+func (s *Server) requireRolloutState(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := s.rollouts.CheckRolloutState(r.Context(), newCall(r), r.PathValue("id")); err != nil {
+			writeError(w, err)
+			return
 		}
-	}
-	return described
+		next.ServeHTTP(w, r)
+	})
 }
 
 func (s *Server) getRollout(r *http.Request) (api.Rollout, error) {
-	return s.describeRollout(r.Context(), r.PathValue("id"), r.URL.Query().Get("hosts") == "true")
+	return s.rollouts.DescribeRollout(r.Context(), r.PathValue("id"), r.URL.Query().Get("hosts") == "true")
 }
 
 func (s *Server) listRollouts(r *http.Request) (api.RolloutList, error) {
@@ -89,76 +62,52 @@ func (s *Server) listRollouts(r *http.Request) (api.RolloutList, error) {
 	if err != nil {
 		return list, err
 	}
-	changes, err := s.listChanges(r.Context(), r.URL.Query().Get("service"), limit)
+	changes, err := s.rollouts.ListChanges(r.Context(), r.URL.Query().Get("service"), limit)
 	for _, change := range changes {
 		list.Rollouts = append(list.Rollouts, change.RolloutSummary)
 	}
 	return list, err
 }
 
-// listChanges returns the newest rollouts, or those of service with their edits of it.
-func (s *Server) listChanges(ctx context.Context, service string, limit int) ([]api.ServiceChange, error) {
-	changes := []api.ServiceChange{}
-	err := s.readLedger(ctx, func(view *ledger.View) error {
-		for id := range records.ScanRolloutIDs(view) {
-			if len(changes) >= limit {
-				break
-			}
-			change := api.ServiceChange{RolloutSummary: api.RolloutSummary{ID: id}}
-			if service != "" {
-				edits, err := records.FindEdits(view, id, service)
-				if err == nil && edits == nil {
-					continue
-				}
-				record, readError := records.ReadRollout(view, id)
-				if err = cmp.Or(err, readError); err != nil {
-					return err
-				}
-				change.Edits = s.describeRolloutEdits(view, records.DecodeDetails(record).Rehearsal, *edits)
-			}
-			changes = append(changes, change)
+// serveDecision is serveJSON for an idempotent handler that calls CommitDecision. After recordstore.ErrContended the leader answers.
+func serveDecision[Response any](s *Server, handle func(*http.Request) (Response, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		response, err := handle(r)
+		if !errors.Is(err, recordstore.ErrContended) {
+			writeResult(w, response, err)
+			return
 		}
-		return nil
-	})
-	if err != nil {
-		return changes, err
-	}
-	return changes, s.push.ReadLocal(func(view *ledger.View, mirror *records.Mirror) error {
-		reader := s.newDocumentReader(view, mirror)
-		for index := range changes {
-			record, err := records.ReadRollout(view, changes[index].ID)
-			if err == nil {
-				changes[index].RolloutSummary, err = reader.SummarizeRollout(record)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
+		serveOnLeader(s, func(_ *leaderState, r *http.Request) (Response, error) { return handle(r) }).ServeHTTP(w, r)
 	})
 }
 
-// addPushMetrics reports this server's view of the live push.
-func (sink metricSink) addPushMetrics(s *Server) {
-	sink.addGauge("twin_relays", "Relays connected to this server.", float64(len(s.hub.Presence.ListRelays())))
-	sink.addGauge("twin_agents", "Hosts with a stream to one of those relays.", float64(s.hub.Presence.Connected().CountMembers()))
-	sink.addGauge("twin_halts", "Halts that this server holds.", float64(len(s.hub.ListHalts())))
-	// A recovering replica reports no rollout metrics.
-	_ = s.push.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) error {
-		open, activeHostCount, unhealthyHostCount, incidentCount := mirror.State.ListRollouts(), 0, 0, 0
-		for _, r := range open {
-			if r.Incident != nil {
-				incidentCount++
-			}
-			unhealthyHostCount += mirror.State.CountHosts(r.ID).Unhealthy
+// serveIntervention applies command to the rollout in the path, and answers with its document.
+func (s *Server) serveIntervention(command interventionCommand) http.Handler {
+	return s.refuseReusedKey(s.requireRolloutState(serveDecision(s, func(r *http.Request) (api.Rollout, error) {
+		if err := s.applyIntervention(r, command); err != nil {
+			return api.Rollout{}, err
 		}
-		for _, stage := range mirror.State.ListStages() {
-			activeHostCount += len(stage.Writes)
-		}
-		sink.addGauge("twin_rollouts", "Rollouts under way.", float64(len(open)))
-		sink.addGauge("twin_incident_rollouts", "Rollouts under way that started with an incident.", float64(incidentCount))
-		sink.addGauge("twin_rollout_active_hosts", "Hosts in the current stages of all rollouts.", float64(activeHostCount))
-		sink.addGauge("twin_rollout_unhealthy_hosts", "Hosts that turned unhealthy in a rollout under way.", float64(unhealthyHostCount))
-		return nil
-	})
+		return s.getRollout(r)
+	})))
+}
+
+// decodeIntervention takes an empty body for one that names no halts.
+func decodeIntervention(r *http.Request) (ledger.Intervention, error) {
+	var request api.ResumeRequest
+	data, err := readBody(r, maxJSONBytes)
+	if err == nil && len(data) > 0 {
+		err = decodeStrictJSON(data, &request)
+	}
+	return ledger.Intervention{Rollout: r.PathValue("id"), Operator: getCaller(r).Name, Halts: request.Halts}, err
+}
+
+func (s *Server) applyIntervention(r *http.Request, command interventionCommand) error {
+	intervention, err := decodeIntervention(r)
+	if err == nil {
+		err = command(r.Context(), getRequestID(r), intervention)
+	}
+	if err == nil {
+		s.logger.Info("rollout command applied", "route", r.Pattern, "rollout", intervention.Rollout, "halts", intervention.Halts, "caller", intervention.Operator)
+	}
+	return err
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/rehearsalrecord"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
@@ -28,7 +29,7 @@ func (c *testCluster) copyToPreviousModelVersion(stopped *testServer, rehearsalI
 	var record ledger.Rehearsal
 	var reports []ledger.VerdictReport
 	c.waitUntil("the ledger answers", func() bool {
-		return s.readLedger(c.Context(), func(view *ledger.View) error {
+		return s.ledger.ReadWithTimeout(c.Context(), func(view *ledger.View) error {
 			record, _ = view.GetRehearsal(rehearsalID)
 			for _, saved := range view.GetVerdicts(record.Change, record.Snapshot) {
 				saved.Key.Snapshot = snapshotID
@@ -37,7 +38,7 @@ func (c *testCluster) copyToPreviousModelVersion(stopped *testServer, rehearsalI
 			return nil
 		}) == nil
 	})
-	record.ID, record.Snapshot = strings.Repeat("0", rehearsalIDLength), snapshotID
+	record.ID, record.Snapshot = strings.Repeat("0", rehearsalrecord.IDLength), snapshotID
 	stored := ledger.Snapshot{ID: snapshotID, RecordingEnd: time.Now()}
 	testsupport.RequireValue(s.ledger.AddSnapshot(c.Context(), "", stored, []string{snapshotID}, s.blobs))
 	testsupport.RequireValue(s.ledger.AcceptRehearsal(c.Context(), record.ID, record))

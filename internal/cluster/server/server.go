@@ -1,7 +1,5 @@
-// Package server implements `twin server`: one TLS port that serves the client
-// API, the workers' sessions and the other servers, on top of a ledger replica
-// and a chunk store. The ledger's leader also runs the scheduler; the other
-// servers forward the requests that need it.
+// Package server implements `twin server`: one TLS port that serves the client API, the other nodes' links and the
+// other servers. It authenticates, decodes and forwards requests, and wires the packages that answer them.
 package server
 
 import (
@@ -19,8 +17,16 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kobaltline/twin/internal/base/lastseen"
+	"github.com/kobaltline/twin/internal/base/wakeup"
+	"github.com/kobaltline/twin/internal/cluster/catalog"
 	"github.com/kobaltline/twin/internal/cluster/client"
+	"github.com/kobaltline/twin/internal/cluster/halts"
+	"github.com/kobaltline/twin/internal/cluster/replica"
+	"github.com/kobaltline/twin/internal/cluster/rollouts"
+	"github.com/kobaltline/twin/internal/cluster/scenarioset"
 	"github.com/kobaltline/twin/internal/cluster/signin"
+	"github.com/kobaltline/twin/internal/cluster/trust"
+	"github.com/kobaltline/twin/internal/cluster/webhook"
 	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/push/recordstore"
 	"github.com/kobaltline/twin/internal/push/supervisor"
@@ -57,7 +63,7 @@ type Config struct {
 	QueueCapacity int
 	// AuditInterval is the idle time before each audit of a saved verdict; zero disables audits.
 	AuditInterval time.Duration
-	Webhook       Webhook
+	Webhook       webhook.Receiver
 	// ClientSecret authenticates the cluster to the policy's first identity provider. It is empty for a public client.
 	ClientSecret string
 }
@@ -66,14 +72,17 @@ type Config struct {
 type Server struct {
 	config Config
 	logger *slog.Logger
-	ledger *ledger.Ledger
+	ledger *replica.Replica
 	blobs  *blobstore.Store
 	push   *recordstore.Store
 	hub    *supervisor.Hub
 
-	topologies       *topologyCache
+	catalog  *catalog.Catalog
+	rollouts *rollouts.Service
+	halts    *halts.Service
+	trust    *trust.Service
+
 	rateLimits       rateLimits
-	trust            trustFeed
 	signInCodes      signInCodes
 	providers        *signin.Providers
 	exchangeLimiter  *rate.Limiter
@@ -81,16 +90,12 @@ type Server struct {
 	metrics          *metrics
 	peerClient       *http.Client
 	forwardTransport *http.Transport
-	current          currentConfig
-	differences      differenceCache
 	// invalidTokenLimits has only the empty submitter.
 	invalidTokenLimits rateLimits
-	// policy caches the revision that was decoded last.
-	policy atomic.Pointer[decodedPolicy]
 	// leaderState is nil unless this server leads.
 	leaderState atomic.Pointer[leaderState]
 	// leaderChanges fires when the known leader or the leaderState may have changed.
-	leaderChanges broadcast
+	leaderChanges wakeup.Broadcast
 	// draining is closed when shutdown begins.
 	draining <-chan struct{}
 	// activeRequestCount counts the client requests in flight.
@@ -111,14 +116,14 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 	serveErrors := make(chan error, 1)
 	var background sync.WaitGroup
 	background.Go(func() { serveErrors <- httpServer.ServeTLS(listener, "", "") })
-	background.Go(func() { s.blobs.Maintain(ctx, s.ledger) })
+	background.Go(func() { s.blobs.Maintain(ctx, s.ledger.Ledger) })
 	background.Go(func() { s.push.Run(ctx) })
 	background.Go(func() { s.hub.Run(ctx) })
-	background.Go(func() { s.followRecordings(ctx) })
+	background.Go(func() { s.catalog.FollowRecordings(ctx) })
 	background.Go(func() { s.followLeadership(ctx) })
 	background.Go(func() { s.followWorkerAddresses(ctx) })
 	background.Go(func() { s.followProviders(ctx) })
-	background.Go(func() { s.followTrust(ctx) })
+	background.Go(func() { s.trust.FollowTrust(ctx) })
 	s.logger.Info("server started", "address", config.Address, "peers", config.Peers)
 
 	select {
@@ -152,10 +157,16 @@ func openServer(config Config, draining <-chan struct{}) (s *Server, err error) 
 		providers: signin.NewProviders(config.DataDirectory, config.ClientSecret), exchangeLimiter: newExchangeLimiter(),
 		peerClient: newPeerClient(config.Identity), forwardTransport: client.NewTransport(config.Identity.ClientTLS(pki.RoleServer)),
 	}
-	var topologies atomic.Pointer[topologyCache]
-	s.ledger, err = ledger.Open(ledger.Config{
+	var opened atomic.Pointer[catalog.Catalog]
+	s.ledger = &replica.Replica{Address: config.Address, Draining: draining}
+	s.ledger.Ledger, err = ledger.Open(ledger.Config{
 		DataDirectory: config.DataDirectory, Address: config.Address, Peers: config.Peers, Client: s.peerClient, Logger: s.logger,
-		ListServices: func(ctx context.Context, id string) ([]string, error) { return topologies.Load().listServices(ctx, id) },
+		ListServices: func(ctx context.Context, id string) ([]string, error) {
+			if opened.Load() == nil {
+				return nil, ledger.ErrUnavailable
+			}
+			return opened.Load().ListServices(ctx, id)
+		},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the ledger: %w", err)
@@ -167,11 +178,17 @@ func openServer(config Config, draining <-chan struct{}) (s *Server, err error) 
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the chunk store: %w", err), s.close())
 	}
-	s.push = recordstore.New(s.ledger, getBuiltInReferences(), records.DefaultMaxReverseBake)
-	s.hub = supervisor.NewHub(s.ledger, s.push, s.logger)
-	s.topologies, s.metrics = newTopologyCache(s.blobs.Get), newMetrics(s)
-	s.hub.GetRecording = s.getRecording
-	topologies.Store(s.topologies)
+	s.push = recordstore.New(s.ledger.Ledger, scenarioset.GetBuiltInReferences(), records.DefaultMaxReverseBake)
+	s.hub = supervisor.NewHub(s.ledger.Ledger, s.push, s.logger)
+	s.catalog = catalog.New(catalog.Config{Ledger: s.ledger, Blobs: s.blobs, Push: s.push, Logger: s.logger, IsRecordingLost: &s.hub.IsRecordingLost})
+	s.hub.GetRecording = s.catalog.GetRecording
+	s.rollouts = rollouts.New(rollouts.Config{
+		Ledger: s.ledger, Catalog: s.catalog, Blobs: s.blobs, Push: s.push, Hub: s.hub, IsLeader: func() bool { return s.leaderState.Load() != nil },
+	})
+	s.halts = halts.New(halts.Config{Ledger: s.ledger, Hub: s.hub, Logger: s.logger})
+	s.trust = trust.New(trust.Config{Ledger: s.ledger, Catalog: s.catalog, Hub: s.hub, Identity: config.Identity, Logger: s.logger})
+	s.metrics = newMetrics(s)
+	opened.Store(s.catalog)
 	return s, nil
 }
 

@@ -12,7 +12,7 @@ import (
 const maxServiceChangeCount = 100
 
 func (l *leaderState) listServices(r *http.Request) (list api.ServiceList, err error) {
-	fleet, recording, err := l.readCurrentFleet(r.Context())
+	fleet, recording, err := l.catalog.ReadCurrentFleet(r.Context())
 	if err != nil {
 		return list, err
 	}
@@ -26,7 +26,7 @@ func (l *leaderState) listServices(r *http.Request) (list api.ServiceList, err e
 }
 
 func (l *leaderState) getService(r *http.Request) (api.Service, error) {
-	fleet, recording, err := l.readCurrentFleet(r.Context())
+	fleet, recording, err := l.catalog.ReadCurrentFleet(r.Context())
 	if err != nil {
 		return api.Service{}, err
 	}
@@ -51,6 +51,6 @@ func (l *leaderState) getService(r *http.Request) (api.Service, error) {
 		slices.SortStableFunc(calls, func(a, b api.ServiceCall) int { return cmp.Compare(b.Share, a.Share) })
 	}
 	service.ServiceSummary = api.ServiceSummary{Name: name, HostCount: len(recording.ListMembers(name)), CallerCount: len(service.Callers)}
-	service.Changes, err = l.listChanges(r.Context(), name, maxServiceChangeCount)
+	service.Changes, err = l.rollouts.ListChanges(r.Context(), name, maxServiceChangeCount)
 	return service, err
 }

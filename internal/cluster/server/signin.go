@@ -159,7 +159,7 @@ func (s *Server) serveSignOut(w http.ResponseWriter, r *http.Request) {
 		return nil
 	})
 	if token.Issuer != "" {
-		err = s.callLedger(r.Context(), func(ctx context.Context) error {
+		err = s.ledger.CallWithTimeout(r.Context(), func(ctx context.Context) error {
 			_, err := s.ledger.RevokeTokens(ctx, "", token.ID, token.Name)
 			return err
 		})

@@ -30,7 +30,7 @@ func (s *Server) followProviders(ctx context.Context) {
 	changed, unsubscribe := s.ledger.Subscribe(ledger.TablePolicy)
 	defer unsubscribe()
 	for ctx.Err() == nil {
-		if rules, _ := s.readRules(); rules.SignIn != nil {
+		if rules, _ := s.ledger.ReadRules(); rules.SignIn != nil {
 			for _, provider := range rules.SignIn.Providers {
 				if err := s.providers.RefreshMetadata(ctx, provider.Issuer); err != nil && ctx.Err() == nil {
 					s.logger.Warn("cannot read the keys of an identity provider", "issuer", provider.Issuer, "error", err)
@@ -67,7 +67,7 @@ func resolveGroups(rules access.Rules, token *ledger.Token) error {
 }
 
 func (s *Server) describeSignIn(*http.Request) (methods api.SignInMethods, err error) {
-	rules, err := s.readRules()
+	rules, err := s.ledger.ReadRules()
 	if rules.SignIn != nil {
 		methods.Issuer = rules.SignIn.Providers[0].Issuer
 	}
@@ -79,7 +79,7 @@ func (s *Server) beginAuthorization(r *http.Request) (api.Authorization, error) 
 	if err != nil {
 		return request, err
 	}
-	rules, err := s.readRules()
+	rules, err := s.ledger.ReadRules()
 	if err != nil {
 		return request, err
 	}
@@ -92,10 +92,10 @@ func (s *Server) finishAuthorization(ctx context.Context, authorization api.Auth
 		return document, &api.Error{Code: api.CodeOverloaded, Message: "too many people sign in at once", RetryAfterSeconds: 1}
 	}
 	// A code works once, so a server without a majority must leave it to another.
-	if err := s.readLedger(ctx, func(*ledger.View) error { return nil }); err != nil {
+	if err := s.ledger.ReadWithTimeout(ctx, func(*ledger.View) error { return nil }); err != nil {
 		return document, err
 	}
-	rules, err := s.readRules()
+	rules, err := s.ledger.ReadRules()
 	if err != nil {
 		return document, err
 	}
@@ -107,7 +107,7 @@ func (s *Server) finishAuthorization(ctx context.Context, authorization api.Auth
 	if err := resolveGroups(rules, &caller); err != nil {
 		return document, err
 	}
-	err = s.callLedger(ctx, func(ctx context.Context) error {
+	err = s.ledger.CallWithTimeout(ctx, func(ctx context.Context) error {
 		token, secret, err := s.ledger.CreateToken(ctx, "", caller.Name, caller.Role, signInLifetime, caller.TokenOrigin)
 		document = describeToken(token)
 		document.Token = secret

@@ -10,7 +10,6 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/base/cpumeter"
-	"github.com/kobaltline/twin/internal/cluster/scheduler"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -28,14 +27,14 @@ func (s *Server) checkLiveness(*http.Request) (health, error) { return health{"o
 func (s *Server) checkReadiness(r *http.Request) (health, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), readinessTimeout)
 	defer cancel()
-	return health{"ok"}, s.readLedger(ctx, func(*ledger.View) error { return s.checkNotDraining() })
+	return health{"ok"}, s.ledger.ReadWithTimeout(ctx, func(*ledger.View) error { return s.ledger.CheckNotDraining() })
 }
 
 // serveStatus answers also without a leader, with the state of the replicas.
 func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
 	status := api.Status{Workers: []api.Worker{}}
 	if l, leader := s.findLeader(r.Context()); l != nil {
-		status = readScheduler(l, (*scheduler.Scheduler).GetStatus)
+		status = l.dispatcher.GetStatus()
 		status.Leader, status.LeaderCPUSeconds = s.config.Address, cpumeter.ReadProcessTime().Seconds()
 	} else if err := s.forwardRequest(w, r, leader); err != nil {
 		status.Error = api.ConvertError(err)
@@ -52,8 +51,8 @@ func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
 	if status.Leader != "" {
 		status.Disconnected = s.listDisconnections(&status)
 	}
-	status.HostDifferences = s.compareAllHosts()
-	status.Halts = s.addConfirmations(s.listHeldHalts())
+	status.HostDifferences = s.rollouts.CompareAllHosts()
+	status.Halts = s.halts.ListLocalHalts()
 	status.ExpiringCertificates, status.LostChunkCount = s.listExpiringCertificates(), s.blobs.CountLostChunks()
 	var err error
 	if status.Alarms, status.Quarantines, err = s.listNondeterminism(); err != nil && status.Error == nil {
@@ -123,3 +122,5 @@ func (s *Server) listNondeterminism() ([]api.Alarm, []api.Quarantine, error) {
 	})
 	return alarms, quarantines, err
 }
+
+const maxNamedHostCount = 100

@@ -46,7 +46,7 @@ func (s *Server) checkTeamsExist(teams []string) error {
 	if len(teams) == 0 {
 		return nil
 	}
-	rules, err := s.readRules()
+	rules, err := s.ledger.ReadRules()
 	for _, team := range teams {
 		if _, found := rules.Teams[team]; !found && err == nil {
 			return api.Errorf(api.CodeInvalidInput, "the policy has no team %.200q%s", team, spec.SuggestName(team, slices.Sorted(maps.Keys(rules.Teams))))
@@ -70,7 +70,7 @@ func (s *Server) createToken(r *http.Request) (document api.Token, err error) {
 		return document, api.Errorf(api.CodeInvalidInput, "role %.80q must be viewer, proposer, operator or importer", request.Role)
 	}
 	origin := ledger.TokenOrigin{Teams: slices.Compact(slices.Sorted(slices.Values(request.Teams))), CreatedBy: getCaller(r).Name}
-	err = s.callLedger(r.Context(), func(ctx context.Context) error {
+	err = s.ledger.CallWithTimeout(r.Context(), func(ctx context.Context) error {
 		token, secret, err := s.ledger.CreateToken(ctx, getRequestID(r), request.Name, string(request.Role), request.Validity.Standard(), origin)
 		document = describeToken(token)
 		document.Token = secret
@@ -83,7 +83,7 @@ func (s *Server) createToken(r *http.Request) (document api.Token, err error) {
 }
 
 func (s *Server) listTokens(r *http.Request) (list api.TokenList, err error) {
-	err = s.readLedger(r.Context(), func(view *ledger.View) error {
+	err = s.ledger.ReadWithTimeout(r.Context(), func(view *ledger.View) error {
 		list = describeTokens(slices.DeleteFunc(view.ListTokens(), func(token ledger.Token) bool {
 			return token.Revoked || token.IsExpired(time.Now())
 		}))
@@ -93,7 +93,7 @@ func (s *Server) listTokens(r *http.Request) (list api.TokenList, err error) {
 }
 
 func (s *Server) revokeTokens(r *http.Request) (list api.TokenList, err error) {
-	err = s.callLedger(r.Context(), func(ctx context.Context) error {
+	err = s.ledger.CallWithTimeout(r.Context(), func(ctx context.Context) error {
 		revoked, err := s.ledger.RevokeTokens(ctx, getRequestID(r), r.PathValue("id"), getCaller(r).Name)
 		list = describeTokens(revoked)
 		return err

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/webhook"
 	"github.com/kobaltline/twin/internal/store/backup"
 	"github.com/kobaltline/twin/test/testsupport"
 )
@@ -29,7 +30,7 @@ func TestWebhookSendsTheCredentialsOfItsURLAndAStableID(t *testing.T) {
 		}
 	}))
 	defer receiver.Close()
-	c := startCluster(t, 1, Config{Webhook: Webhook{URL: strings.Replace(receiver.URL, "//", "//twin:p%40ss@", 1)}})
+	c := startCluster(t, 1, Config{Webhook: webhook.Receiver{URL: strings.Replace(receiver.URL, "//", "//twin:p%40ss@", 1)}})
 	operator := c.newClientWithRole("alice", api.RoleOperator)
 	// Messages begin once the leader has saved its first position.
 	c.waitUntil("a message arrives", func() bool {
@@ -50,7 +51,7 @@ func TestWebhookSendsATimedIDAfterARestore(t *testing.T) {
 		}
 	}))
 	defer receiver.Close()
-	c := startCluster(t, 1, Config{Webhook: Webhook{URL: receiver.URL}})
+	c := startCluster(t, 1, Config{Webhook: webhook.Receiver{URL: receiver.URL}})
 	archive := testsupport.RequireValue(os.Create(filepath.Join(t.TempDir(), "backup")))
 	c.requireCode(c.operator.DownloadBackup(t.Context(), archive), "")
 	c.requireCode(archive.Close(), "")
@@ -67,45 +68,4 @@ func TestWebhookSendsATimedIDAfterARestore(t *testing.T) {
 	})
 	message := received.Load()
 	testsupport.AssertEqual(t, "ID", message.ID, fmt.Sprintf("event-%d-%d", message.History.Sequence, message.Time.UnixMilli()))
-}
-
-// droppingListener's connections discard their writes if they were accepted before generation last changed.
-type droppingListener struct {
-	net.Listener
-	generation atomic.Int64
-}
-
-type droppingConnection struct {
-	net.Conn
-	dropsWrites func() bool
-}
-
-func (l *droppingListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	generation := l.generation.Load()
-	return droppingConnection{connection, func() bool { return l.generation.Load() != generation }}, err
-}
-
-func (c droppingConnection) Write(data []byte) (int, error) {
-	if c.dropsWrites() {
-		return len(data), nil
-	}
-	return c.Conn.Write(data)
-}
-
-func TestWebhookAbandonsASilentConnection(t *testing.T) {
-	receiver := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		testsupport.AssertEqual(t, "HTTP version", r.ProtoMajor, 2)
-	}))
-	listener := &droppingListener{Listener: receiver.Listener}
-	receiver.Listener, receiver.EnableHTTP2 = listener, true
-	receiver.StartTLS()
-	defer receiver.Close()
-	defer func(original *http.Transport) { webhookTransport = original }(webhookTransport)
-	webhookTransport = webhookTransport.Clone()
-	webhookTransport.TLSClientConfig, webhookTransport.ForceAttemptHTTP2 = receiver.Client().Transport.(*http.Transport).TLSClientConfig, true
-	leader := &leaderState{Server: &Server{config: Config{Webhook: Webhook{URL: receiver.URL}}}, term: t.Context()}
-	testsupport.RequireNoError(t, leader.postMessage(&api.WebhookMessage{}))
-	listener.generation.Add(1)
-	testsupport.WaitUntil(t, "a message is answered", func() bool { return leader.postMessage(&api.WebhookMessage{}) == nil })
 }

@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"time"
-
-	"github.com/kobaltline/twin/internal/cluster/scheduler"
 )
 
 const (
@@ -15,7 +13,7 @@ const (
 )
 
 func (l *leaderState) listWorkerAddresses(*http.Request) (addresses []string, err error) {
-	for _, worker := range readScheduler(l, (*scheduler.Scheduler).GetStatus).Workers {
+	for _, worker := range l.dispatcher.GetStatus().Workers {
 		addresses = append(addresses, worker.Address)
 	}
 	return addresses, nil

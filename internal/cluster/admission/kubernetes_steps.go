@@ -1,0 +1,97 @@
+package admission
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/rehearsalrecord"
+	"github.com/kobaltline/twin/internal/cluster/replica"
+	"github.com/kobaltline/twin/internal/cluster/scenarioset"
+	"github.com/kobaltline/twin/internal/fleet/manifest"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+// AdmitStep admits a step of Argo Rollouts or Flagger if a passed review leads from the stable version to the workload, no fleet-wide halt is in
+// force, and the step is within the budget of the review's stages and of the policy.
+func (s *Service) AdmitStep(ctx context.Context, request api.StepRequest) (decision api.ObjectDecision, err error) {
+	workload, err := manifest.ParseObject(request.Workload)
+	stable, stableErr := manifest.ParseObject(request.StableWorkload)
+	if workload == nil || stable == nil || request.FromPercent < 0 || request.ToPercent < 0 || max(request.FromPercent, request.ToPercent) > 100 {
+		return decision, cmp.Or[error](err, stableErr, api.Errorf(api.CodeInvalidInput, "the request needs a workload, a stable_workload, and from_percent and to_percent between 0 and 100"))
+	}
+	isApplied := func(binding *manifest.Binding) bool { return binding.CoversStep(stable, workload) }
+	reviews, err := s.listReviews(workload.GetKey(), isApplied)
+	if err != nil || len(reviews) == 0 {
+		return api.ObjectDecision{Reason: fmt.Sprintf("no review leads from the stable version of %s to this one. %s", workload, reviewAdvice)}, err
+	}
+	decision.Rehearsal = reviews[0].ID
+	var change *spec.Change
+	var policy *replica.Policy
+	err = s.ledger.ReadLocal(func(view *ledger.View) error {
+		record, err := rehearsalrecord.Read(view, decision.Rehearsal)
+		if err != nil {
+			return err
+		}
+		if refusal := cmp.Or(view.CheckRehearsal(record.ID, record.Change, scenarioset.GetBuiltInReferences()), checkNoFleetWideHalt(view)); refusal != nil {
+			decision.Reason = refusal.Error()
+		}
+		var policyErr error
+		policy, policyErr = s.ledger.ReadPolicy(view)
+		change, err = record.DecodeChange()
+		return cmp.Or(err, policyErr)
+	})
+	if err != nil || decision.Reason != "" {
+		return decision, err
+	}
+	topology, err := s.catalog.GetTopology(ctx, s.catalog.GetRecording().ID)
+	if err != nil {
+		return decision, err
+	}
+	podCount := countCurrentHosts(&topology.Fleet, reviews[0].FindBinding(workload.GetKey(), isApplied).Service)
+	budget := computeStepBudget(change.GetStages(), &policy.Policy, podCount, spec.Ratio(request.FromPercent)*spec.One/100)
+	// A workload that no recording has needed an approval, and has no stages.
+	if decision.Allowed = podCount == 0 || spec.Ratio(request.ToPercent-request.FromPercent)*spec.One/100 <= budget; !decision.Allowed {
+		decision.Reason = fmt.Sprintf("the step from %d%% to %d%% exceeds the budget of %.3g%% of %d pods that rehearsal %s and the policy have there; "+
+			"use smaller steps, or review the change with a `rollout` that has these", request.FromPercent, request.ToPercent, 100*budget.Float64(), podCount, decision.Rehearsal)
+	}
+	return decision, nil
+}
+
+func checkNoFleetWideHalt(view *ledger.View) error {
+	for _, halt := range view.ListHalts() {
+		if halt.Rollout == "" {
+			return fmt.Errorf("fleet-wide halt %s is in force until `twin rollout resume --all`", halt.ID)
+		}
+	}
+	return nil
+}
+
+func countCurrentHosts(fleet *snapshot.Fleet, service string) (count int) {
+	if index, found := fleet.FindService(service); found {
+		for _, slot := range fleet.Services[index].Slots {
+			if slot.IsMember(fleet.SampleCount - 1) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// computeStepBudget returns the share of podCount pods that a step may add to updatedShare: the budget of the stage that has not covered that yet.
+func computeStepBudget(stages []spec.Stage, policy *spec.Policy, podCount int, updatedShare spec.Ratio) (budget spec.Ratio) {
+	convertToShare := func(hostCount int) spec.Ratio { return spec.Ratio(hostCount) * spec.One / spec.Ratio(max(podCount, 1)) }
+	limit := max(convertToShare(1), min(policy.MaxServicePercent/100, convertToShare(policy.MaxStageHosts)))
+	var coveredShare spec.Ratio
+	for _, stage := range stages {
+		budget = min(max(stage.Budget.Fraction, convertToShare(stage.Budget.CountHosts(podCount))), limit)
+		// A controller's weights are whole percentages.
+		if coveredShare += budget; coveredShare-coveredShare%(spec.One/100) > updatedShare {
+			break
+		}
+	}
+	return budget
+}

@@ -1,0 +1,70 @@
+package reviews
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/internal/push/mix"
+)
+
+// ListAdmittedPushes returns the modelled edits that the admitted reviews have for the services of next, and for related ones.
+// Consecutive admissions of one review are its objects or a client's retries, so they count once, and not at all if next is that review.
+func ListAdmittedPushes(fleet *snapshot.Fleet, admitted []*Review, next *Review) (pushes []snapshot.Push) {
+	hasSameEdits := func(a, b *Review) bool { return reflect.DeepEqual(a.bindings, b.bindings) }
+	var services []string
+	for _, review := range admitted {
+		services = append(services, review.Change.Services.Names...)
+	}
+	if len(services) == 0 {
+		return nil
+	}
+	slices.Sort(services)
+	isRelated := findRelatedServices(fleet, next.Change.Services.Names)
+	for _, service := range slices.Compact(services) {
+		if index, isRecorded := fleet.FindService(service); !isRecorded || !isRelated[index] {
+			continue
+		}
+		reviews := slices.DeleteFunc(slices.Clone(admitted), func(review *Review) bool {
+			return SelectModelledEdit(&fleet.Config, review.Change, service).IsEmpty()
+		})
+		reviews = slices.CompactFunc(append(reviews, next), hasSameEdits)
+		for _, review := range reviews[:len(reviews)-1] {
+			push := snapshot.Push{Service: service, Edit: SelectModelledEdit(&fleet.Config, review.Change, service)}
+			if len(review.Change.Accept) > 0 { // Its harm was approved, and does not count against a later change.
+				push.Baseline = push.Edit
+			}
+			pushes = append(pushes, push)
+		}
+	}
+	return pushes
+}
+
+// findRelatedServices marks, by index, the services that calls in any direction connect with services. The effects of two callers add up on their callee.
+func findRelatedServices(fleet *snapshot.Fleet, services []string) (isRelated []bool) {
+	groups, isSelected := mix.ListGroups(fleet), map[int]bool{}
+	for _, service := range services {
+		if index, isRecorded := fleet.FindService(service); isRecorded {
+			isSelected[groups[index]] = true
+		}
+	}
+	for _, group := range groups {
+		isRelated = append(isRelated, isSelected[group])
+	}
+	return isRelated
+}
+
+// SelectModelledEdit returns the edit of service in change, without the keys that affect no built-in one.
+func SelectModelledEdit(config *spec.FleetConfig, change *spec.Change, service string) spec.Edit {
+	if !slices.Contains(change.Services.Names, service) {
+		return spec.Edit{}
+	}
+	full := change.GetEdit(service, "")
+	isUnmodelled := func(key string) bool { return len(config.ListAffectedKeys(key)) == 0 }
+	edit := spec.Edit{Set: maps.Clone(full.Set), Multiply: maps.Clone(full.Multiply), Unset: slices.DeleteFunc(slices.Clone(full.Unset), isUnmodelled)}
+	maps.DeleteFunc(edit.Set, func(key string, _ spec.Value) bool { return isUnmodelled(key) })
+	maps.DeleteFunc(edit.Multiply, func(key string, _ spec.Ratio) bool { return isUnmodelled(key) })
+	return edit
+}

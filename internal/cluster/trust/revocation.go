@@ -1,0 +1,111 @@
+package trust
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobaltline/twin/internal/base/wakeup"
+	"github.com/kobaltline/twin/internal/push/document"
+	"github.com/kobaltline/twin/internal/rpc/link"
+	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/internal/rpc/trustlink"
+	"github.com/kobaltline/twin/internal/store/ledger"
+)
+
+const (
+	// leaderlessTrustTimeout is how long a server without a leader keeps a link that could miss a revocation.
+	leaderlessTrustTimeout = 2 * time.Second
+)
+
+// trustFeed holds what this server's replica says about certificates.
+type trustFeed struct {
+	latest  atomic.Pointer[trustlink.Update]
+	changes wakeup.Broadcast
+}
+
+func readRevocations(view *ledger.View) (revocations []pki.Revocation) {
+	for _, stored := range view.ListRevocations() {
+		revocations = append(revocations, pki.Revocation(stored))
+	}
+	return revocations
+}
+
+// FollowTrust applies the replica's revocations to this server, and publishes them, until ctx ends.
+func (s *Service) FollowTrust(ctx context.Context) {
+	changed, unsubscribe := s.ledger.Subscribe(ledger.TableTrust)
+	defer unsubscribe()
+	for published := ""; ctx.Err() == nil; {
+		update, err := s.readTrust()
+		if state := document.ComputeState(update.Trust); err == nil && state != published {
+			if err = s.publishTrust(update); err == nil {
+				published = state
+			}
+		}
+		if err != nil && ctx.Err() == nil {
+			s.logger.Error("cannot apply the revoked certificates", "error", err)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *Service) readTrust() (update trustlink.Update, err error) {
+	err = s.ledger.ReadUnrecovered(func(view *ledger.View) error {
+		update.Revocations = readRevocations(view)
+		for _, content := range view.ListIssuers() {
+			issuer, err := pki.ParseIssuer(content)
+			if err != nil {
+				return err
+			}
+			update.Issuers = append(update.Issuers, issuer.GetCertificate())
+		}
+		return nil
+	})
+	return update, err
+}
+
+func (s *Service) publishTrust(update trustlink.Update) (err error) {
+	// No agent connects to a server, so a server trusts no issuer.
+	if err := s.identity.AddTrust(pki.Trust{Revocations: update.Revocations}); err != nil {
+		return err
+	}
+	if ofRelays := slices.DeleteFunc(slices.Clone(update.Revocations), func(r pki.Revocation) bool { return r.Host != "" }); len(ofRelays) > 0 {
+		update.ForAgents, err = s.identity.SignRevocations(ofRelays)
+	}
+	s.feed.latest.Store(&update)
+	s.feed.changes.NotifyAll()
+	return err
+}
+
+// SendTrust sends each update on conn, until the link fails, the server drains or it has no leader.
+func (s *Service) SendTrust(conn *link.Conn) {
+	go func() {
+		_, err := trustlink.ReceiveDocument[struct{}](conn) // The peer sends only heartbeats.
+		conn.Fail(fmt.Errorf("the link for revocations has ended: %w", err))
+	}()
+	ticker := time.NewTicker(leaderlessTrustTimeout)
+	defer ticker.Stop()
+	for sent := (*trustlink.Update)(nil); ; {
+		changed := s.feed.changes.Subscribe()
+		if latest := s.feed.latest.Load(); latest != sent {
+			trustlink.SendDocument(conn, latest)
+			sent = latest
+		}
+		select {
+		case <-changed:
+		case <-ticker.C:
+			if s.ledger.GetStatus().Leader == "" {
+				return
+			}
+		case <-conn.Context().Done():
+			return
+		case <-s.ledger.Draining:
+			return
+		}
+	}
+}
