@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -9,25 +8,11 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/klauspost/compress/zstd"
-
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/rpc/workerlink"
-)
-
-const (
-	maxUncompressedRunBytes = 64 << 10
-	// compressedRunPrefix starts no JSON document.
-	compressedRunPrefix = "zstd:"
-)
-
-// The constructors fail only for an invalid option.
-var (
-	runEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
-	runDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
 )
 
 // requestPairs is the task's rehearsal.Executor.RequestPairs.
@@ -55,9 +40,9 @@ func (t *task) requestPairs(pairs []*rehearsal.RemotePair, isExecuting bool) {
 }
 
 func (t *task) newRunRequest(kind twinv1.TaskKind, run model.RunSpec, pair *rehearsal.RemotePair) *twinv1.RunRequest {
-	encoded, _ := json.Marshal(run) // A RunSpec always encodes.
+	encoded := encodeRun(run)
 	request := &twinv1.RunRequest{
-		Kind: kind, Run: compressRun(encoded), FaultFree: len(pair.Run.Faults) == 0,
+		Kind: kind, Run: encoded, FaultFree: len(pair.Run.Faults) == 0,
 		Probability: pair.Probability, PredictedCosts: convertCosts(pair.PredictedCosts),
 	}
 	// Runs with the default options are shared between tasks.
@@ -74,21 +59,6 @@ func (t *task) newRunRequest(kind twinv1.TaskKind, run model.RunSpec, pair *rehe
 	digest := sha256.Sum256(append(fmt.Appendln(nil, kind, scope, t.Assignment.GetAlarmUnixNano()), content...))
 	request.Id = hex.EncodeToString(digest[:16])
 	return request
-}
-
-// compressRun shortens the JSON of a large run, which repeats its lists of services in each fault.
-func compressRun(encoded []byte) []byte {
-	if len(encoded) <= maxUncompressedRunBytes {
-		return encoded
-	}
-	return runEncoder.EncodeAll(encoded, []byte(compressedRunPrefix))
-}
-
-func decompressRun(run []byte) ([]byte, error) {
-	if block, isCompressed := bytes.CutPrefix(run, []byte(compressedRunPrefix)); isCompressed {
-		return runDecoder.DecodeAll(block, nil)
-	}
-	return run, nil
 }
 
 // describeReuse tells the leader where the pair of run should execute.
@@ -120,11 +90,8 @@ func (t *task) ReceiveRunResult(result *twinv1.TaskResult) {
 }
 
 // decodeRequestedRun returns the assignment's run, and remembers its control key.
-func (t *task) decodeRequestedRun() (run model.RunSpec, _ error) {
-	encoded, err := decompressRun(t.Assignment.GetRun())
-	if err == nil {
-		err = json.Unmarshal(encoded, &run)
-	}
+func (t *task) decodeRequestedRun() (model.RunSpec, error) {
+	run, err := decodeRun(t.Assignment.GetRun())
 	if err != nil {
 		return run, fmt.Errorf("decode the run of the assignment: %w", err)
 	}

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"bytes"
 	"context"
 	"testing"
 
@@ -50,13 +49,5 @@ func TestLoadThatATaskAwaitsOutlivesASupersededPreload(t *testing.T) {
 	_, _ = loads.waitForCall(ctx, t.Context(), "snapshot", nil)
 	if loads.joinCall(t.Context(), "snapshot", blockUntilCanceled) != call {
 		t.Error("the load was canceled")
-	}
-}
-
-func TestLargeRunIsCompressed(t *testing.T) {
-	run := bytes.Repeat([]byte(`{"services":[1,2,3]},`), maxUncompressedRunBytes)
-	compressed := compressRun(run)
-	if len(compressed) > maxUncompressedRunBytes || !bytes.Equal(testsupport.RequireValue(decompressRun(compressed)), run) {
-		t.Errorf("a run of %d bytes has %d compressed bytes, or does not round-trip", len(run), len(compressed))
 	}
 }
