@@ -34,7 +34,7 @@ type installation struct {
 
 // listGuideBlocks returns the blocks of a page of the guide that are marked "sh kubernetes".
 func listGuideBlocks(name string) (scripts []string) {
-	page := string(testsupport.RequireValue(os.ReadFile(repositoryRoot + "/docs/reference/" + name + ".md")))
+	page := string(testsupport.RequireValue(os.ReadFile(repositoryRoot + "/docs/guides/" + name + ".md")))
 	for _, block := range regexp.MustCompile("(?s)```sh kubernetes\n(.*?)```").FindAllStringSubmatch(page, -1) {
 		scripts = append(scripts, block[1])
 	}

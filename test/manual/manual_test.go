@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -21,23 +22,46 @@ const repositoryRoot = "../.."
 var (
 	// A page's blocks marked "sh tested" run as one script. "sh cluster" also gets a cluster with a snapshot.
 	testedBlock = regexp.MustCompile("(?s)```sh (tested|cluster)\n(.*?)```")
+	// The blocks marked "sh guide" of all pages run as one script, in the order of the manual's index.
+	guideBlock = regexp.MustCompile("(?s)```sh guide\n(.*?)```")
+	guideLink  = regexp.MustCompile(`\]\((guides/[\w-]+\.md)\)`)
 )
 
 func readPage(path string) string { return string(testsupport.RequireValue(os.ReadFile(path))) }
 
 func listPages() (paths []string) {
-	for _, pattern := range []string{"*.md", "docs/*/*.md", "examples/*/*.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "examples/*/*.md"} {
 		paths = append(paths, testsupport.RequireValue(filepath.Glob(filepath.Join(repositoryRoot, pattern)))...)
 	}
 	return paths
 }
 
-func TestDocumentedCommandsSucceed(t *testing.T) {
+func requirePrograms(t *testing.T) {
 	for _, program := range []string{"jq", "curl", "python3"} {
 		if _, err := exec.LookPath(program); err != nil {
 			t.Skip(err)
 		}
 	}
+}
+
+func TestGuidesSucceedOnOneCluster(t *testing.T) {
+	requirePrograms(t)
+	var script strings.Builder
+	for _, link := range guideLink.FindAllStringSubmatch(readPage(filepath.Join(repositoryRoot, "docs/README.md")), -1) {
+		for _, block := range guideBlock.FindAllStringSubmatch(readPage(filepath.Join(repositoryRoot, "docs", link[1])), -1) {
+			script.WriteString(block[1])
+		}
+	}
+	if script.Len() == 0 {
+		t.Fatal(`docs/README.md links to no guide with a block marked "sh guide"`)
+	}
+	// A generated fleet depends on the time of day, so the recording gets a fixed end, which the policy must accept.
+	fixedRecording := strings.NewReplacer("fleet generate", "fleet generate --end 2026-01-10T09:30:00Z", "max_snapshot_age: 7d", "max_snapshot_age: 5200w")
+	runScript(t, fixedRecording.Replace(script.String()), false)
+}
+
+func TestDocumentedCommandsSucceed(t *testing.T) {
+	requirePrograms(t)
 	for _, path := range listPages() {
 		script, needsCluster := "", false
 		for _, block := range testedBlock.FindAllStringSubmatch(readPage(path), -1) {

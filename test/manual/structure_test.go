@@ -1,6 +1,7 @@
 package manual
 
 import (
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,6 +31,16 @@ func TestLinksResolve(t *testing.T) {
 			if _, err := os.Stat(target); err != nil || anchor != "" && !hasAnchor(target, anchor) {
 				t.Errorf("%s has the broken link %s", path, link[0])
 			}
+		}
+	}
+}
+
+func TestIndexLinksToEveryPage(t *testing.T) {
+	directory := filepath.Join(repositoryRoot, "docs")
+	index := readPage(filepath.Join(directory, "README.md"))
+	for _, path := range testsupport.RequireValue(fs.Glob(os.DirFS(directory), "*/*.md")) {
+		if !strings.Contains(index, "]("+path+")") {
+			t.Errorf("docs/README.md has no link to %s", path)
 		}
 	}
 }
