@@ -63,7 +63,7 @@ Few of these were timed alone on real machines, because the step and the rule ch
 
 ## Results
 
-128 cores, at 929d5fa; each load ran once, on other machines than the earlier figures. [Performance](../docs/internals/performance.md#bursts-on-128-cores) has the commands.
+128 cores, at 929d5fa; each load ran once, on other machines than the earlier figures. [Earlier figures](earlier-figures.md#bursts-on-128-cores) has the commands.
 
 | Measure | At the start | Now | Target |
 |---|---|---|---|

@@ -88,7 +88,7 @@ I had expected the wider interval to be the cause. It is not: clearing does not 
 And among thousands of subjects one always had an upper bound above 1, so fleet-wide changes went to 32 pairs in 42 of 100 scenarios.
 The two kept shortcuts changed no harmful or failed result on 24 fleets from seed 70000. With a threshold of 30 instead of 100, one unclear change failed.
 
-On a cluster, `scripts/bench-burst ./twin 31` fell by 17%; docs/internals/performance.md has the runs. The harmful changes gain. A change to one service costs nearly twice as much, and its median wait rose from 12 to 21 s.
+On a cluster, `scripts/bench-burst ./twin 31` fell by 17%; [earlier-figures.md](earlier-figures.md#cost-of-model-version-6) has the runs. The harmful changes gain. A change to one service costs nearly twice as much, and its median wait rose from 12 to 21 s.
 
 ## Agreement with the testbed
 

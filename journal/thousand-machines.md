@@ -1,6 +1,6 @@
 # Model version 5 on 1,000 machines
 
-[Performance](../docs/internals/performance.md#1000-machines) has the results, which are from 8012ea5. [200 and 1,000 machines](many-machines.md) has those of earlier designs.
+[Earlier figures](earlier-figures.md#1000-machines) has the results, which are from 8012ea5. [200 and 1,000 machines](many-machines.md) has those of earlier designs.
 The machines were virtual, with speeds that differ by up to two times, and each one's core also ran its network tunnel.
 
 | Work on `busy` | bc927a7, on another cluster | 8012ea5 |

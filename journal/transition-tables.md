@@ -48,7 +48,7 @@ rehearsal itself became a fifth cheaper between the two commits.
 | `calm`: first use; next snapshot; repeated | 4.4, 3.4, 3.7; 3.1, 2.9, 3.3; 1.15, 1.24, 1.17 | 2.8, 2.9, 2.7; 2.2, 2.4, 2.1; 1.26, 1.35, 1.19 |
 | `busy` | 4.1, 4.1, 4.5; 3.6, 3.5, 3.5; 1.38, 1.46, 1.70 | 2.8, 2.9, 2.9; 2.2, 2.4, 2.3; 1.31, 1.25, 1.35 |
 
-The figures in docs/internals/performance.md are from 8012ea5.
+The figures in [earlier-figures.md](earlier-figures.md#controllers) are from 8012ea5.
 
 Each change by itself, in core-seconds of the first use on `busy`, on a loaded machine, one run each:
 
