@@ -33,7 +33,7 @@ type noticeSet uint8
 func (p *platform) addNotice(zone, position int, m *machine, added notice) {
 	if m.instanceCount > 0 {
 		m.notices |= 1 << added
-		p.noticedMachines = append(p.noticedMachines, placeOnMachine(zone, position))
+		p.machinesWithNotices = append(p.machinesWithNotices, placeOnMachine(zone, position))
 	}
 }
 
@@ -44,10 +44,10 @@ func (p *platform) getMachine(at placement) *machine {
 
 // sendNotices tells each instance the notices of its machine.
 func (p *platform) sendNotices() {
-	if len(p.noticedMachines) == 0 {
+	if len(p.machinesWithNotices) == 0 {
 		return
 	}
-	for _, key := range p.listResidents(p.noticedMachines) {
+	for _, key := range p.listResidents(p.machinesWithNotices) {
 		service, slot := key.split()
 		m := p.getMachine(p.placements[service][slot])
 		for sent := notice(0); m.notices>>sent != 0; sent++ {
@@ -56,10 +56,10 @@ func (p *platform) sendNotices() {
 			}
 		}
 	}
-	for _, at := range p.noticedMachines {
+	for _, at := range p.machinesWithNotices {
 		p.getMachine(at).notices = 0
 	}
-	p.noticedMachines = p.noticedMachines[:0]
+	p.machinesWithNotices = p.machinesWithNotices[:0]
 }
 
 // startDrain takes a ready machine, and the state machineRemoving or machineDraining.

@@ -161,8 +161,8 @@ func expectNormalNumbers(t testing.TB, name string, value reflect.Value) {
 
 func TestExtremeSettingsStayFinite(t *testing.T) {
 	surge := model.Fault{Kind: spec.FaultTrafficSurge, Factor: 1000 * spec.One, At: 5 * minute, Duration: 30 * minute}
-	lull := model.Fault{Kind: spec.FaultTrafficSurge, Factor: 1, At: 50 * minute}
-	faults := append(slices.Repeat([]model.Fault{surge, lull}, 20), model.Fault{Kind: spec.FaultMassRestart, At: 10 * minute})
+	trafficDrop := model.Fault{Kind: spec.FaultTrafficSurge, Factor: 1, At: 50 * minute}
+	faults := append(slices.Repeat([]model.Fault{surge, trafficDrop}, 20), model.Fault{Kind: spec.FaultMassRestart, At: 10 * minute})
 	const low = "cpu_cost: 0.001, call_factor: 0.001, concurrency: 100000, queue_limit: 0, request_timeout: 1ms, "
 	const high = "cpu_cost: 1000, call_factor: 1000, concurrency: 1, queue_limit: 10000000, request_timeout: 720h, "
 	const common = "max_retries: 100, retry_budget: 100, warmup_time: 720h, warmup_cpu_cost: 100, cold_call_factor: 100, reload_cpu_cost: 100"

@@ -30,10 +30,10 @@ func (s *service) recordOverload() {
 
 func (s *service) findOverloadReason() Reason {
 	b, lane := s.block, int(s.lane)
-	isLosing := b.Loss[lane] > overloadStartLoss || b.Loss[lane] > overloadEndLoss && s.overloadReason != ReasonNone
+	isDroppingRequests := b.Loss[lane] > overloadStartLoss || b.Loss[lane] > overloadEndLoss && s.overloadReason != ReasonNone
 	isQueueing := b.CPU[lane] > saturatedUtilization && b.Latency[lane] > b.InheritedWait[lane].Add(b.InjectedLatency[lane])
 	switch {
-	case !isLosing && !isQueueing:
+	case !isDroppingRequests && !isQueueing:
 		return ReasonNone
 	case b.RetryLoad[lane] > minCallerLoad && b.GetOfferedCPU(lane).Mul(b.FirstLoad[lane]) < b.GetLoad(lane).Mul(safeUtilization):
 		return ReasonRetries

@@ -260,15 +260,15 @@ func selectPlatformKeys(fleet *spec.FleetConfig, edit spec.Edit) spec.Edit {
 
 // newPlatformParameters resolves the platform.* keys, which belong to no service.
 func newPlatformParameters(fleet *snapshot.Fleet, change *spec.Change, isStaged bool, faults []compiledFault) (*parameters, error) {
-	var badValues []*serviceFault
+	var invalidValues []*serviceFault
 	for _, fault := range faults {
 		if fault.layer != changeLayer && !selectPlatformKeys(&fleet.Config, fault.getEdit()).IsEmpty() {
 			fault.Kind, fault.Zones = spec.FaultBadValue, nil
-			badValues = append(badValues, &serviceFault{compiledFault: &fault, share: fixed.One})
+			invalidValues = append(invalidValues, &serviceFault{compiledFault: &fault, share: fixed.One})
 		}
 	}
 	platform := &reference{recording: &recording{}, recorded: spec.NewDefaultConfig(spec.Inferred{})}
-	return newParameters(fleet, platform, change, isStaged, badValues)
+	return newParameters(fleet, platform, change, isStaged, invalidValues)
 }
 
 // reloadsProcess reports whether pushing an edit reloads the service's process. An inert push, which has no key, does.

@@ -128,9 +128,9 @@ func (p *platform) hasCapacity(service int32, zone int) bool {
 	state := &p.poolStates[zone]
 	free := state.capacity - state.placedCharge
 	// Rounding adds less than one machine to a charge.
-	isAmple := free >= p.layout.requests[service]+p.layout.pools[zone].machineSize
+	hasSlackCapacity := free >= p.layout.requests[service]+p.layout.pools[zone].machineSize
 	return state.machineCounts[groupReady] > 0 && free >= 0 &&
-		(isAmple || p.getChargeRule(service, zone).computeAddedCharge(p.getInstanceCounts(service, zone).placed) <= free)
+		(hasSlackCapacity || p.getChargeRule(service, zone).computeAddedCharge(p.getInstanceCounts(service, zone).placed) <= free)
 }
 
 // servePendingInstances places a pool's pending instances in order, until one does not fit. The others time out after
@@ -181,7 +181,7 @@ func (p *platform) placeInstance(request *message) {
 		case len(p.poolStates[zone].queue) == 0 && p.hasCapacity(request.service, zone):
 			p.grantInstance(request, zone, false)
 			return
-		case queueZone == noPool || p.poolStates[queueZone].isImpaired() && !p.poolStates[zone].isImpaired():
+		case queueZone == noPool || p.poolStates[queueZone].isDegraded() && !p.poolStates[zone].isDegraded():
 			queueZone = zone
 		}
 	}
@@ -195,8 +195,8 @@ func (p *platform) placeInstance(request *message) {
 	p.replies = append(p.replies, message{request.service, messagePending, uint16(queueZone), request.first, 0})
 }
 
-// isImpaired reports whether over a third of the pool is lost, so that launches are unlikely to succeed.
-func (p *pool) isImpaired() bool { return 3*p.machineCounts[groupUnreachable] > p.countMachines() }
+// isDegraded reports whether over a third of the pool is lost, so that launches are unlikely to succeed.
+func (p *pool) isDegraded() bool { return 3*p.machineCounts[groupUnreachable] > p.countMachines() }
 
 func (p *platform) grantInstance(request *message, zone int, hasWaited bool) {
 	p.setPlacement(request.service, request.first, placeOnMachine(zone, p.selectMachine(request, zone, hasWaited)))

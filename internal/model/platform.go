@@ -46,8 +46,8 @@ type platform struct {
 	// An element of requests has a random priority in its high word, and an index into inbox in its low word.
 	requests  []uint64
 	scaleDown scaleDownBuffers
-	// noticedMachines lists the machines that have notices.
-	noticedMachines []placement
+	// machinesWithNotices lists the machines that have notices.
+	machinesWithNotices []placement
 }
 
 // delivery is a message that the push queue delays.

@@ -93,7 +93,7 @@ func (s *service) receiveGrant(slot int, zone uint16, completion tick) {
 		next.phase, next.flags = phaseReimaging, h.flags&flagUnlisted
 		next.reimages, next.lastRepairAt = min(h.reimages, math.MaxUint8-1)+1, s.shard.now
 	} else {
-		s.releaseMachine(slot, s.getRefurbishedTick())
+		s.releaseMachine(slot, s.getSpareReturnTick())
 		if s.zoneVariants != nil {
 			variant = s.selectNewVariant(slot, zone)
 		}
@@ -112,8 +112,8 @@ func (s *service) selectNewVariant(slot int, zone uint16) int {
 	return s.zoneVariants[zone]
 }
 
-// getRefurbishedTick returns when a machine that is discarded as faulty now is a spare again.
-func (s *service) getRefurbishedTick() tick {
+// getSpareReturnTick returns when a machine that is discarded as faulty now is a spare again.
+func (s *service) getSpareReturnTick() tick {
 	return s.shard.now + ceilTicks(s.getImageConfig().Platform.ReimageTime)
 }
 
@@ -139,7 +139,7 @@ func (s *service) abandonProvisioning(slot int, availableAt tick) {
 
 func (s *service) finishProvisioning(slot int) {
 	if s.random.drawFraction(slot, purposeProvisionFailure, s.shard.now) < provisionFailureProbability {
-		s.abandonProvisioning(slot, s.getRefurbishedTick())
+		s.abandonProvisioning(slot, s.getSpareReturnTick())
 		return
 	}
 	s.bootMachine(slot)

@@ -128,7 +128,7 @@ func (s *service) applyScalingDecisions(actions *instanceActions) {
 	delta := sumScalingActions(actions[instanceAutoscaler])
 	if s.scaling.isStagedDeciding {
 		newDelta := sumScalingActions(actions[instanceStagedAutoscaler])
-		if s.isCuttingCPULimit() {
+		if s.isLoweringCPULimit() {
 			delta = clamp(newDelta, min(delta, 0), max(delta, 0))
 		} else {
 			delta = s.scaling.limitStagedDelta(delta, newDelta, int(s.counts[classChanged]))
@@ -141,9 +141,9 @@ func (s *service) applyScalingDecisions(actions *instanceActions) {
 	}
 }
 
-// isCuttingCPULimit reports whether the rollout's only autoscaler edit raises the target, by at most its factor of cpu_cost.
+// isLoweringCPULimit reports whether the rollout's only autoscaler edit raises the target, by at most its factor of cpu_cost.
 // The target of a mix of hosts is then between the old and the new one, so only a decision of both applies.
-func (s *service) isCuttingCPULimit() bool {
+func (s *service) isLoweringCPULimit() bool {
 	const roundingMargin = spec.One / 1000
 	before, after := s.getImageConfig(), s.getChangedConfig()
 	retargeted := before.Autoscaler
@@ -156,8 +156,8 @@ func (s *service) isCuttingCPULimit() bool {
 // withhold at most budget hosts relative to the old ones.
 func (s *scalingState) limitStagedDelta(oldDelta, newDelta, budget int) int {
 	agreed, offset := clamp(newDelta, min(oldDelta, 0), max(oldDelta, 0)), int(s.stagedOffset)
-	withheld := oldDelta - agreed
-	if excess := withheld - clamp(withheld, -budget, budget); excess != 0 {
+	deferredDelta := oldDelta - agreed
+	if excess := deferredDelta - clamp(deferredDelta, -budget, budget); excess != 0 {
 		return agreed + excess
 	}
 	extra := clamp(newDelta-agreed, min(-budget-offset, 0), max(budget-offset, 0))

@@ -113,11 +113,11 @@ func TestWeaknessesOfTheControlDoNotBlock(t *testing.T) {
 
 func TestFidelityRevealsControllerSettingsThatWereNotRunning(t *testing.T) {
 	change, source := parseInput(t, harmlessChange, "change: staged")
-	for defaults, isFaithful := range map[string]bool{"": true, "autoscaler.target_cpu: 0.25": false} {
+	for defaults, hasHighFidelity := range map[string]bool{"": true, "autoscaler.target_cpu: 0.25": false} {
 		fleet := newTestFleet(t, defaults)
 		fidelity, err := Executor{}.CheckFidelity(t.Context(), fleet)
 		testsupport.RequireNoError(t, err)
-		if fidelity.FollowsRecording != isFaithful || (fidelity.HostCountError == 0) != isFaithful {
+		if fidelity.FollowsRecording != hasHighFidelity || (fidelity.HostCountError == 0) != hasHighFidelity {
 			t.Errorf("defaults {%s}: fidelity is %+v", defaults, fidelity)
 		}
 		result, _, err := evaluateScenario(t.Context(), fleet, change, source, Executor{})

@@ -298,8 +298,8 @@ func (b *benchmark) runOpenLoop(ctx context.Context) error {
 	}
 	return b.measureClusterUsage(ctx, func() error {
 		start := time.Now()
-		var slider errgroup.Group
-		slider.Go(func() (err error) {
+		var windowUpdates errgroup.Group
+		windowUpdates.Go(func() (err error) {
 			for offset := b.SlideInterval; offset < b.Duration && err == nil; offset += b.SlideInterval {
 				sleepUntil(ctx, start.Add(offset))
 				err = b.advanceSnapshot(ctx)
@@ -307,7 +307,7 @@ func (b *benchmark) runOpenLoop(ctx context.Context) error {
 			return err
 		})
 		b.rehearseConcurrently(ctx, b.workload.drawBurstyOffsets(int(math.Ceil(b.Rate*b.Duration.Seconds())), b.Duration))
-		return slider.Wait()
+		return windowUpdates.Wait()
 	})
 }
 

@@ -116,11 +116,11 @@ func (i interval) getCPUSeconds() float64 { return max(0, i.after.CPUSeconds-i.b
 
 // listIntervals returns the intervals that end after start, up to end.
 func listIntervals(samples []sample, snapshotID string, start, end time.Time) (intervals []interval) {
-	type sighting struct {
+	type observation struct {
 		worker      *api.Worker
 		sampleIndex int
 	}
-	sightings := map[string]sighting{}
+	sightings := map[string]observation{}
 	for sampleIndex, current := range samples {
 		for index := range current.status.Workers {
 			worker := &current.status.Workers[index]
@@ -130,7 +130,7 @@ func listIntervals(samples []sample, snapshotID string, start, end time.Time) (i
 					absentSeconds: current.time.Sub(samples[last.sampleIndex+1].time).Seconds(), wait: classifyWait(&current.status, worker, snapshotID),
 				})
 			}
-			sightings[worker.Address] = sighting{worker, sampleIndex}
+			sightings[worker.Address] = observation{worker, sampleIndex}
 		}
 	}
 	return intervals

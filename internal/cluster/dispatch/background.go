@@ -26,7 +26,7 @@ func (d *Dispatcher) runPrewarmer() {
 		// A submission reports the error, and starts the runs itself.
 		if pinned, err := d.catalog.PinCommitted(d.term); err == nil && pinned.ID != prewarmedID {
 			prewarmedID = pinned.ID
-			_ = d.ledger.ReadLocal(func(view *ledger.View) error { return d.prewarmSnapshot(view, pinned.Snapshot) })
+			_ = d.startControls(pinned.Snapshot, (*scheduler.Scheduler).Prewarm)
 		}
 		for hasChanged := false; !hasChanged; {
 			select {
@@ -39,20 +39,6 @@ func (d *Dispatcher) runPrewarmer() {
 			}
 		}
 	}
-}
-
-func (d *Dispatcher) prewarmSnapshot(view *ledger.View, target *snapshot.Snapshot) error {
-	policy, err := d.ledger.ReadPolicy(view)
-	if err != nil {
-		return err
-	}
-	var scenarios []scheduler.Scenario
-	for _, required := range policy.Required {
-		scenarios = append(scenarios, required.Scenario)
-	}
-	input := scheduler.Input{SnapshotID: target.ID, BaseID: target.Manifest.BaseID, HostCount: target.Manifest.HostCount}
-	d.updateScheduler(func(now time.Time) { d.scheduler.Prewarm(now, input, scenarios) })
-	return nil
 }
 
 // runAuditor executes one saved verdict again whenever the cluster has been idle
@@ -113,4 +99,9 @@ func (d *Dispatcher) syncAlarms() error {
 		}
 		return nil
 	})
+}
+
+// NewInput returns the input of a task on target that has no change.
+func NewInput(target *snapshot.Snapshot) scheduler.Input {
+	return scheduler.Input{SnapshotID: target.ID, BaseID: target.Manifest.BaseID, HostCount: target.Manifest.HostCount}
 }

@@ -62,8 +62,12 @@ func (d *Dispatcher) startWarming(ctx context.Context, id string) (isStarted boo
 			return false, err
 		}
 	}
-	input := scheduler.Input{SnapshotID: derived.ID, BaseID: derived.Manifest.BaseID, HostCount: derived.Manifest.HostCount}
-	return true, d.ledger.ReadLocal(func(view *ledger.View) error {
+	return true, d.startControls(derived, (*scheduler.Scheduler).StartWarming)
+}
+
+// startControls passes target and the policy's scenarios to start.
+func (d *Dispatcher) startControls(target *snapshot.Snapshot, start func(*scheduler.Scheduler, time.Time, scheduler.Input, []scheduler.Scenario)) error {
+	return d.ledger.ReadLocal(func(view *ledger.View) error {
 		policy, err := d.ledger.ReadPolicy(view)
 		if err != nil {
 			return err
@@ -72,7 +76,7 @@ func (d *Dispatcher) startWarming(ctx context.Context, id string) (isStarted boo
 		for _, required := range policy.Required {
 			scenarios = append(scenarios, required.Scenario)
 		}
-		d.updateScheduler(func(now time.Time) { d.scheduler.StartWarming(now, input, scenarios) })
+		d.updateScheduler(func(now time.Time) { start(d.scheduler, now, NewInput(target), scenarios) })
 		return nil
 	})
 }

@@ -40,7 +40,7 @@ type attempt struct {
 // executeAttempt runs the shards from the latest checkpoint, and adds what they did to the run's outcome.
 func (r *run) executeAttempt(ctx context.Context) error {
 	workers := r.listUsableWorkers()
-	r.placement.fillVacancies(workers)
+	r.placement.fillUnassignedShards(workers)
 	a := &attempt{run: r, id: rand.Uint64(), resume: r.checkpoint}
 	a.addresses = slices.DeleteFunc(workers, func(address string) bool { return !slices.Contains(r.placement, address) })
 	a.reports = newReportState(len(r.placement))

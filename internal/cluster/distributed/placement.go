@@ -8,10 +8,10 @@ import (
 // placement holds the address of each shard's worker.
 type placement []string
 
-// fillVacancies gives each shard that is on none of workers to one that has the fewest shards. The others stay where
+// fillUnassignedShards gives each shard that is on none of workers to one that has the fewest shards. The others stay where
 // their data and logs are. An empty placement uses the first workers in address order, so that a worker gets the same
 // shards whichever of those coordinates.
-func (p placement) fillVacancies(workers []string) {
+func (p placement) fillUnassignedShards(workers []string) {
 	if p[0] == "" {
 		workers = slices.Sorted(slices.Values(workers[:min(len(workers), len(p))]))
 		for shard := range p {
@@ -22,15 +22,15 @@ func (p placement) fillVacancies(workers []string) {
 	// The coordinator, which is first, has the most other work.
 	workers = slices.Concat(workers[1:], workers[:1])
 	shardCounts := make([]int, len(workers))
-	var vacant []int
+	var unassigned []int
 	for shard, address := range p {
 		if index := slices.Index(workers, address); index >= 0 {
 			shardCounts[index]++
 		} else {
-			vacant = append(vacant, shard)
+			unassigned = append(unassigned, shard)
 		}
 	}
-	for _, shard := range vacant {
+	for _, shard := range unassigned {
 		index := slices.Index(shardCounts, slices.Min(shardCounts))
 		p[shard] = workers[index]
 		shardCounts[index]++

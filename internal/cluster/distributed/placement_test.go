@@ -14,7 +14,7 @@ func TestOnlyTheShardsOfLostWorkersMove(t *testing.T) {
 		{"abcabc", "ac", "accaac"},
 	} {
 		p := placement(strings.Split(test.before, ""))
-		p.fillVacancies(strings.Split(test.workers, ""))
+		p.fillUnassignedShards(strings.Split(test.workers, ""))
 		testsupport.AssertEqual(t, test.before+" on "+test.workers, strings.Join(p, ""), test.expected)
 	}
 }
@@ -22,7 +22,7 @@ func TestOnlyTheShardsOfLostWorkersMove(t *testing.T) {
 func TestFirstPlacementDoesNotDependOnTheCoordinator(t *testing.T) {
 	for workers, expected := range map[string]string{"abc": "abcab", "cab": "abcab", "cbdefa": "bcdef"} {
 		p := make(placement, 5)
-		p.fillVacancies(strings.Split(workers, ""))
+		p.fillUnassignedShards(strings.Split(workers, ""))
 		testsupport.AssertEqual(t, "placement on "+workers, strings.Join(p, ""), expected)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
+	"github.com/kobaltline/twin/internal/cluster/dispatch"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/fleet/spec"
@@ -101,7 +102,7 @@ func (p *livePusher) loadTarget(ctx context.Context) (*pusherTarget, error) {
 			return nil, err
 		}
 	}
-	target := &pusherTarget{scheduler.Input{SnapshotID: topology.ID, BaseID: topology.Manifest.BaseID, HostCount: topology.Manifest.HostCount}, !isPinned}
+	target := &pusherTarget{dispatch.NewInput(topology), !isPinned}
 	if len(change.Controllers) > 0 {
 		target.ChangeDigest = change.Digest()
 		target.ChangeJSON, err = json.Marshal(spec.Change{Services: spec.ServiceSet{Group: spec.GroupAll}, Controllers: change.Controllers})

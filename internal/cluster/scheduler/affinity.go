@@ -87,7 +87,7 @@ func (p *placement) placeLookup(t *task) bool {
 		return false
 	}
 	// A holder with room would get the task anyway, and then needs no second attempt if it lacks the pairs.
-	if t.isDifferential() && w.controls[t.control] && w.hasRoom(p.level, shortUsage) {
+	if t.isDifferential() && w.controls[t.control] && w.hasCapacity(p.level, shortUsage) {
 		t.previousWorker = nil
 	}
 	return p.assignTask(t, w)

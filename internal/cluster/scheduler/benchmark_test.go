@@ -31,18 +31,18 @@ func drawBusyPlan(seed int, identity *twinv1.TaskIdentity) taskPlan {
 	isWide, isHarmful := strings.Contains(identity.GetChangeDigest(), "wide"), strings.Contains(identity.GetChangeDigest(), "harmful")
 	plan := taskPlan{control: 0.45 * drawSkewFactor(newKeyedRandom(seed, identity.GetScenarioDigest()), 0.35)}
 	plan.candidate, plan.spreads = plan.control, !isWide && (isHarmful || random.Float64() < 0.15)
-	nominationChance := 0.005
+	nominationProbability := 0.005
 	switch {
 	case isWide && isHarmful:
 		plan.candidate += 1.5
 	case isWide:
-		nominationChance = 0.3
+		nominationProbability = 0.3
 	case plan.spreads:
-		nominationChance = 0.15
+		nominationProbability = 0.15
 	default:
 		plan.candidate *= min(0.4, 0.07*drawSkewFactor(random, 1))
 	}
-	if !isHarmful && random.Float64() < nominationChance {
+	if !isHarmful && random.Float64() < nominationProbability {
 		plan.batches = []int{1, 2, 8}[:min(3, 1+int(random.ExpFloat64()))]
 	}
 	return plan

@@ -16,8 +16,8 @@ type verdictLimit struct {
 
 func (t *task) isVerdict() bool { return t.run == nil && !t.isControl() }
 
-// hasRoomForVerdict counts only the limited verdicts of priority or a more urgent one. Less urgent ones are canceled for it if necessary.
-func (w *worker) hasRoomForVerdict(priority int) bool {
+// hasCapacityForVerdict counts only the limited verdicts of priority or a more urgent one. Less urgent ones are canceled for it if necessary.
+func (w *worker) hasCapacityForVerdict(priority int) bool {
 	if w.verdictLimit.job == nil || len(w.verdictLimit.job.pending) == 0 {
 		return true
 	}

@@ -162,7 +162,7 @@ func (p *placement) selectHolder(t *task, needsIdleCore bool) (best *worker) {
 		}
 		c.holderCoreCount += w.countCores()
 		load := w.computeLoad(p.level)
-		if !w.hasRoom(p.level, shortUsage) || needsIdleCore && load >= 1 {
+		if !w.hasCapacity(p.level, shortUsage) || needsIdleCore && load >= 1 {
 			continue
 		}
 		c.fullIn = nil
@@ -198,7 +198,7 @@ func (p *placement) mayExecute(t *task, w *worker) bool {
 	if t.copyIndex > 0 && w.controls[t.control] || t.findAttempt(w) != nil {
 		return false
 	}
-	if t.isVerdict() && !w.hasRoomForVerdict(p.priority) {
+	if t.isVerdict() && !w.hasCapacityForVerdict(p.priority) {
 		p.limitedTask = t
 		return false
 	}
@@ -247,7 +247,7 @@ func (p *placement) listAvailableWorkers(recordingID string) []*worker {
 		return workers
 	}
 	for _, w := range p.workers {
-		if w.takesTasks() && w.hasRoom(p.level, longUsage) && !w.isPreloading(recordingID) {
+		if w.takesTasks() && w.hasCapacity(p.level, longUsage) && !w.isPreloading(recordingID) {
 			workers = append(workers, w)
 		}
 	}
@@ -259,15 +259,15 @@ func (p *placement) listAvailableWorkers(recordingID string) []*worker {
 func (p *placement) selectWorker(t *task, needsIdleCore bool) (best *worker) {
 	recordingID := t.input.getRecordingID()
 	workers := p.listAvailableWorkers(recordingID)
-	comparedCount, hasAnyRoom := 0, false
+	comparedCount, hasAnyCapacity := 0, false
 	for range workers {
 		p.sampleOffset++
 		w := workers[p.sampleOffset%len(workers)]
-		if !w.hasRoom(p.level, longUsage) || needsIdleCore && w.computeLoad(p.level) >= 1 {
+		if !w.hasCapacity(p.level, longUsage) || needsIdleCore && w.computeLoad(p.level) >= 1 {
 			continue
 		}
-		hasAnyRoom = true
-		if !p.mayExecute(t, w) || t.isPaced() && !w.hasRoom(p.level, pacedUsage) || needsIdleCore && p.countGroupAttempts(t, w) > 0 {
+		hasAnyCapacity = true
+		if !p.mayExecute(t, w) || t.isPaced() && !w.hasCapacity(p.level, pacedUsage) || needsIdleCore && p.countGroupAttempts(t, w) > 0 {
 			continue
 		}
 		if best == nil || p.compareWorkers(t, w, best) < 0 {
@@ -279,7 +279,7 @@ func (p *placement) selectWorker(t *task, needsIdleCore bool) (best *worker) {
 		}
 	}
 	// Once a task has found no idle core, the later and less urgent ones get no shared core either.
-	if !hasAnyRoom {
+	if !hasAnyCapacity {
 		p.available[recordingID] = nil
 	}
 	return best
@@ -305,13 +305,13 @@ func (p *placement) placeFullRun(t *task, needsIdleCore bool) bool {
 // run of the same priority if other, which has room too, would not.
 func (p *placement) selectFreeHolder(t *task, other *worker) (best *worker) {
 	level := getLevel(p.priority, false)
-	if !other.hasRoom(level, longUsage) {
+	if !other.hasCapacity(level, longUsage) {
 		level = p.level
 	}
 	for _, w := range t.control.holders {
 		// A full run would halve the speed of the differential runs on a single core.
-		hasRoom := w.hasRoom(level, longUsage) && (w.countCores() > 1 || w.computeLoad(level) == 0)
-		if hasRoom && w.takesTasks() && p.mayExecute(t, w) && (best == nil || w.computeLoad(p.level) < best.computeLoad(p.level)) {
+		hasCapacity := w.hasCapacity(level, longUsage) && (w.countCores() > 1 || w.computeLoad(level) == 0)
+		if hasCapacity && w.takesTasks() && p.mayExecute(t, w) && (best == nil || w.computeLoad(p.level) < best.computeLoad(p.level)) {
 			best = w
 		}
 	}

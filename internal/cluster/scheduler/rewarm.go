@@ -73,7 +73,7 @@ func (p *placement) placeOnFinishedHolder(t *task, needsIdleCore bool) (isPlaced
 		}
 		finishedCount, finishedCoreCount = finishedCount+1, finishedCoreCount+w.countCores()
 		load := w.computeLoad(p.level)
-		if !w.hasRoom(p.level, shortUsage) || needsIdleCore && load >= 1 || !p.mayExecute(t, w) {
+		if !w.hasCapacity(p.level, shortUsage) || needsIdleCore && load >= 1 || !p.mayExecute(t, w) {
 			continue
 		}
 		if best == nil || load+w.computeLoad(lastLevel) < best.computeLoad(p.level)+best.computeLoad(lastLevel) {

@@ -141,7 +141,7 @@ func (s *Scheduler) Step(now time.Time) Output {
 	if now.Sub(s.lastTick) >= TickInterval {
 		s.limitExpressShare(min(now.Sub(s.lastTick), maxStepGap))
 		s.lastTick = now
-		s.forgetDisconnectedWorkers(now)
+		s.removeDisconnectedWorkers(now)
 		s.duplicateStragglers(now)
 		s.redirectFetches()
 		if now.Sub(s.warming.lastPoll) > warmingTimeout {

@@ -76,7 +76,7 @@ func (s *Scheduler) duplicateStragglers(now time.Time) {
 	for _, w := range s.workers {
 		// After a pause of the leader, the missing messages wait in its socket buffers.
 		if now.Sub(s.lastStep) > maxStepGap && w.isConnected() {
-			w.lastHeard = now
+			w.lastMessageTime = now
 		}
 		isOverloaded := len(s.tasks) > overloadTasksPerCore*len(s.sessions)*w.countCores()
 		wasStraggler := w.isStraggler
@@ -103,7 +103,7 @@ func (s *Scheduler) redirectFetches() {
 }
 
 func (w *worker) isSilent(now time.Time) bool {
-	silence := now.Sub(w.lastHeard)
+	silence := now.Sub(w.lastMessageTime)
 	if len(w.attempts) > 0 && min(silence, now.Sub(w.attempts[0].startedAt)) > workerlink.KeepAliveInterval+silenceMargin {
 		return true
 	}

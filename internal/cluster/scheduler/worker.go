@@ -18,8 +18,8 @@ type worker struct {
 	session         SessionID
 	assignmentsSent uint64
 	heartbeat       *twinv1.Heartbeat
-	// lastHeard is the time of the worker's last message.
-	lastHeard time.Time
+	// lastMessageTime is the time of the worker's last message.
+	lastMessageTime time.Time
 	// isEligible reports that the worker is connected, has the right model version and is not draining.
 	isEligible bool
 	// isStraggler reports that the worker is silent or slow. Its tasks are then also assigned to others.
@@ -48,8 +48,8 @@ func (w *worker) dividesFleet(t *task) bool {
 	return slices.Contains(w.heartbeat.GetDividedSnapshotIds(), t.input.getRecordingID())
 }
 
-// hasRoom reports whether w may get another attempt of the given level and usage.
-func (w *worker) hasRoom(level int, usage usage) bool {
+// hasCapacity reports whether w may get another attempt of the given level and usage.
+func (w *worker) hasCapacity(level int, usage usage) bool {
 	counts, coreCount := &w.attemptCounts[level], w.countCores()
 	return counts[usage] < maxAttemptsPerCore[usage]*coreCount && counts[longUsage] < maxSpreadRunsPerCore*coreCount
 }
@@ -68,7 +68,7 @@ func (s *Scheduler) findWorkerIndex(address string) (int, bool) {
 func (s *Scheduler) recordActivity(now time.Time, session SessionID) *worker {
 	w := s.sessions[session]
 	if w != nil {
-		w.lastHeard = now
+		w.lastMessageTime = now
 	}
 	return w
 }
@@ -197,9 +197,9 @@ func (s *Scheduler) CloseSession(session SessionID) {
 	s.setHeldControls(w, nil)
 }
 
-func (s *Scheduler) forgetDisconnectedWorkers(now time.Time) {
+func (s *Scheduler) removeDisconnectedWorkers(now time.Time) {
 	s.workers = slices.DeleteFunc(s.workers, func(w *worker) bool {
-		isExpired := !w.isConnected() && now.Sub(w.lastHeard) > workerRetention
+		isExpired := !w.isConnected() && now.Sub(w.lastMessageTime) > workerRetention
 		if isExpired {
 			s.retiredCPUSeconds += w.heartbeat.GetCpuSeconds()
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/cluster/dispatch"
 	"github.com/kobaltline/twin/internal/cluster/scenarioset"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -57,7 +58,8 @@ func (s *Service) newSearchRunner(caller string, target *snapshot.Snapshot) sear
 
 func encodeSearchTask(target *snapshot.Snapshot, task search.Task) (analysis scheduler.Analysis, err error) {
 	// A wide change in a relative scenario shares no control, so a task without a scenario goes to any worker.
-	analysis.Input = scheduler.Input{SnapshotID: target.ID, BaseID: target.Manifest.BaseID, HostCount: target.Manifest.HostCount, IsWide: true}
+	analysis.Input = dispatch.NewInput(target)
+	analysis.IsWide = true
 	analysis.Scenario = scheduler.Scenario{Name: string(task.Kind), IsRelative: true}
 	if task.Scenario != nil {
 		encoded, err := scenarioset.Encode([]spec.Scenario{*task.Scenario})

@@ -38,8 +38,8 @@ func (c *testCluster) getIdentity(secret string) (api.Token, error) {
 
 func TestAnInvalidIdentityTokenChangesNothing(t *testing.T) {
 	c, provider := startProviderCluster(t, 1)
-	forger := testsupport.RequireValue(mockoidc.RandomKeypair(2048))
-	forger.Kid = testsupport.RequireValue(provider.Keypair.KeyID())
+	untrustedKey := testsupport.RequireValue(mockoidc.RandomKeypair(2048))
+	untrustedKey.Kid = testsupport.RequireValue(provider.Keypair.KeyID())
 	publicKey := testsupport.RequireValue(x509.MarshalPKIXPublicKey(provider.Keypair.PublicKey))
 	valid, other := strings.Split(provider.SignToken(nil), "."), strings.Split(provider.SignToken(jwt.MapClaims{"email": "other"}), ".")
 	for name, secret := range map[string]string{
@@ -52,7 +52,7 @@ func TestAnInvalidIdentityTokenChangesNothing(t *testing.T) {
 		"the gate's name":    provider.SignToken(jwt.MapClaims{"email": "The Gate"}),
 		"without a role":     provider.SignToken(jwt.MapClaims{"groups": []string{"guests"}}),
 		"a viewer":           provider.SignToken(jwt.MapClaims{"groups": []string{"support"}}),
-		"another key":        testsupport.RequireValue(forger.SignJWT(provider.NewClaims(nil))),
+		"another key":        testsupport.RequireValue(untrustedKey.SignJWT(provider.NewClaims(nil))),
 		"another payload":    valid[0] + "." + other[1] + "." + valid[2],
 		"unsigned":           testsupport.RequireValue(jwt.NewWithClaims(jwt.SigningMethodNone, provider.NewClaims(nil)).SignedString(jwt.UnsafeAllowNoneSignatureType)),
 		"symmetric":          testsupport.RequireValue(jwt.NewWithClaims(jwt.SigningMethodHS256, provider.NewClaims(nil)).SignedString(publicKey)),

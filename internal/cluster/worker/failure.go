@@ -17,7 +17,7 @@ import (
 	"github.com/kobaltline/twin/internal/sim"
 )
 
-const damageCheckInterval = 50 * time.Millisecond
+const corruptionCheckInterval = 50 * time.Millisecond
 
 var (
 	errCanceled    = errors.New("the leader canceled the task")
@@ -100,7 +100,7 @@ func (w *Worker) evictDamagedData() {
 		select {
 		case <-w.ctx.Done():
 			return
-		case <-time.After(damageCheckInterval):
+		case <-time.After(corruptionCheckInterval):
 		}
 		if count := spill.CountDamagedReads(); count != handledCount {
 			handledCount = count

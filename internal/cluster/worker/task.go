@@ -60,7 +60,7 @@ type task struct {
 // StartTask implements workerlink.Worker.
 func (w *Worker) StartTask(assigned *workerlink.Task) workerlink.Execution {
 	assignment := assigned.Assignment
-	w.rememberPeers(assignment.GetPeers())
+	w.storePeers(assignment.GetPeers())
 	ctx, cancel := context.WithCancelCause(w.ctx)
 	t := &task{Task: assigned, worker: w, cancel: cancel, checkpointHolders: slices.Clone(assignment.GetCheckpointHolders())}
 	t.executor = rehearsal.Executor{

@@ -8,8 +8,8 @@ import (
 	"slices"
 )
 
-// rememberPeers keeps the workers that the leader named last.
-func (w *Worker) rememberPeers(addresses []string) {
+// storePeers keeps the workers that the leader named last.
+func (w *Worker) storePeers(addresses []string) {
 	peers := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return address == w.config.Address })
 	if len(peers) > 0 {
 		w.recentPeers.Store(&peers)

@@ -197,7 +197,7 @@ func (w *Worker) BuildHeartbeat() *twinv1.Heartbeat {
 
 // StartPreload implements workerlink.Worker. A failure is not reported, because the first task loads again.
 func (w *Worker) StartPreload(preload *twinv1.Preload) {
-	w.rememberPeers(preload.GetChunkSources().GetAddresses())
+	w.storePeers(preload.GetChunkSources().GetAddresses())
 	if preload.GetDownloadOnly() {
 		w.goroutines.Go(func() { _ = w.chunks.downloadSnapshot(w.ctx, preload.GetSnapshotId(), preload.GetChunkSources()) })
 		return

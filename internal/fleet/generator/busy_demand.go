@@ -25,7 +25,7 @@ const (
 
 // busyDemand describes the demand of an ordinary service in a busy or incident fleet.
 type busyDemand struct {
-	swing        float64 // from peak to trough, relative to the peak
+	amplitude    float64 // from peak to trough, relative to the peak
 	periodMillis int64
 	phaseMillis  int64
 	isOverloaded bool // an autoscaled service is then held at autoscaler.max_hosts
@@ -41,7 +41,7 @@ func planBusyDemand(source *serviceTraits, service *snapshot.Service, window sna
 	for sample := range demands {
 		unixMilli := window.SampleTime(sample).UnixMilli()
 		cycle := float64((unixMilli+source.busy.phaseMillis)%source.busy.periodMillis) / float64(source.busy.periodMillis)
-		demand := peakDemand * (1 - source.busy.swing*(1+math.Cos(2*math.Pi*cycle))/2)
+		demand := peakDemand * (1 - source.busy.amplitude*(1+math.Cos(2*math.Pi*cycle))/2)
 		if source.busy.isOverloaded {
 			sinceOnset := unixMilli % overloadPeriodMillis
 			progress := computeRamp(min(sinceOnset, overloadDurationMillis-sinceOnset), overloadRampMillis)

@@ -77,7 +77,7 @@ func drawBusyDemand(random *rand.Rand, services []*serviceTraits, profile Profil
 	for position, rank := range ranks {
 		service := services[rank]
 		demand := &busyDemand{
-			swing:        drawUniform(random, 0.2, 0.4),
+			amplitude:    drawUniform(random, 0.2, 0.4),
 			periodMillis: int64(90+random.IntN(150)) * minuteMillis,
 			phaseMillis:  random.Int64N(dayMillis/minuteMillis) * minuteMillis,
 		}
@@ -88,7 +88,7 @@ func drawBusyDemand(random *rand.Rand, services []*serviceTraits, profile Profil
 			demand.isOverloaded = true
 		case position < hubCount:
 			service.isAutoscaled = false
-			service.utilization, demand.swing = drawUniform(random, 0.84, 0.9), 0.12
+			service.utilization, demand.amplitude = drawUniform(random, 0.84, 0.9), 0.12
 		case service.hostCount < 3: // small services are sized for availability, not for load
 			service.utilization -= 0.25
 		case service.isAutoscaled && service.hostCount >= minBusyElasticHostCount:

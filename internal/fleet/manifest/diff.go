@@ -118,12 +118,12 @@ func groupObjects(oldObjects, newObjects []object, hasService bool, isRecorded f
 // fillOmittedNamespaces gives an object the namespace that only others states, if both versions have it once.
 func fillOmittedNamespaces(objects, others []object) {
 	indexByName := func(objects []object) map[objectID][]*object {
-		homonyms := map[objectID][]*object{}
+		objectsByName := map[objectID][]*object{}
 		for index, current := range objects {
 			current.Namespace = ""
-			homonyms[current.objectID] = append(homonyms[current.objectID], &objects[index])
+			objectsByName[current.objectID] = append(objectsByName[current.objectID], &objects[index])
 		}
-		return homonyms
+		return objectsByName
 	}
 	stated := indexByName(others)
 	for id, own := range indexByName(objects) {

@@ -197,13 +197,13 @@ func mayShareNamespace(a, b WorkloadID) bool {
 // nameObjects returns the prefix of each object's keys: its kind and name, with its group and namespace where
 // objects differ only in those.
 func nameObjects(objects []object) map[objectID]string {
-	homonyms := map[[2]string][]objectID{}
+	objectsByName := map[[2]string][]objectID{}
 	for _, current := range objects {
 		key := [2]string{current.kind, current.Name}
-		homonyms[key] = append(homonyms[key], current.objectID)
+		objectsByName[key] = append(objectsByName[key], current.objectID)
 	}
 	prefixes := map[objectID]string{}
-	for _, ids := range homonyms {
+	for _, ids := range objectsByName {
 		hasGroups := slices.ContainsFunc(ids, func(id objectID) bool { return id.group != ids[0].group })
 		hasNamespaces := slices.ContainsFunc(ids, func(id objectID) bool { return id.Namespace != ids[0].Namespace })
 		for _, id := range ids {

@@ -49,22 +49,22 @@ func (s clusterScrape) addNode(name string, allocatable map[string]float64) {
 	}
 }
 
-// situation is a cluster with its manifests, and what its import must give.
-type situation struct {
+// importCase is a cluster with its manifests, and what its import must give.
+type importCase struct {
 	scrape             func(clusterScrape)
 	manifest, expected string
 }
 
 // checkSituations imports each situation from one real Prometheus, and compares the text that describe returns.
-func checkSituations(t *testing.T, situations map[string]situation, describe func(*snapshot.Snapshot) string, editOptions ...func(*Options)) {
+func checkSituations(t *testing.T, importCases map[string]importCase, describe func(*snapshot.Snapshot) string, editOptions ...func(*Options)) {
 	url := startPrometheusWith(t, func(minute int) map[string]float64 {
 		values := map[string]float64{}
-		for name, current := range situations {
+		for name, current := range importCases {
 			current.scrape(clusterScrape{minute, name, values})
 		}
 		return values
 	})
-	for name, current := range situations {
+	for name, current := range importCases {
 		t.Run(name, func(t *testing.T) {
 			result, err := runImport(t, url, func(o *Options) {
 				o.Preset, o.Selector = PresetKubernetes, fmt.Sprintf("cluster=%q", name)

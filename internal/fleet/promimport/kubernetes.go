@@ -128,8 +128,8 @@ type workload struct {
 	autoscaler
 	// desiredCount is spec.replicas, or 0 if the exporter omits it.
 	desiredCount int64
-	// scalingDoubt, unless it is empty, says why autoscaler may not be what scales the workload.
-	scalingDoubt string
+	// scalingUncertainty, unless it is empty, says why autoscaler may not be what scales the workload.
+	scalingUncertainty string
 	// disruptionBudget is empty unless it is known.
 	disruptionBudget spec.Value
 	// These are nil if --manifests lacks them.

@@ -139,11 +139,11 @@ func (c *cluster) attachAutoscalers() {
 		}
 		for _, target := range targets {
 			if len(targets) > 1 {
-				target.scalingDoubt = "an autoscaler's target may be this workload or another"
+				target.scalingUncertainty = "an autoscaler's target may be this workload or another"
 				continue
 			}
 			if target.maxReplicas > 0 {
-				target.scalingDoubt = "several autoscalers target the workload"
+				target.scalingUncertainty = "several autoscalers target the workload"
 			}
 			target.autoscaler = *source
 		}
@@ -187,8 +187,8 @@ func (r *recording) addAutoscalerSettings(w *workload, settings spec.Settings) e
 	}
 	// In the model, memory does not depend on the load.
 	settings["autoscaler.enabled"] = spec.EncodeValue(w.maxReplicas > 0 && !w.scalesOnlyByMemory())
-	if doubt := w.describeScalingDoubt(); doubt != "" {
-		r.addUnmodelled(w.service, spec.UnmodelledAutoscalerKey, doubt)
+	if uncertainty := w.describeScalingUncertainty(); uncertainty != "" {
+		r.addUnmodelled(w.service, spec.UnmodelledAutoscalerKey, uncertainty)
 	} else if w.maxReplicas == 0 && w.desiredCount > 0 {
 		settings[spec.DesiredReplicasKey] = spec.EncodeValue(w.desiredCount)
 	}
@@ -200,7 +200,7 @@ func (r *recording) addAutoscalerSettings(w *workload, settings spec.Settings) e
 		setMeasurement(settings, "autoscaler.min_hosts", w.minReplicas), setMeasurement(settings, "autoscaler.max_hosts", w.maxReplicas))
 }
 
-func (w *workload) describeScalingDoubt() string {
+func (w *workload) describeScalingUncertainty() string {
 	var kinds []string
 	if w.manifest != nil {
 		kinds = w.manifest.ListScalerKinds()
@@ -212,8 +212,8 @@ func (w *workload) describeScalingDoubt() string {
 	switch {
 	case len(kinds) > 0:
 		return "the manifests have a " + kinds[0] + " that the metrics lack"
-	case w.maxReplicas > 0 || w.scalingDoubt != "":
-		return w.scalingDoubt
+	case w.maxReplicas > 0 || w.scalingUncertainty != "":
+		return w.scalingUncertainty
 	case w.isKnative:
 		return "Knative scales the workload"
 	case w.statedAutoscaler != nil:

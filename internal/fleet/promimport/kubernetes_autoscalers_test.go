@@ -35,7 +35,7 @@ func TestAutoscalerIsModelledOrReported(t *testing.T) {
 	formatScaler := func(kind, target string) string {
 		return formatStatefulSet("web", "") + "{apiVersion: example.com/v1, kind: " + kind + ", metadata: {name: a}, spec: {scaleTargetRef: {name: " + target + "}}}\n---\n"
 	}
-	checkSituations(t, map[string]situation{
+	checkSituations(t, map[string]importCase{
 		"default":         {plain, defaults, "true 0.4 0.1 []"},
 		"no-manifest":     {plain, "", "true 0.4 0.1 [scale_up]"},
 		"fast-policy":     {plain, formatAutoscaler("scaleUp: {policies: [" + doubling + ", " + onePod + "]}"), "true 0.4 0.1 []"},
@@ -70,7 +70,7 @@ func TestAutoscalerIsModelledOrReported(t *testing.T) {
 }
 
 func TestScaledObjectSetsTheScaleDownWindow(t *testing.T) {
-	checkSituations(t, map[string]situation{"keda": {func(s clusterScrape) {
+	checkSituations(t, map[string]importCase{"keda": {func(s clusterScrape) {
 		s.addPod(newSteadyPod("web-0", "StatefulSet/web", "n1", 2))
 		s.addSeries("kube_horizontalpodautoscaler_spec_max_replicas,horizontalpodautoscaler=web", 30)
 	}, formatStatefulSet("web", "") + "{apiVersion: keda.sh/v1alpha1, kind: ScaledObject, metadata: {name: web}, spec: {scaleTargetRef: {name: web}, " +
@@ -91,7 +91,7 @@ func TestImportReportsTheValuesThatAPushCanContradict(t *testing.T) {
 		}
 	}
 	const autoscaler, statefulSetCount = "kube_horizontalpodautoscaler_spec_", "kube_statefulset_replicas,statefulset=web"
-	checkSituations(t, map[string]situation{
+	checkSituations(t, map[string]importCase{
 		"statefulset": {withSeries("StatefulSet/web", map[string]float64{statefulSetCount: 3}), "", "replicas 3, tolerance "},
 		"deployment":  {withSeries("ReplicaSet/web-1", map[string]float64{"kube_deployment_spec_replicas,deployment=web": 2, statefulSetCount: 3}), "", "replicas 2, tolerance "},
 		"autoscaled": {withSeries("StatefulSet/web", map[string]float64{statefulSetCount: 3, autoscaler + "max_replicas,horizontalpodautoscaler=web": 9,
@@ -118,7 +118,7 @@ func TestStartThatTheModelLacksIsReported(t *testing.T) {
 			}
 		}
 	}
-	checkSituations(t, map[string]situation{
+	checkSituations(t, map[string]importCase{
 		"usual":               {withDelays(20, 50, -10), "", "8s 30s []"},
 		"init-container":      {withDelays(590, 605, -10), "", "8s 15s [start]"},
 		"init-for-an-hour":    {withDelays(3600, 3615, -10), "", "8s 15s [start]"},

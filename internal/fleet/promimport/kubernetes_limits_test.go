@@ -22,7 +22,7 @@ func TestUseIsRelativeToTheLimitWhereverItIsStated(t *testing.T) {
 			s.addSeries("kube_limitrange_created,limitrange=a", float64(testStart.Unix()-ageSeconds))
 		})
 	}
-	checkSituations(t, map[string]situation{
+	checkSituations(t, map[string]importCase{
 		"each-cpu-scraped-twice": {withPod(2, func(s clusterScrape) {
 			for index := range 8 {
 				s.addCounter(fmt.Sprintf("%s%s,cpu=cpu%02d,job=job%d", cpu, app, index/2, index%2), 0.125)

@@ -40,7 +40,7 @@ func TestNodesBecomeMachines(t *testing.T) {
 	}
 	const request, budget = "kube_pod_container_resource_requests,node=n1,container=app,resource=", "kube_poddisruptionbudget_status_"
 	const services = "db 1 on n1, budget none; web 1 on n1, budget none"
-	checkSituations(t, map[string]situation{
+	checkSituations(t, map[string]importCase{
 		"cpu":    {withSeries(nil), "", "n1 has 8; " + services},
 		"job":    {withSeries(map[string]float64{"kube_pod_info,pod=job,node=n1": 1, request + "cpu,pod=job": 2.5}), "", "n1 has 5.5; " + services},
 		"cordon": {withSeries(map[string]float64{"kube_node_spec_unschedulable,node=n1": 1}), "", "n1 has 2; " + services},

@@ -36,7 +36,7 @@ func TestColorHasItsOwnAutoscalerAndReportsTheOtherColorsLoad(t *testing.T) {
 			s.addPod(testPod{"", "web-green-0", "StatefulSet/web-green", "n1", cores, 1, -10, 999, -1})
 		}
 	}
-	checkSituations(t, map[string]situation{
+	checkSituations(t, map[string]importCase{
 		"idle-color":  {withGreenUse(0.01), "", "green [cpu], blue [], maximum "},
 		"equal-loads": {withGreenUse(0.45), "", "green [], blue [], maximum "},
 		"replaced-color": {func(s clusterScrape) {
@@ -65,7 +65,7 @@ func TestWorkloadKeepsOneIdentityAcrossRevisions(t *testing.T) {
 		}
 	}
 	const ownedByDeployment = "kube_replicaset_owner,replicaset=rs#,owner_kind=Deployment,owner_name="
-	checkSituations(t, map[string]situation{
+	checkSituations(t, map[string]importCase{
 		"argo": {newUpdate("ReplicaSet/rs#", "kube_replicaset_owner,replicaset=rs#,owner_kind=Rollout,owner_name=web"), "", "web:2"},
 		"openshift": {newUpdate("ReplicationController/rc#",
 			"kube_replicationcontroller_owner,replicationcontroller=rc#,owner_kind=DeploymentConfig,owner_name=web"), "", "web:2"},
@@ -123,7 +123,7 @@ func TestServiceMetricsCountEachRequestOnce(t *testing.T) {
 			}
 		}
 	}
-	checkSituations(t, map[string]situation{
+	checkSituations(t, map[string]importCase{
 		"waypoint":             {withReporters("waypoint"), "", "100 20"},
 		"waypoint-and-sidecar": {withReporters("waypoint", "destination"), "", "100 20"},
 		"two-jobs":             {withReporters("destination,job=a,instance=10.0.0.1:15020", "destination,job=b,instance=10.0.0.1:15090"), "", "100 20"},

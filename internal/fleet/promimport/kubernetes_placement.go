@@ -144,7 +144,7 @@ func (s *scheduler) addPlacementSettings(w *workload, settings spec.Settings, sp
 // computeMaxRequest returns the highest request of a resource at which all current pods of a workload fit, or 0 if that is unknown.
 func (s *scheduler) computeMaxRequest(w *workload, nodes []*usableNode, resource model.LabelValue, canAddNodes bool) int64 {
 	own, podCount := s.demands[w], int64(len(w.currentPods))
-	var rooms []int64
+	var freeCapacities []int64
 	for _, candidate := range nodes {
 		free, isKnown := candidate.computeFree(own.preemptionPriority)[resource]
 		if canAddNodes {
@@ -154,23 +154,23 @@ func (s *scheduler) computeMaxRequest(w *workload, nodes []*usableNode, resource
 			free += own.podCounts[candidate.node] * own.request[resource]
 		}
 		if isKnown && (w.id.kind != "DaemonSet" || own.podCounts[candidate.node] > 0) {
-			rooms = append(rooms, max(free, 0))
+			freeCapacities = append(freeCapacities, max(free, 0))
 		}
 	}
-	if len(rooms) == 0 {
+	if len(freeCapacities) == 0 {
 		return 0
 	}
-	slices.Sort(rooms)
-	switch rooms = rooms[max(len(rooms)-int(podCount), 0):]; {
+	slices.Sort(freeCapacities)
+	switch freeCapacities = freeCapacities[max(len(freeCapacities)-int(podCount), 0):]; {
 	case w.id.kind == "DaemonSet":
-		return max(rooms[0], own.request[resource])
+		return max(freeCapacities[0], own.request[resource])
 	case canAddNodes:
-		return max(rooms[len(rooms)-1], own.request[resource])
+		return max(freeCapacities[len(freeCapacities)-1], own.request[resource])
 	}
-	return max(own.request[resource], int64(sort.Search(int(rooms[len(rooms)-1]), func(index int) bool {
+	return max(own.request[resource], int64(sort.Search(int(freeCapacities[len(freeCapacities)-1]), func(index int) bool {
 		var count int64
-		for _, room := range rooms {
-			count += room / int64(index+1)
+		for _, freeCapacity := range freeCapacities {
+			count += freeCapacity / int64(index+1)
 		}
 		return count < podCount
 	})))

@@ -22,7 +22,7 @@ func TestResourcePoliciesOfANamespaceAreImported(t *testing.T) {
 		name := "kube_resourcequota,resourcequota=a,resource=" + resource
 		return withSeries(name+",type=hard", name+",type=used")
 	}
-	checkSituations(t, map[string]situation{
+	checkSituations(t, map[string]importCase{
 		"memory-quota": {withQuota("limits.memory"), "", `quota "true", defaults ""`},
 		"cpu-quota":    {withQuota("requests.cpu"), "", `quota "true", defaults ""`},
 		"secret-quota": {withQuota("secrets"), "", `quota "", defaults ""`},

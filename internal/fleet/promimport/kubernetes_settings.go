@@ -27,7 +27,7 @@ func (r *recording) addClusterSettings(c *cluster) (err error) {
 		err = setMeasurement(r.defaults, "platform.provision_time", provisionSeconds)
 	}
 	scheduler := newScheduler(c, r.fleet)
-	addRoomSettings := r.addRoom(scheduler)
+	addCapacitySettings := r.addFreeCapacity(scheduler)
 	r.server.warnAboutNames("priority classes that --manifests lacks, whose pods count as priority 0 but are never preempted", c.unknownClasses)
 	for _, source := range c.listWorkloads() {
 		if _, isRecorded := r.fleet.FindService(source.service); !isRecorded {
@@ -42,15 +42,15 @@ func (r *recording) addClusterSettings(c *cluster) (err error) {
 			r.addWarnedService("services whose probe settings are unknown (see --manifests)", source.service)
 		}
 		r.addPodSettings(c, source, settings)
-		addRoomSettings(source, settings)
+		addCapacitySettings(source, settings)
 		err = cmp.Or(err, r.addStartSettings(source, settings, provisionSeconds), r.addAutoscalerSettings(source, settings))
 		r.settings.addSettings(source.service, settings)
 	}
 	return err
 }
 
-// addRoom adds the room on the nodes to the fleet, as machines or as spares. The result imports a workload's part of it.
-func (r *recording) addRoom(scheduler *scheduler) (addSettings func(*workload, spec.Settings)) {
+// addFreeCapacity adds the room on the nodes to the fleet, as machines or as spares. The result imports a workload's part of it.
+func (r *recording) addFreeCapacity(scheduler *scheduler) (addSettings func(*workload, spec.Settings)) {
 	if r.server.options.ImportsMachines {
 		// Nothing shows the limits of a node autoscaler, and capacity that does not exist would hide an overload.
 		r.defaults["node_autoscaler.enabled"] = "false"

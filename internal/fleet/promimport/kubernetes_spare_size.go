@@ -12,8 +12,8 @@ type sparePool struct {
 	countByZone []int
 	// meanPodSize is the count of spares that a pod of the mean request occupies.
 	meanPodSize int
-	// rooms holds the count of further pods of each workload that the spares of the mean pod would limit too soon.
-	rooms map[*workload]int
+	// freeCapacities holds the count of further pods of each workload that the spares of the mean pod would limit too soon.
+	freeCapacities map[*workload]int
 }
 
 // countPods returns how many pods fit if each occupies size spares of one zone.
@@ -26,9 +26,9 @@ func (p *sparePool) countPods(size int) (count int) {
 
 // getPodSize returns the count of spares that a pod of the workload occupies: the least with which it gets no more room than the nodes have.
 func (p *sparePool) getPodSize(w *workload) int {
-	room, hasMoreRoom := p.rooms[w]
-	for size := 1; hasMoreRoom && size < p.meanPodSize; size++ {
-		if p.countPods(size) <= room {
+	freeCapacity, hasMoreCapacity := p.freeCapacities[w]
+	for size := 1; hasMoreCapacity && size < p.meanPodSize; size++ {
+		if p.countPods(size) <= freeCapacity {
 			return size
 		}
 	}
@@ -39,13 +39,13 @@ func (p *sparePool) getPodSize(w *workload) int {
 // pods as fit. The other workloads keep the room of whole mean pods.
 func (s *scheduler) addSpares(fleet *snapshot.Fleet) *sparePool {
 	meanCounts, maxZoneCount := s.countMeanPods(len(fleet.Zones)), len(s.pods)*maxSparePercent/100/len(fleet.Zones)
-	pool := &sparePool{countByZone: slices.Clone(meanCounts), meanPodSize: 1, rooms: map[*workload]int{}}
+	pool := &sparePool{countByZone: slices.Clone(meanCounts), meanPodSize: 1, freeCapacities: map[*workload]int{}}
 	meanCount, neededCounts := pool.countPods(1), make([]int, len(meanCounts))
-	for _, source := range s.listSpareTakers() {
+	for _, source := range s.listSpareConsumers() {
 		// Nothing shows how much CPU the nodes have left for a pod without a request.
 		if s.lacksSpares(source, meanCount) && s.demands[source].request["cpu"] > 0 {
-			pool.rooms[source] = int(s.countFurtherPods(source, s.listEligibleNodes(source)))
-			for zone, count := range s.distributeGrowth(source, len(meanCounts), min(pool.rooms[source], source.countExpectedGrowth())) {
+			pool.freeCapacities[source] = int(s.countFurtherPods(source, s.listEligibleNodes(source)))
+			for zone, count := range s.distributeGrowth(source, len(meanCounts), min(pool.freeCapacities[source], source.countExpectedGrowth())) {
 				neededCounts[zone] = max(neededCounts[zone], count)
 			}
 		}
@@ -71,13 +71,13 @@ func (s *scheduler) lacksSpares(w *workload, spareCount int) bool {
 
 // distributeGrowth divides podCount further pods of the workload over the zones, as evenly as their nodes allow.
 func (s *scheduler) distributeGrowth(w *workload, zoneCount, podCount int) []int {
-	own, rooms, counts := s.demands[w], make([]int, zoneCount), make([]int, zoneCount)
+	own, freeCapacities, counts := s.demands[w], make([]int, zoneCount), make([]int, zoneCount)
 	for _, candidate := range s.listEligibleNodes(w) {
-		rooms[candidate.zone] += int(countFitting(candidate.computeFree(min(own.preemptionPriority, s.sparePriority)), own.request, 1, isBasicResource))
+		freeCapacities[candidate.zone] += int(countFitting(candidate.computeFree(min(own.preemptionPriority, s.sparePriority)), own.request, 1, isBasicResource))
 	}
-	for level := range min(slices.Max(rooms), podCount) {
-		for zone, room := range rooms {
-			if room > level && podCount > 0 {
+	for level := range min(slices.Max(freeCapacities), podCount) {
+		for zone, freeCapacity := range freeCapacities {
+			if freeCapacity > level && podCount > 0 {
 				counts[zone]++
 				podCount--
 			}

@@ -81,7 +81,7 @@ func newScheduler(c *cluster, fleet *snapshot.Fleet) *scheduler {
 	}
 	s.addUsableNodes(fleet)
 	s.sparePriority = math.MaxInt
-	for _, source := range s.listSpareTakers() {
+	for _, source := range s.listSpareConsumers() {
 		s.sparePriority = min(s.sparePriority, s.demands[source].priority)
 	}
 	return s
@@ -106,7 +106,7 @@ func (s *scheduler) addUsableNodes(fleet *snapshot.Fleet) {
 	for used, zone := range zonesByNode {
 		zonesByLabel[used.labels[zoneLabel]], isUsedPool[used.describePool()] = max(zone, zonesByLabel[used.labels[zoneLabel]]), true
 	}
-	acceptsAnyNode := !slices.ContainsFunc(s.listSpareTakers(), func(w *workload) bool {
+	acceptsAnyNode := !slices.ContainsFunc(s.listSpareConsumers(), func(w *workload) bool {
 		return w.id.Namespace != "kube-system" && (w.manifest == nil || !w.manifest.HasPods() || s.selectsNodes(w))
 	})
 	if !acceptsAnyNode || len(fleet.Zones) > 1 {
@@ -158,20 +158,20 @@ func countFitting(free, total resources, podCount int64, isUnlimited func(model.
 
 func isBasicResource(name model.LabelValue) bool { return slices.Contains(basicResources, name) }
 
-// listSpareTakers returns the workloads for which spares stand. It omits DaemonSets, and the placeholders that others
+// listSpareConsumers returns the workloads for which spares stand. It omits DaemonSets, and the placeholders that others
 // preempt, which have a negative priority or use no CPU.
-func (s *scheduler) listSpareTakers() []*workload {
-	takers := slices.DeleteFunc(s.listWorkloads(), func(w *workload) bool { return w.id.kind == "DaemonSet" })
-	if !slices.ContainsFunc(takers, func(w *workload) bool { return s.demands[w].request["cpu"] > 0 }) {
-		takers = s.listWorkloads()
+func (s *scheduler) listSpareConsumers() []*workload {
+	consumers := slices.DeleteFunc(s.listWorkloads(), func(w *workload) bool { return w.id.kind == "DaemonSet" })
+	if !slices.ContainsFunc(consumers, func(w *workload) bool { return s.demands[w].request["cpu"] > 0 }) {
+		consumers = s.listWorkloads()
 	}
 	highest := math.MinInt
-	for _, source := range takers {
+	for _, source := range consumers {
 		if source.id.Namespace != "kube-system" {
 			highest = max(highest, s.demands[source].priority)
 		}
 	}
-	return slices.DeleteFunc(takers, func(w *workload) bool {
+	return slices.DeleteFunc(consumers, func(w *workload) bool {
 		return s.demands[w].priority < highest && (s.demands[w].priority < 0 || w.size.peakCores < w.size.request/100)
 	})
 }
@@ -191,7 +191,7 @@ func (s *scheduler) listToleratedTaints(w *workload) map[taint]bool {
 // count, except the cluster's own and those whose nodes are all gone.
 func (s *scheduler) newTaintFilter() (isUntolerated func(taint) bool) {
 	var tolerations []map[taint]bool
-	for _, source := range s.listSpareTakers() {
+	for _, source := range s.listSpareConsumers() {
 		hasKnownNode := slices.ContainsFunc(source.pods, func(member *pod) bool { return s.findOrAddNode(member.node).acceptsPods() })
 		if source.id.kind != "DaemonSet" && source.id.Namespace != "kube-system" && hasKnownNode {
 			tolerations = append(tolerations, s.listToleratedTaints(source))
@@ -204,13 +204,13 @@ func (s *scheduler) newTaintFilter() (isUntolerated func(taint) bool) {
 
 // countMeanPods returns, by zone, how many further pods of the mean request the nodes without an untolerated taint could hold.
 func (s *scheduler) countMeanPods(zoneCount int) []int {
-	takers, total, podCount := s.listSpareTakers(), resources{}, int64(0)
-	for _, source := range takers {
+	consumers, total, podCount := s.listSpareConsumers(), resources{}, int64(0)
+	for _, source := range consumers {
 		total.addResources(s.demands[source].request, int64(len(source.pods)))
 		podCount += int64(len(source.pods))
 	}
 	maps.DeleteFunc(total, func(name model.LabelValue, _ int64) bool {
-		return !isBasicResource(name) && slices.ContainsFunc(takers, func(w *workload) bool { return s.demands[w].request[name] == 0 })
+		return !isBasicResource(name) && slices.ContainsFunc(consumers, func(w *workload) bool { return s.demands[w].request[name] == 0 })
 	})
 	spareCounts := make([]int, zoneCount)
 	if total["cpu"] == 0 {
@@ -225,9 +225,9 @@ func (s *scheduler) countMeanPods(zoneCount int) []int {
 			spareCounts[candidate.zone] += int(countFitting(candidate.computeFree(s.sparePriority), total, podCount, isBasicResource))
 		}
 	}
-	for _, source := range takers {
+	for _, source := range consumers {
 		if s.demands[source].preemptionPriority > s.sparePriority && source.id.Namespace != "kube-system" {
-			s.addPreemptedRoom(source, spareCounts)
+			s.addPreemptibleCapacity(source, spareCounts)
 		}
 	}
 	s.server.warnAboutNames("taints whose nodes give no spares, because some workloads may not tolerate them (see --selector)", untoleratedKeys)
@@ -242,20 +242,20 @@ func (w *workload) countExpectedGrowth() int {
 	return len(w.currentPods)
 }
 
-// addPreemptedRoom raises spareCounts, by zone, until the workload can grow as far as preempting other services allows.
+// addPreemptibleCapacity raises spareCounts, by zone, until the workload can grow as far as preempting other services allows.
 // Rehearsals lack the harm to those, so each service's unmodelled.host_limit excludes this room.
-func (s *scheduler) addPreemptedRoom(w *workload, spareCounts []int) {
-	own, rooms, gainedCount := s.demands[w], make([]int, len(spareCounts)), int64(0)
+func (s *scheduler) addPreemptibleCapacity(w *workload, spareCounts []int) {
+	own, freeCapacities, gainedCount := s.demands[w], make([]int, len(spareCounts)), int64(0)
 	for _, candidate := range s.listEligibleNodes(w) {
 		count := countFitting(candidate.computeFree(own.preemptionPriority), own.request, 1, isBasicResource)
 		gainedCount += count - countFitting(candidate.computeFree(s.sparePriority), own.request, 1, isBasicResource)
-		rooms[candidate.zone] += int(count)
+		freeCapacities[candidate.zone] += int(count)
 	}
 	if gainedCount == 0 {
 		return
 	}
-	share := (w.countExpectedGrowth() + len(rooms) - 1) / len(rooms)
-	for zone, room := range rooms {
-		spareCounts[zone] = max(spareCounts[zone], min(room, share))
+	share := (w.countExpectedGrowth() + len(freeCapacities) - 1) / len(freeCapacities)
+	for zone, freeCapacity := range freeCapacities {
+		spareCounts[zone] = max(spareCounts[zone], min(freeCapacity, share))
 	}
 }

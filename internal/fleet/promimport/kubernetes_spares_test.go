@@ -40,7 +40,7 @@ func TestSparesRespectEveryLimitOfANode(t *testing.T) {
 		s.addPod(testPod{"", "pause-0", "StatefulSet/pause", "n1", 0.0001, 1, -10, 999, -1})
 	}
 	placeholder := formatStatefulSet("pause", "priorityClassName: low") + formatClass("low", "value: -10")
-	checkSituations(t, map[string]situation{
+	checkSituations(t, map[string]importCase{
 		"cpu":       {withSeries(nil), "", "6 spares, limit none, 7 cores"},
 		"memory":    {withSeries(map[string]float64{allocatable + "memory": 15e9, request + "memory,pod=web-0": 3e9, request + "memory,pod=db-0": 3e9}), "", "3 spares, limit none, 7 cores"},
 		"pod-count": {withSeries(map[string]float64{allocatable + "pods": 5, "kube_pod_info,pod=job,node=n1": 1}), "", "2 spares, limit none, 7 cores"},
@@ -96,7 +96,7 @@ func TestLargestRequestLetsAllPodsFit(t *testing.T) {
 			}
 		}
 	}
-	checkSituations(t, map[string]situation{
+	checkSituations(t, map[string]importCase{
 		"two": {withPods("StatefulSet", 2), "", "8 900"}, "five": {withPods("StatefulSet", 5), "", "4 300"}, "daemon": {withPods("DaemonSet", 2), "", "8 900"},
 	}, func(fleet *snapshot.Snapshot) string {
 		return fmt.Sprintf("%s %s", fleet.Config.Imported["web"][spec.MaxCPURequestKey], fleet.Config.Imported["web"][spec.MaxMemoryRequestKey])
@@ -122,7 +122,7 @@ func TestSmallWorkloadHasSparesBesideALargeOne(t *testing.T) {
 		s.addSeries("kube_node_spec_taint,node=n2,key=pool,effect=NoSchedule", 1)
 		s.addPod(newSteadyPod("web-0", "StatefulSet/web", "n2", 1))
 	}
-	checkSituations(t, map[string]situation{
+	checkSituations(t, map[string]importCase{
 		"full":         {withFreeCores(0), "", "web 0, db 0"},
 		"no-mean-pod":  {withFreeCores(3), "", "web 3, db 0"},
 		"one-mean-pod": {withFreeCores(6), "", "web 4, db 1"},

@@ -127,7 +127,7 @@ func (d *decoder) readChangeFields(node *yaml.Node) Change {
 	}
 	change.Services = ServiceSet{Group: GroupAll}
 	if !isUpgrade {
-		change.Services = uniteServices(change.Edits)
+		change.Services = mergeServiceSets(change.Edits)
 	}
 	return change
 }
@@ -157,7 +157,7 @@ func (d *decoder) readPreviousValues(name string, node *yaml.Node) map[string]Se
 	return previous
 }
 
-func uniteServices(edits []ScopedEdit) (union ServiceSet) {
+func mergeServiceSets(edits []ScopedEdit) (union ServiceSet) {
 	for _, edit := range edits {
 		if edit.Services.IsAll() {
 			return edit.Services

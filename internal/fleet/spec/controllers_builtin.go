@@ -10,6 +10,3 @@ func (f *FleetConfig) findBuiltInKey(name string) *Key {
 	}
 	return keysByName[name]
 }
-
-// WasApplicationKey reports whether a built-in key was an application key before ledger version 3.
-func WasApplicationKey(name string) bool { return name == repairTimeoutKey }

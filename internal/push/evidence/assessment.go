@@ -102,7 +102,7 @@ func assessStage(o *Observation, watched []*watchedService, answeredAt time.Dura
 	if a.Judgment = health.JudgeStage(a.stage, a.evidence); a.mustAwaitSamples() {
 		a.Decision = health.DecisionPause
 	}
-	if a.stage.IsRepeat && a.hasUnresolvedDoubt() {
+	if a.stage.IsRepeat && a.isInconclusive() {
 		a.scaledDownCount = 0
 	}
 	a.isProven = healthyCount > 0 && 2*healthyCount >= updatedCount-a.scaledDownCount && 2*stagedHealthyCount >= a.testedCount-a.scaledDownCount
@@ -238,8 +238,8 @@ func (a *assessment) assessTurnover(evidence *health.Evidence, service *watchedS
 	return scaledDown
 }
 
-// hasUnresolvedDoubt reports whether a repeated stage has another cause than a scale-down.
-func (a *assessment) hasUnresolvedDoubt() bool {
+// isInconclusive reports whether a repeated stage has another cause than a scale-down.
+func (a *assessment) isInconclusive() bool {
 	getSurprise := func(check health.Check) int64 {
 		return a.stage.Suspects[health.Suspect{Service: health.AllServices, Check: check}]
 	}

@@ -112,10 +112,10 @@ func (a *assessment) canRepeatOnNewHosts() bool {
 	for _, listing := range a.Listings {
 		isListed[listing.Host] = true
 	}
-	isUnfit := func(host *plan.Host) bool {
+	isIneligible := func(host *plan.Host) bool {
 		return host.Service != service || isListed[host.Name] || a.Agents.ByName[host.Name].GetUnavailable()
 	}
-	return len(a.OptionalHosts) >= max(1, a.confirmedCount) && !slices.ContainsFunc(a.OptionalHosts, isUnfit) &&
+	return len(a.OptionalHosts) >= max(1, a.confirmedCount) && !slices.ContainsFunc(a.OptionalHosts, isIneligible) &&
 		!slices.ContainsFunc(a.Stage.Writes, func(write plan.Write) bool { return write.Service != service })
 }
 

@@ -17,8 +17,8 @@ const (
 	cpuBaseSurprise = 3 * bit
 	// minSecondSampleSurprise exceeds what one host can give.
 	minSecondSampleSurprise = 11 * bit
-	// From minDoubtSurprise on, the next stage is no larger than this one.
-	minDoubtSurprise = 4 * bit
+	// From minInconclusiveSurprise on, the next stage is no larger than this one.
+	minInconclusiveSurprise = 4 * bit
 )
 
 // Suspect is a check of a group whose evidence adds up over the stages.
@@ -102,7 +102,7 @@ func (j *judge) testPooledExcess(group *comparison, check *factorCheck, excess i
 	switch {
 	case surprise >= threshold:
 		return j.decideExcess()
-	case surprise < minDoubtSurprise || group.service != AllServices:
+	case surprise < minInconclusiveSurprise || group.service != AllServices:
 		return DecisionBake
 	case j.isExtensionOver():
 		return DecisionRepeat

@@ -121,7 +121,7 @@ const maxConfirmationDelay = 10 * spec.Second
 func (e *Evidence) AddHost(host Host, bake spec.Duration) {
 	totals := &e.Cohorts[host.Cohort]
 	totals.HostCount++
-	hasLasted := host.State == StateFailing && host.FailingFor >= min(maxConfirmationDelay, bake/2)
+	isPersistent := host.State == StateFailing && host.FailingFor >= min(maxConfirmationDelay, bake/2)
 	switch {
 	case host.State == StateLost:
 		totals.LostCount++
@@ -133,7 +133,7 @@ func (e *Evidence) AddHost(host Host, bake spec.Duration) {
 		totals.ScaledDownCount++
 	case host.State == StateDown:
 		totals.DownCount++
-	case host.State == StateReloadFailed || hasLasted || host.RestartCount > 1:
+	case host.State == StateReloadFailed || isPersistent || host.RestartCount > 1:
 		totals.FailedCount++
 		totals.ConfirmedCount++
 	case host.State == StateFailing || host.RestartCount == 1:
@@ -160,9 +160,9 @@ func (e *Evidence) AddErrorRate(cohort Cohort, rate Reading) {
 	}
 }
 
-// isUneventful reports whether the service can cause no objection and no suspicion. The check of all changed services
+// hasNoEvents reports whether the service can cause no objection and no suspicion. The check of all changed services
 // then measures whatever its own would.
-func (e *Evidence) isUneventful() bool {
+func (e *Evidence) hasNoEvents() bool {
 	staged := &e.Cohorts[CohortStage]
 	return !e.IsCaller && (staged.HostCount == 0 || staged.HealthyCount > 0) && !staged.hasEvents() && !e.Cohorts[CohortEarlier].hasEvents() &&
 		e.EarlierLosses.Count == 0

@@ -104,7 +104,7 @@ func JudgeStage(stage Stage, services []Evidence) Judgment {
 	j.checkService(AllServices, &j.all)
 	for index := range services {
 		// A fleet-wide simulated push judges thousands of services in most ticks.
-		if len(stage.Suspects) > 0 || !services[index].isUneventful() {
+		if len(stage.Suspects) > 0 || !services[index].hasNoEvents() {
 			j.checkService(index, &services[index])
 		}
 	}
@@ -181,7 +181,7 @@ func (j *judge) checkEvidence() {
 		// The cause is not the value if most other hosts vanished too. If only vanished hosts are missing and
 		// earlier ones run the value without suspicion, checkSurvival decides.
 		isScaleDown := staged.LostCount-staged.ReimagedCount == expectedCount-staged.HealthyCount &&
-			earlier.HealthyCount > earlier.LostCount && j.stage.Suspects[Suspect{AllServices, CheckCPU}]+cpuBaseSurprise < minDoubtSurprise
+			earlier.HealthyCount > earlier.LostCount && j.stage.Suspects[Suspect{AllServices, CheckCPU}]+cpuBaseSurprise < minInconclusiveSurprise
 		if j.stage.IsRepeat && 2*others.LostCount <= others.HostCount && !isScaleDown {
 			result.Decision = DecisionReverse
 		}

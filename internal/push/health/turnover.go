@@ -93,17 +93,17 @@ func (t *Turnover) inferScaleDown() (indexes []int) {
 			indexes = append(indexes, index)
 		}
 	}
-	if len(indexes) == 0 || !hasLostControl && (hasRemainingControl || t.isStageSpared(len(indexes))) {
+	if len(indexes) == 0 || !hasLostControl && (hasRemainingControl || t.hasStageAvoidedRemovals(len(indexes))) {
 		return nil
 	}
 	return indexes[min(joinedCount, len(indexes)):]
 }
 
-// isStageSpared reports whether the service has lost no host of the current stage, although removedCount random removals
+// hasStageAvoidedRemovals reports whether the service has lost no host of the current stage, although removedCount random removals
 // would hit one. These hosts got the value last, so they stand in for a comparison group. Hosts that joined
 // during the rollout do not count, because a scale-down may prefer old ones.
-func (t *Turnover) isStageSpared(removedCount int) bool {
-	var surprise, remainingCount, sparedCount int64
+func (t *Turnover) hasStageAvoidedRemovals(removedCount int) bool {
+	var surprise, remainingCount, remainingStageCount int64
 	for index := range t.Members {
 		switch member := &t.Members[index]; {
 		case !member.IsConnected && member.Cohort == CohortStage:
@@ -111,11 +111,11 @@ func (t *Turnover) isStageSpared(removedCount int) bool {
 		case member.IsConnected && member.IsOriginal:
 			remainingCount++
 			if member.Cohort == CohortStage {
-				sparedCount++
+				remainingStageCount++
 			}
 		}
 	}
-	for index := range sparedCount {
+	for index := range remainingStageCount {
 		surprise += computeLog2(remainingCount+int64(removedCount)-index) - computeLog2(remainingCount-index)
 	}
 	return surprise > minSurprise

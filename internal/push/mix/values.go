@@ -145,7 +145,7 @@ func (s *service) resolveConfig(config revision.Config) assignments {
 		if s.isUnreadable(key, value) || spec.IsPlatformKey(key) != (s.name == "") {
 			continue
 		}
-		if setting.Source.Rollout != "" || value != "" && (s.isInformative(setting.Path, key, value) || resolved.removesParent(key)) {
+		if setting.Source.Rollout != "" || value != "" && (s.isNeededByRehearsals(setting.Path, key, value) || resolved.removesParent(key)) {
 			resolved[key] = value
 		}
 	}
@@ -163,8 +163,8 @@ func (s *service) resolveConfig(config revision.Config) assignments {
 	return resolved
 }
 
-// isInformative reports whether rehearsals need a value that was captured from the hosts, or adopted.
-func (s *service) isInformative(path revision.Path, key string, value spec.Value) bool {
+// isNeededByRehearsals reports whether rehearsals need a value that was captured from the hosts, or adopted.
+func (s *service) isNeededByRehearsals(path revision.Path, key string, value spec.Value) bool {
 	if s.Record.Adopted.Covers(path) && s.Record.Originals[path].Value != "" {
 		return true // fleet.yaml may follow the pushes.
 	}

@@ -49,8 +49,8 @@ func buildOutcome(r *rollout, stored *api.Outcome, results []Result, recording *
 	return built
 }
 
-// isWorthStoring bounds the writes of one rollout to a few dozen: without news, the compared time must have grown by a tenth.
-func isWorthStoring(stored, next *api.Outcome, isLast bool) bool {
+// shouldStore bounds the writes of one rollout to a few dozen: without news, the compared time must have grown by a tenth.
+func shouldStore(stored, next *api.Outcome, isLast bool) bool {
 	if stored == nil || stored.Status != next.Status || len(stored.Harms) != len(next.Harms) {
 		return true
 	}

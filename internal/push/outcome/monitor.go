@@ -165,7 +165,7 @@ func (u *update) updateOutcome(ctx context.Context, r *rollout) error {
 		return err
 	}
 	next := buildOutcome(r, stored, results, u.latest)
-	if !isWorthStoring(stored, &next, isLast) {
+	if !shouldStore(stored, &next, isLast) {
 		return nil
 	}
 	return u.CommitDecision(ctx, func(view *ledger.View, _ *records.Mirror, decision *plan.Decision) error {

@@ -116,8 +116,8 @@ func (t timeline) selectWindow(r *rollout, service string) (window Span, gaps []
 		if other == r {
 			continue
 		}
-		hasStayed := other.Status == plan.StatusComplete || other.Status == plan.StatusAborted
-		if gaps = append(gaps, other.getSpan()); hasStayed && other.EndedAt.After(r.EndedAt) && other.StartedAt.Before(window.End) {
+		isRetained := other.Status == plan.StatusComplete || other.Status == plan.StatusAborted
+		if gaps = append(gaps, other.getSpan()); isRetained && other.EndedAt.After(r.EndedAt) && other.StartedAt.Before(window.End) {
 			window.End = other.StartedAt
 		}
 	}
@@ -127,7 +127,7 @@ func (t timeline) selectWindow(r *rollout, service string) (window Span, gaps []
 // listPredecessors returns the rollouts whose values a service has got between since and the completion of r, and has kept.
 func (t timeline) listPredecessors(r *rollout, service string, since time.Time) []*rollout {
 	return slices.DeleteFunc(slices.Clone(t[service]), func(other *rollout) bool {
-		hasStayed := other.Status == plan.StatusComplete || other.Status == plan.StatusAborted
-		return other == r || !hasStayed || other.EndedAt.After(r.EndedAt) || other.EndedAt.Before(since)
+		isRetained := other.Status == plan.StatusComplete || other.Status == plan.StatusAborted
+		return other == r || !isRetained || other.EndedAt.After(r.EndedAt) || other.EndedAt.Before(since)
 	})
 }

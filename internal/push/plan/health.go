@@ -159,7 +159,7 @@ func (d *Decision) JudgeStage(stage *Stage) bool {
 	if !isJudged && stage.Rollout != "" {
 		bake = min(bake, d.state.policy.MinBake)
 	}
-	next, overtime := *stage, d.Progress.Clock-stage.PhaseStart-bake
+	next, overrun := *stage, d.Progress.Clock-stage.PhaseStart-bake
 	switch {
 	case isJudged && health.Judgement == JudgementFailed:
 		next.HasFailed = true
@@ -171,12 +171,12 @@ func (d *Decision) JudgeStage(stage *Stage) bool {
 		}
 		return true
 	case d.state.isVoid(stage):
-	case stage.Phase != PhaseBaking || overtime < 0:
+	case stage.Phase != PhaseBaking || overrun < 0:
 		return false
 	case !isJudged:
 	case stage.Rollout == "" && health.Judgement != JudgementPending:
 		d.storeCatchUpFindings(stage, health.Findings)
-	case stage.IsReleased || health.Judgement == JudgementPending && overtime < releaseDelay:
+	case stage.IsReleased || health.Judgement == JudgementPending && overrun < releaseDelay:
 		return false
 	default:
 		next.IsReleased, next.YieldedAt = true, cmp.Or(stage.YieldedAt, d.WallTime)

@@ -31,8 +31,8 @@ func (service *Service) addPublicValues(edits []Edit, given revision.Values) {
 // IsSecret reports whether a path of service has had a secret value, as far as the ledger or an agent knows.
 func (s *State) IsSecret(service string, path revision.Path) bool {
 	found := s.findService(service)
-	isRemembered := func(host *hostState) bool { return host.Secrets.Overlaps(path) }
-	return s.isSecret(found, path) || !s.recording.Fleet.IsReadInPublic(string(path)) && slices.ContainsFunc(found.hosts, isRemembered)
+	isMarkedSecret := func(host *hostState) bool { return host.Secrets.Overlaps(path) }
+	return s.isSecret(found, path) || !s.recording.Fleet.IsReadInPublic(string(path)) && slices.ContainsFunc(found.hosts, isMarkedSecret)
 }
 
 // IsSecretValue reports whether no document may show a value of service. editedHost is empty unless the value is the drift of that host.

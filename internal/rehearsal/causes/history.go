@@ -46,8 +46,8 @@ type hostState struct {
 	coldUntil sim.Time
 }
 
-// isDownAnyway reports whether the writer only repaired a host that would be unready without it too.
-func (h *hostState) isDownAnyway() bool {
+// isUnreadyWithoutWriter reports whether the writer only repaired a host that would be unready without it too.
+func (h *hostState) isUnreadyWithoutWriter() bool {
 	if h.writer == nil || !h.isUnready {
 		return false
 	}
@@ -245,7 +245,7 @@ func (h *history) addLoadCauses(effect *Node) {
 		for index := 0; index < len(impaired) && len(impaired)*minHostShareDivisor >= effect.Activity.Total; index++ {
 			host := impaired[index]
 			effect.addCause(host.writer)
-			if host.isDownAnyway() { // The repair is a step of the chain, but accounts for none of the effect.
+			if host.isUnreadyWithoutWriter() { // The repair is a step of the chain, but accounts for none of the effect.
 				effect.causeCounts[host.writer.Kind]--
 			}
 		}

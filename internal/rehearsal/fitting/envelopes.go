@@ -100,8 +100,8 @@ func (f *fitter) restoreUninvolved(current, start candidate, probes []int) candi
 func (f *fitter) searchLevels(path searchPath, levels []int, objections []objection, probes []int) []int {
 	const predictedTestCount = 2
 	lower, upper := slices.Clone(levels), slices.Clone(levels)
-	for index, isImplicated := range f.findImplicated(levels, objections) {
-		if isImplicated && levels[index] < lastEnvelopeStep {
+	for index, isSuspect := range f.findSuspects(levels, objections) {
+		if isSuspect && levels[index] < lastEnvelopeStep {
 			lower[index], upper[index] = levels[index]+1, lastEnvelopeStep
 		}
 	}
@@ -113,8 +113,8 @@ func (f *fitter) searchLevels(path searchPath, levels []int, objections []object
 				tested[index] = max(min(predictLevel(levels[index], score), upper[index]-1), lower[index])
 			}
 		}
-		for index, isImplicated := range f.findImplicated(tested, f.listObjections(path.buildCandidate(tested), probes)) {
-			if isImplicated {
+		for index, isSuspect := range f.findSuspects(tested, f.listObjections(path.buildCandidate(tested), probes)) {
+			if isSuspect {
 				lower[index] = min(tested[index]+1, upper[index])
 			} else {
 				upper[index] = tested[index]
@@ -133,20 +133,20 @@ func predictLevel(level int, score spec.Ratio) int {
 // other's callees, and the live stages can measure a common envelope on all of their hosts.
 const maxSeparateCount = 20
 
-// findImplicated returns, parallel to f.services, whose envelope may have caused the objections to levels. That of every service may have
+// findSuspects returns, parallel to f.services, whose envelope may have caused the objections to levels. That of every service may have
 // harmed one that has no envelope, or none left to narrow.
-func (f *fitter) findImplicated(levels []int, objections []objection) []bool {
-	isImplicated := make([]bool, len(f.services))
+func (f *fitter) findSuspects(levels []int, objections []objection) []bool {
+	isSuspect := make([]bool, len(f.services))
 	for _, result := range objections {
 		for _, service := range listHarmedServices(result.Verdict) {
 			index, found := slices.BinarySearch(f.services, service)
 			if !found || len(f.services) > maxSeparateCount || levels[index] == lastEnvelopeStep {
 				return slices.Repeat([]bool{true}, len(f.services))
 			}
-			isImplicated[index] = true
+			isSuspect[index] = true
 		}
 	}
-	return isImplicated
+	return isSuspect
 }
 
 // listHarmedServices returns at least one name, which may be empty.

@@ -28,34 +28,34 @@ func (s *simulator) detectLoop(ctx context.Context, source *spec.Scenario, chang
 	return false, nil
 }
 
-// listMilderCandidates returns the candidates of each level up to that of c. A level with a small part of the harm
+// listWeakerCandidates returns the candidates of each level up to that of c. A level with a small part of the harm
 // starts another loop, and is omitted.
-func (s *simulator) listMilderCandidates(ctx context.Context, c candidate) ([]candidate, error) {
+func (s *simulator) listWeakerCandidates(ctx context.Context, c candidate) ([]candidate, error) {
 	const minHarmShare = 0.1
-	milder, scoped := []candidate{c}, s.limitScope(c.Probe.Target)
+	weaker, scoped := []candidate{c}, s.limitScope(c.Probe.Target)
 	for level := 1; level < c.Probe.Level; level++ {
 		found, err := scoped.executeProbe(ctx, probe{c.Probe.Target, c.Probe.Trigger, level})
 		if err != nil {
 			return nil, err
 		}
-		milder = append(milder, found...)
+		weaker = append(weaker, found...)
 	}
-	return slices.DeleteFunc(milder, func(other candidate) bool {
+	return slices.DeleteFunc(weaker, func(other candidate) bool {
 		return other.Services[0] != c.Services[0] || other.HostHours < minHarmShare*c.HostHours
 	}), nil
 }
 
-// confirmMildestTrigger takes the candidates of one service. It returns the finding for the trigger with the highest
+// confirmWeakestTrigger takes the candidates of one service. It returns the finding for the trigger with the highest
 // score that starts the loop in an exact run, and also with other random numbers. It returns none if the loop was chance.
-func (s *simulator) confirmMildestTrigger(ctx context.Context, probed []candidate) (Result, error) {
+func (s *simulator) confirmWeakestTrigger(ctx context.Context, probed []candidate) (Result, error) {
 	const maxExactRunCount = 4
 	var candidates []candidate
 	for _, current := range probed {
-		milder, err := s.listMilderCandidates(ctx, current)
+		weaker, err := s.listWeakerCandidates(ctx, current)
 		if err != nil {
 			return Result{}, err
 		}
-		candidates = append(candidates, milder...)
+		candidates = append(candidates, weaker...)
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int {
 		return cmp.Compare(computeScore(b.HostHours, b.Probe.Level), computeScore(a.HostHours, a.Probe.Level))

@@ -111,7 +111,7 @@ func (s *simulator) planScan(ctx context.Context, name string) (Result, error) {
 	for _, service := range services {
 		subject := s.describeService(service, nil)
 		for _, current := range rules {
-			if current.isHazard && current.propose(subject, current.strengths[0]) != nil {
+			if current.needsUnusualConfig && current.propose(subject, current.strengths[0]) != nil {
 				ranks[service]++
 			}
 		}

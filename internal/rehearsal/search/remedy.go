@@ -106,7 +106,7 @@ func (s *simulator) listLoopRemedies(found *loop) (remedies []remedy) {
 			remedies = s.appendRemedy(remedies, current, []int{found.service}, nil)
 			if current.appliesToCallers {
 				remedies = s.appendRemedy(remedies, current, callers, nil)
-			} else if current.isHazard {
+			} else if current.needsUnusualConfig {
 				remedies = s.appendRemedy(remedies, current, sortUnique(s.listParticipants(found)[1:]), nil)
 			}
 		}

@@ -28,8 +28,8 @@ func countMaxHosts(config *spec.Config) int {
 	return config.Replicas
 }
 
-// outgrowsBackendList reports whether the change alters the size or the backend list of a service that can then exceed that list.
-func (s subject) outgrowsBackendList() bool {
+// exceedsBackendList reports whether the change alters the size or the backend list of a service that can then exceed that list.
+func (s subject) exceedsBackendList() bool {
 	isAltered := s.MaxBackends != s.before.MaxBackends || s.Replicas != s.before.Replicas || s.Autoscaler != s.before.Autoscaler
 	return isAltered && s.MaxBackends > 0 && countMaxHosts(s.Config) > s.MaxBackends
 }
@@ -41,8 +41,8 @@ type rule struct {
 	reasons []model.Reason
 	// appliesToCallers is true if the setting of a caller can overload its callee.
 	appliesToCallers bool
-	// isHazard is true if only an unusual config needs the rule.
-	isHazard bool
+	// needsUnusualConfig is true if only an unusual config needs the rule.
+	needsUnusualConfig bool
 	// strengths lists the arguments of propose, the smallest edit first.
 	strengths []spec.Ratio
 	// propose returns nil if the service does not need the rule.
@@ -76,7 +76,7 @@ var (
 // rules has the settings that cost nothing before those that cost hosts. It omits the keys that describe the
 // application's code, such as cpu_cost and startup_time.
 var rules = []rule{
-	{title: "a longer startup grace", reasons: []model.Reason{model.ReasonStarting}, isHazard: true, strengths: singleStrength,
+	{title: "a longer startup grace", reasons: []model.Reason{model.ReasonStarting}, needsUnusualConfig: true, strengths: singleStrength,
 		propose: func(s subject, _ spec.Ratio) spec.Settings {
 			grace := (2*s.StartupTime + spec.Second - 1) / spec.Second * spec.Second // Manifests hold whole seconds.
 			if s.Repair.StartupTimeout > 0 {
@@ -84,20 +84,20 @@ var rules = []rule{
 			}
 			return proposeIf(s.Repair.Enabled && 2*s.Repair.StartupGrace < 3*s.StartupTime, "repair.startup_grace", grace)
 		}},
-	{title: "a shallow health check", reasons: []model.Reason{model.ReasonDependency, model.ReasonBootDependency}, isHazard: true, strengths: singleStrength,
+	{title: "a shallow health check", reasons: []model.Reason{model.ReasonDependency, model.ReasonBootDependency}, needsUnusualConfig: true, strengths: singleStrength,
 		propose: func(s subject, _ spec.Ratio) spec.Settings {
 			return proposeIf(s.HealthCheck == spec.HealthCheckDeep, "health_check", spec.HealthCheckShallow)
 		}},
-	{title: "a retry budget", reasons: overloadReasons, appliesToCallers: true, isHazard: true, strengths: singleStrength,
+	{title: "a retry budget", reasons: overloadReasons, appliesToCallers: true, needsUnusualConfig: true, strengths: singleStrength,
 		propose: func(s subject, _ spec.Ratio) spec.Settings {
 			return proposeIf(s.MaxRetries > 0 && s.RetryBudget > safeRetryBudget, "retry_budget", safeRetryBudget)
 		}},
-	{title: "a restart backoff", reasons: bootReasons, appliesToCallers: true, isHazard: true, strengths: singleStrength,
+	{title: "a restart backoff", reasons: bootReasons, appliesToCallers: true, needsUnusualConfig: true, strengths: singleStrength,
 		propose: func(s subject, _ spec.Ratio) spec.Settings {
 			backoff, maxBackoff := max(s.Repair.Backoff, 10*spec.Second), max(s.Repair.MaxBackoff, 5*spec.Minute)
 			return proposeIf(backoff > s.Repair.Backoff || maxBackoff > s.Repair.MaxBackoff, "repair.backoff", backoff, "repair.max_backoff", maxBackoff)
 		}},
-	{title: "load shedding", reasons: overloadReasons, isHazard: true, strengths: singleStrength,
+	{title: "load shedding", reasons: overloadReasons, needsUnusualConfig: true, strengths: singleStrength,
 		propose: func(s subject, _ spec.Ratio) spec.Settings {
 			if s.QueueLimit == spec.QueueLimitAuto {
 				return proposeIf(!s.LoadShedding, "load_shedding", true)
@@ -113,19 +113,19 @@ var rules = []rule{
 			threshold := int(2 * spec.Minute / max(s.Repair.ProbePeriod, spec.Second))
 			return proposeIf(s.Repair.Enabled && s.Repair.FailureThreshold < threshold, "repair.failure_threshold", threshold)
 		}},
-	{title: "a circuit breaker for repair", reasons: bootReasons, isHazard: true, strengths: []spec.Ratio{40 * percent, 25 * percent},
+	{title: "a circuit breaker for repair", reasons: bootReasons, needsUnusualConfig: true, strengths: []spec.Ratio{40 * percent, 25 * percent},
 		propose: func(s subject, limit spec.Ratio) spec.Settings {
 			return proposeIf(s.Repair.Enabled && s.Repair.MaxUnhealthy > limit, "repair.max_unhealthy", limit)
 		}},
-	{title: "more restarts before a reimage", reasons: bootReasons, isHazard: true, strengths: []spec.Ratio{3 * spec.One, 10 * spec.One},
+	{title: "more restarts before a reimage", reasons: bootReasons, needsUnusualConfig: true, strengths: []spec.Ratio{3 * spec.One, 10 * spec.One},
 		propose: func(s subject, count spec.Ratio) spec.Settings {
 			return proposeIf(s.Repair.Enabled && s.Repair.RestartsBeforeReimage < int(count/spec.One), "repair.restarts_before_reimage", count)
 		}},
-	{title: "a supervisor", reasons: bootReasons, isHazard: true, strengths: singleStrength,
+	{title: "a supervisor", reasons: bootReasons, needsUnusualConfig: true, strengths: singleStrength,
 		propose: func(s subject, _ spec.Ratio) spec.Settings {
 			return proposeIf(!s.RestartOnExit, "restart_on_exit", true)
 		}},
-	{title: "rolling restarts that wait for readiness", reasons: restartReasons, isHazard: true, strengths: singleStrength,
+	{title: "rolling restarts that wait for readiness", reasons: restartReasons, needsUnusualConfig: true, strengths: singleStrength,
 		propose: func(s subject, _ spec.Ratio) spec.Settings {
 			return proposeIf(s.Reload == spec.ReloadRestart && !s.RestartWaitsForReady && !s.RestartOverlaps, "restart_waits_for_ready", true)
 		}},
@@ -137,7 +137,7 @@ var rules = []rule{
 		propose: func(s subject, _ spec.Ratio) spec.Settings {
 			return proposeIf(s.Reload == spec.ReloadRestart && s.ColdCallFactor > maxHarmlessColdCallFactor, "reload", spec.ReloadHot)
 		}},
-	{title: "a slower scale-down", reasons: []model.Reason{model.ReasonWaiting, model.ReasonDemand}, isHazard: true, strengths: []spec.Ratio{5 * spec.One, 30 * spec.One},
+	{title: "a slower scale-down", reasons: []model.Reason{model.ReasonWaiting, model.ReasonDemand}, needsUnusualConfig: true, strengths: []spec.Ratio{5 * spec.One, 30 * spec.One},
 		propose: func(s subject, minutes spec.Ratio) spec.Settings {
 			window := scaleUp(spec.Minute, minutes)
 			return proposeIf(s.Autoscaler.Enabled && s.Autoscaler.ScaleDownWindow < window, "autoscaler.scale_down_window", window)
@@ -153,11 +153,11 @@ var rules = []rule{
 		}},
 	{title: "a longer backend list", strengths: singleStrength,
 		propose: func(s subject, _ spec.Ratio) spec.Settings {
-			return proposeIf(s.outgrowsBackendList(), "max_backends", countMaxHosts(s.Config))
+			return proposeIf(s.exceedsBackendList(), "max_backends", countMaxHosts(s.Config))
 		}},
 	{title: "a size within the backend list", strengths: singleStrength,
 		propose: func(s subject, _ spec.Ratio) spec.Settings {
-			return proposeIf(s.outgrowsBackendList() && s.Autoscaler.Enabled && s.Autoscaler.MinHosts <= s.MaxBackends, "autoscaler.max_hosts", s.MaxBackends)
+			return proposeIf(s.exceedsBackendList() && s.Autoscaler.Enabled && s.Autoscaler.MinHosts <= s.MaxBackends, "autoscaler.max_hosts", s.MaxBackends)
 		}},
 	{title: "more hosts", strengths: []spec.Ratio{110 * percent, 125 * percent, 150 * percent, 2 * spec.One, 3 * spec.One, 4 * spec.One},
 		propose: func(s subject, factor spec.Ratio) spec.Settings {

@@ -120,7 +120,7 @@ func ExecuteTask(ctx context.Context, executor rehearsal.Executor, fleet *rehear
 	case taskProbe:
 		return s.probeService(ctx, s.getIndex(task.Service))
 	case taskMinimize:
-		return s.confirmMildestTrigger(ctx, task.Candidates)
+		return s.confirmWeakestTrigger(ctx, task.Candidates)
 	case taskTestFix:
 		return s.testFix(ctx, task.Finding, task.Change)
 	case taskPlanAlternatives:

@@ -18,8 +18,8 @@ import (
 
 // The tests in this file build, on a small fleet, the conditions that a fleet of 30,000 services has by chance.
 
-// checkFleetWideVerdict expects a violation in expectedVictim, or a pass if that is empty.
-func checkFleetWideVerdict(t *testing.T, source *snapshot.Snapshot, changeFields, scenarioFields, expectedVictim string) verdict.Verdict {
+// checkFleetWideVerdict expects a violation in expectedAffected, or a pass if that is empty.
+func checkFleetWideVerdict(t *testing.T, source *snapshot.Snapshot, changeFields, scenarioFields, expectedAffected string) verdict.Verdict {
 	t.Helper()
 	fleet, err := rehearsal.NewFleet(source)
 	testsupport.RequireNoError(t, err)
@@ -30,9 +30,9 @@ func checkFleetWideVerdict(t *testing.T, source *snapshot.Snapshot, changeFields
 	evaluated, err := rehearsal.Executor{}.Evaluate(t.Context(), fleet, &change, &scenarios[0])
 	result := evaluated.Verdict
 	testsupport.RequireNoError(t, err)
-	hasVictim := slices.ContainsFunc(result.Violations, func(v verdict.Violation) bool { return v.Service == expectedVictim })
-	if (expectedVictim != "" && !hasVictim) || (expectedVictim == "" && result.Result != verdict.Pass) {
-		t.Errorf("{%s} in {%s}: violations %+v, expected victim %q", changeFields, scenarioFields, result.Violations, expectedVictim)
+	hasAffectedService := slices.ContainsFunc(result.Violations, func(v verdict.Violation) bool { return v.Service == expectedAffected })
+	if (expectedAffected != "" && !hasAffectedService) || (expectedAffected == "" && result.Result != verdict.Pass) {
+		t.Errorf("{%s} in {%s}: violations %+v, expected victim %q", changeFields, scenarioFields, result.Violations, expectedAffected)
 	}
 	return result
 }

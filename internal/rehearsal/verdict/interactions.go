@@ -48,12 +48,12 @@ func (a *amplifiedChain) isSustainedLoop(graph *causes.Graph) bool {
 		return false
 	}
 	services, length := slices.Sorted(maps.Keys(a.countByService)), minRoundCount*len(a.chain)
-	return a.drivesItself(graph, services) &&
+	return a.isSelfSustaining(graph, services) &&
 		(a.candidate.Total >= frequentCount || len(graph.TraceChain(a.chain, services, length)) == length)
 }
 
-// drivesItself reports whether every link of the loop is strong, or it adds one kind with weaker links to such a loop.
-func (a *amplifiedChain) drivesItself(graph *causes.Graph, services []int) bool {
+// isSelfSustaining reports whether every link of the loop is strong, or it adds one kind with weaker links to such a loop.
+func (a *amplifiedChain) isSelfSustaining(graph *causes.Graph, services []int) bool {
 	const weakLinkPercent, rareCount = 5, 10
 	loop, strongLinkPercent := a.chain, 40
 	if a.candidate.Total < rareCount {
@@ -186,7 +186,7 @@ func (e *Evaluation) findInteractions(control, candidate *model.Result, findings
 	interactions := []Interaction{}
 	for _, current := range listed {
 		services := e.listMainServices(current)
-		current.isCyclic = current.isCyclic && current.drivesItself(graph, services) // They now include those of its variants.
+		current.isCyclic = current.isCyclic && current.isSelfSustaining(graph, services) // They now include those of its variants.
 		interactions = append(interactions, e.describeChain(current, services))
 	}
 	return interactions

@@ -30,8 +30,8 @@ func findRecordedPeriod(prepared *model.Prepared, service int) (first, end int, 
 	return first, end, true
 }
 
-// listFaithfulTargets returns the targets with a later push whose candidate follows the recording in their recorded period.
-func listFaithfulTargets(prepared *model.Prepared, periods []recordedPeriod, candidate *model.Result) (services []int) {
+// listHighFidelityTargets returns the targets with a later push whose candidate follows the recording in their recorded period.
+func listHighFidelityTargets(prepared *model.Prepared, periods []recordedPeriod, candidate *model.Result) (services []int) {
 	interval := prepared.Snapshot.Interval
 	for _, period := range periods {
 		measured := measureFidelityBetween(prepared, period.service, prepared.DecodeService(period.service, candidate.GetRecords(period.service)),

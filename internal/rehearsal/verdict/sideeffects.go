@@ -27,7 +27,7 @@ func (t *trial) classifySideEffect(current *estimate) sideEffect {
 		return sideEffectOfCost
 	case current.mean <= spec.One:
 		return noSideEffect
-	case !t.isCertainLoss(current.Subject) && t.isFix(), !current.Check.measuresErrors() && t.isRelieved(current):
+	case !t.isUnconditionalLoss(current.Subject) && t.isFix(), !current.Check.measuresErrors() && t.isImproved(current):
 		return sideEffectOfFix
 	case current.Service != NoService && t.addsHosts() && t.hasBriefErrors(current) && (current.mean < severeScore || t.failsInPush(current.Service)):
 		return sideEffectOfAddedHosts
@@ -51,8 +51,8 @@ func (t *trial) excuseRollback(current *estimate) {
 	}
 }
 
-// isCertainLoss reports whether a violation of subject loses requests without any fault or rollback.
-func (e *Evaluation) isCertainLoss(subject Subject) bool {
+// isUnconditionalLoss reports whether a violation of subject loses requests without any fault or rollback.
+func (e *Evaluation) isUnconditionalLoss(subject Subject) bool {
 	return len(e.run.Faults) == 0 && e.run.Mode != spec.ModeReverted && (subject.Check.measuresErrors() || subject.Check == CheckRollout)
 }
 
@@ -107,8 +107,8 @@ func (t *trial) estimateFailedRequests(current *estimate) estimate {
 	return t.estimateSubject(Subject{current.Service, CheckFailedRequests}, len(current.measurements), false)
 }
 
-// isRelieved reports whether the service of current fails fewer requests, by more than a margin.
-func (t *trial) isRelieved(current *estimate) bool {
+// isImproved reports whether the service of current fails fewer requests, by more than a margin.
+func (t *trial) isImproved(current *estimate) bool {
 	return t.estimateFailedRequests(current).mean < -spec.One
 }
 

@@ -21,11 +21,11 @@ func (e *Evaluation) checkUnlistedHosts() (violations []Violation) {
 		current := &scenario.Effect{Service: effect.Service}
 		before, after := e.countUnlistedHosts(current, effect.Before), e.countUnlistedHosts(effect, effect.After)
 		// An existing excess excuses neither a shorter list, nor a smallest size that exceeds the list by more.
-		excused, exceedsAlways := before, effect.After.Autoscaler.Enabled && effect.After.Autoscaler.MinHosts > max(effect.Before.Autoscaler.MinHosts, effect.After.MaxBackends)
+		exempted, exceedsAlways := before, effect.After.Autoscaler.Enabled && effect.After.Autoscaler.MinHosts > max(effect.Before.Autoscaler.MinHosts, effect.After.MaxBackends)
 		if exceedsAlways || effect.After.MaxBackends < effect.Before.MaxBackends {
-			excused = 0
+			exempted = 0
 		}
-		if limit := max(excused, e.acceptedLimits[Subject{effect.Service, CheckUnlistedHosts}]); after > limit {
+		if limit := max(exempted, e.acceptedLimits[Subject{effect.Service, CheckUnlistedHosts}]); after > limit {
 			violations = append(violations, Violation{Check: CheckUnlistedHosts, Service: e.getServiceName(effect.Service), Control: before, Candidate: after, Limit: limit})
 		}
 	}

@@ -62,8 +62,8 @@ func (e *Evaluation) listNarrowedUpgrades() (unverified unverifiedList) {
 	return unverified
 }
 
-// listUnfaithfulUpgrades is listUnfaithful for upgrades.
-func (e *Evaluation) listUnfaithfulUpgrades(fidelity *Fidelity) (unverified unverifiedList) {
+// listLowFidelityUpgrades is listUnfaithful for upgrades.
+func (e *Evaluation) listLowFidelityUpgrades(fidelity *Fidelity) (unverified unverifiedList) {
 	keys := e.listLiveUpgradeKeys()
 	if len(keys) == 0 {
 		return nil

@@ -68,11 +68,11 @@ func (s *summary) merge(other summary) {
 	s.flags |= other.flags
 }
 
-// parcel holds the encoded corrections of one round from one shard to another.
-type parcel struct {
+// packet holds the encoded corrections of one round from one shard to another.
+type packet struct {
 	// distance is the receiver's node index minus this node's, modulo the node count.
 	distance int
-	// start and end are offsets into exchange.parcelData.
+	// start and end are offsets into exchange.packetData.
 	start, end int
 }
 
@@ -87,9 +87,9 @@ type exchange struct {
 	// localShards and remoteShards divide the shard indexes.
 	localShards, remoteShards []int
 
-	// parcels holds those that this node has yet to send or forward.
-	parcels    []parcel
-	parcelData []byte
+	// packets holds those that this node has yet to send or forward.
+	packets    []packet
+	packetData []byte
 	frame      []byte
 }
 
@@ -109,14 +109,14 @@ func newExchange(network Network, placement []int, index int) *exchange {
 // exchangeFrames sends what the local shards' outboxes hold for remote shards, and fills the remote shards' outboxes
 // for the local shards. It returns the combined summary of all nodes.
 func (e *exchange) exchangeFrames(combined summary, outboxes [][]batchList) (summary, error) {
-	e.parcelData = e.parcelData[:0]
+	e.packetData = e.packetData[:0]
 	for _, remote := range e.remoteShards {
 		for _, local := range e.localShards {
 			outboxes[remote][local] = outboxes[remote][local][:0]
 			if list := outboxes[local][remote]; len(list) > 0 {
-				start := len(e.parcelData)
-				e.parcelData = wire.AppendWords(wire.AppendUint(wire.AppendUint(e.parcelData, local), remote), list)
-				e.addParcel(remote, start)
+				start := len(e.packetData)
+				e.packetData = wire.AppendWords(wire.AppendUint(wire.AppendUint(e.packetData, local), remote), list)
+				e.addPacket(remote, start)
 			}
 		}
 	}
@@ -136,24 +136,24 @@ func (e *exchange) exchangeFrames(combined summary, outboxes [][]batchList) (sum
 	return combined, nil
 }
 
-// addParcel queues the end of parcelData, from start on.
-func (e *exchange) addParcel(receiver, start int) {
+// addPacket queues the end of packetData, from start on.
+func (e *exchange) addPacket(receiver, start int) {
 	distance := (e.placement[receiver] - e.index + e.nodeCount) % e.nodeCount
-	e.parcels = append(e.parcels, parcel{distance, start, len(e.parcelData)})
+	e.packets = append(e.packets, packet{distance, start, len(e.packetData)})
 }
 
 func (e *exchange) sendFrames(hop phase, header summary) {
-	getDigit := func(held parcel) int { return held.distance / hop.stride % e.radix }
+	getDigit := func(held packet) int { return held.distance / hop.stride % e.radix }
 	for digit := 1; digit <= hop.frameCount; digit++ {
 		e.frame = wire.AppendUint(wire.AppendUint(e.frame[:0], header.minStep), header.flags)
-		for _, held := range e.parcels {
+		for _, held := range e.packets {
 			if getDigit(held) == digit {
-				e.frame = append(e.frame, e.parcelData[held.start:held.end]...)
+				e.frame = append(e.frame, e.packetData[held.start:held.end]...)
 			}
 		}
 		e.network.Send((e.index+digit*hop.stride)%e.nodeCount, e.frame)
 	}
-	e.parcels = slices.DeleteFunc(e.parcels, func(held parcel) bool { return getDigit(held) != 0 })
+	e.packets = slices.DeleteFunc(e.packets, func(held packet) bool { return getDigit(held) != 0 })
 }
 
 func (e *exchange) readFrame(frame []byte, combined *summary, outboxes [][]batchList) error {
@@ -170,9 +170,9 @@ func (e *exchange) readFrame(frame []byte, combined *summary, outboxes [][]batch
 			continue
 		}
 		reader.ReadBytes()
-		start := len(e.parcelData)
-		e.parcelData = append(e.parcelData, rest[:len(rest)-reader.Len()]...)
-		e.addParcel(receiver, start)
+		start := len(e.packetData)
+		e.packetData = append(e.packetData, rest[:len(rest)-reader.Len()]...)
+		e.addPacket(receiver, start)
 	}
 	return reader.Err()
 }

@@ -60,8 +60,8 @@ type plan struct {
 	hasAdvanced bool
 	// stallCount is the number of stalls since a chunk last arrived.
 	stallCount int
-	// isAlone is true while no peer is known to fetch further chunks. The worker then seeds all of them.
-	isAlone bool
+	// isOnlyFetcher is true while no peer is known to fetch further chunks. The worker then seeds all of them.
+	isOnlyFetcher bool
 }
 
 func newPlan(isHeld []bool, sources *twinv1.ChunkSources) *plan {
@@ -79,7 +79,7 @@ func newPlan(isHeld []bool, sources *twinv1.ChunkSources) *plan {
 	for _, address := range sources.GetAddresses() {
 		p.peers = append(p.peers, &peer{address: address, inventory: &twinv1.ChunkInventory{Downloading: true}})
 	}
-	p.seedCount, p.isAlone = p.initialSeedCount, len(p.peers) == 0
+	p.seedCount, p.isOnlyFetcher = p.initialSeedCount, len(p.peers) == 0
 	return p
 }
 
@@ -114,7 +114,7 @@ func (p *plan) setInventory(source *peer, inventory *twinv1.ChunkInventory) {
 			p.holderCounts[index]++
 		}
 	}
-	source.inventory, p.isAlone = inventory, p.isAlone && !inventory.GetDownloading()
+	source.inventory, p.isOnlyFetcher = inventory, p.isOnlyFetcher && !inventory.GetDownloading()
 }
 
 // startRequests returns the requests to send now. Each needs a call of finishRequest.
@@ -152,7 +152,7 @@ func (p *plan) addRequests(source *peer, delta int) {
 }
 
 func (p *plan) isSeed(chunkIndex int) bool {
-	return p.isAlone || (p.machineIndex+chunkIndex*p.initialSeedCount)%p.machineCount < p.seedCount
+	return p.isOnlyFetcher || (p.machineIndex+chunkIndex*p.initialSeedCount)%p.machineCount < p.seedCount
 }
 
 // findRarestChunk returns a missing chunk of source that the fewest peers have. Peers then hold
@@ -202,7 +202,7 @@ func (p *plan) checkForStall() {
 		if p.stallCount++; p.stallCount >= maxStallCount {
 			p.seedCount = p.machineCount
 		}
-		p.isAlone = !slices.ContainsFunc(p.peers, func(source *peer) bool { return source.inventory.GetDownloading() })
+		p.isOnlyFetcher = !slices.ContainsFunc(p.peers, func(source *peer) bool { return source.inventory.GetDownloading() })
 	}
 	p.hasAdvanced = false
 }

@@ -180,7 +180,7 @@ func (o *Oracle) findWorst(change *spec.Change, changed, inert sample, count flo
 			n := sums.differenceCount
 			return computeMargin(check, sums.control[check]/n, sums.overloadRate/n, sums.hostCount/n, isChanged)
 		}
-		isRelieved := -sums.excess[failedRequests]/count > min(getMargin(failedRequests), 0.01)
+		isImproved := -sums.excess[failedRequests]/count > min(getMargin(failedRequests), 0.01)
 		restarts := inert[service]
 		hasBriefRestarts := restarts != nil && restarts.excess[failedRequests]/count <= maxRestartMinutes/(60*o.getWindowHours())
 		for check := range checkCount {
@@ -189,7 +189,7 @@ func (o *Oracle) findWorst(change *spec.Change, changed, inert sample, count flo
 			if hasBriefRestarts && (check == failedRequests || check == errorSpike || check == oscillation) {
 				mean -= 2 * max(0, restarts.excess[check]/count)
 			}
-			if check >= churn && isRelieved || check == cost && isOnlyRescaled {
+			if check >= churn && isImproved || check == cost && isOnlyRescaled {
 				continue
 			}
 			finding := newFinding(mean/getMargin(check), standardError/getMargin(check))

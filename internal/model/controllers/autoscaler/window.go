@@ -8,7 +8,7 @@ import (
 )
 
 // The state is the scale-down window as a monotonic queue. It starts with the
-// standing recommendation, which holds until the next call. Higher, earlier
+// currentCount recommendation, which holds until the next call. Higher, earlier
 // recommendations follow in descending order, each with its expiry time. An
 // empty state means that the standing recommendation is the current size.
 const (
@@ -20,12 +20,12 @@ const (
 // highest one in the window. It writes the new window to decision.State and the
 // next expiry to decision.Wake.At.
 func advanceWindow(input *controller.AutoscalerInput, recommended int, decision *controller.Decision) (int, error) {
-	standing, entries := input.Observation.Total(), input.State
+	currentCount, entries := input.Observation.Total(), input.State
 	if len(entries) > 0 {
 		if len(entries)%entryBytes != hostCountBytes {
 			return 0, fmt.Errorf("state has an invalid length of %d bytes", len(entries))
 		}
-		standing, entries = int(binary.LittleEndian.Uint32(entries)), entries[hostCountBytes:]
+		currentCount, entries = int(binary.LittleEndian.Uint32(entries)), entries[hostCountBytes:]
 	}
 
 	highest := recommended
@@ -43,6 +43,6 @@ func advanceWindow(input *controller.AutoscalerInput, recommended int, decision 
 	for ; len(entries) > 0; entries = entries[entryBytes:] {
 		retainEntry(int(binary.LittleEndian.Uint32(entries)), int64(binary.LittleEndian.Uint64(entries[hostCountBytes:])))
 	}
-	retainEntry(standing, input.Now+input.Settings.ScaleDownWindow)
+	retainEntry(currentCount, input.Now+input.Settings.ScaleDownWindow)
 	return highest, nil
 }
