@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/kobaltline/twin/api"
@@ -133,7 +134,7 @@ func (o *rehearseOptions) submitRequest(command *cobra.Command, cluster *client.
 	if o.detach {
 		return printResult(command, result, func(output io.Writer) { fmt.Fprintln(output, result.ID) })
 	}
-	printProgress(command, "Rehearsal %s: %d scenarios on snapshot %.12s", result.ID, result.ScenarioCount, result.Snapshot)
+	printProgress(command, "Rehearsal %s: %s on snapshot %.12s", result.ID, english.Plural(result.ScenarioCount, "scenario", ""), result.Snapshot)
 	if result, err = waitForRehearsal(command, cluster, result.ID); err != nil {
 		return err
 	}
