@@ -23,7 +23,7 @@ type syntheticHarm struct {
 }
 
 // evaluateWithHarm returns the verdict, and the count of the replicates that need an exact run.
-func evaluateWithHarm(t *testing.T, changeFields string, harm syntheticHarm, onRequest func(verdict.PairRequest)) (_ *verdict.Verdict, exactCount int) {
+func evaluateWithHarm(t *testing.T, changeFields string, harm syntheticHarm) (_ *verdict.Verdict, exactCount int) {
 	t.Helper()
 	const margin = spec.One / 1000
 	fleet := newConeFleet(t, "")
@@ -35,7 +35,6 @@ func evaluateWithHarm(t *testing.T, changeFields string, harm syntheticHarm, onR
 	step := rule.Next()
 	for ; step.Verdict == nil; step = rule.Next() {
 		for _, request := range step.Needed {
-			onRequest(request)
 			pair, boundary, cone := *first, request.Run.Replicate, request.Run.Cone
 			if pair.Measurements = nil; cone != nil {
 				pair.ConeSize, boundary = len(cone.Services), cone.Replicate
@@ -64,7 +63,11 @@ func TestOnlyHarmThatRecursWithoutTheSharedBoundariesFails(t *testing.T) {
 		result       verdict.Result
 		exactCount   int
 	}{
-		{"an accident in the stress pair", wide, syntheticHarm{1, []float64{0, 9, 0}, true}, verdict.Pass, 4},
+		{"an accident in the stress pair", wide, syntheticHarm{1, []float64{0, 3, 0}, true}, verdict.Pass, 4},
+		{"a large accident in the stress pair", wide, syntheticHarm{1, []float64{0, 9, 0}, true}, verdict.Pass, 12},
+		{"steady harm far below the margin", wide, syntheticHarm{1, []float64{0.3, 1.5, 0.5, 0.4}, true}, verdict.Pass, 4},
+		{"harm that the shared boundaries understate", wide, syntheticHarm{1, []float64{0.5, 3, 1.2, 0, 2}, true}, verdict.Fail, 32},
+		{"severe harm at only the unshared fault times", wide, syntheticHarm{1, []float64{0, 5, 0, 0, 5}, true}, verdict.Fail, 12},
 		{"an accident in one boundary", wide, syntheticHarm{1, []float64{0, 0, 9, 0}, true}, verdict.Pass, 12},
 		{"an accident in each boundary", wide, syntheticHarm{1, []float64{2, 0, 4, 3, 0}, true}, verdict.Pass, 12},
 		{"an accident of most services in each boundary", wide, syntheticHarm{90, []float64{2, 0, 4, 3, 0}, true}, verdict.Pass, 12},
@@ -80,7 +83,7 @@ func TestOnlyHarmThatRecursWithoutTheSharedBoundariesFails(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			actual, exactCount := evaluateWithHarm(t, test.change, test.harm, func(verdict.PairRequest) {})
+			actual, exactCount := evaluateWithHarm(t, test.change, test.harm)
 			if actual.Result == verdict.Fail && actual.ViolationCount != test.harm.victimCount {
 				t.Errorf("the verdict has %d violations; expected %d", actual.ViolationCount, test.harm.victimCount)
 			}
@@ -113,22 +116,12 @@ func TestAWideChangeFindsACollapseThatOnlyALaterChoiceOfHostsCauses(t *testing.T
 	}
 }
 
-func TestAWideConeHasTheCalleesOfASubjectWithRepeatedErrors(t *testing.T) {
-	fleet := newConeFleet(t, "")
-	api, _ := fleet.Snapshot.FindService("api")
-	db, _ := fleet.Snapshot.FindService("db")
-	for _, test := range []struct {
-		scores   []float64
-		expected []int
-	}{{[]float64{0, 0, 3, 0}, []int{api}}, {[]float64{0, 0, 3, 0.8, 0}, []int{api, db}}} {
-		var services []int
-		evaluateWithHarm(t, "services: all, multiply: {cpu_cost: 1.01}", syntheticHarm{1, test.scores, true}, func(request verdict.PairRequest) {
-			if cone := request.Run.Cone; cone != nil && services == nil {
-				services = cone.Services
-			}
-		})
-		testsupport.AssertEqual(t, fmt.Sprint("first cone after the scores ", test.scores), services, test.expected)
-	}
+func TestAWideChangeNearItsMarginHasTheVerdictOfExactPairs(t *testing.T) {
+	fleet := newConeFleet(t, "defaults: {autoscaler.enabled: false}")
+	change, source := parseInput(t, "services: all, multiply: {cpu_cost: 1.17}", "faults: [{kind: traffic_surge, services: [web], factor: 1.7, at: 1h, duration: 1h}]")
+	actual := testsupport.RequireValue(Executor{Cache: NewControlCache(1 << 30)}.Evaluate(t.Context(), fleet, change, source)).Verdict
+	testsupport.AssertEqual(t, "result", actual.Result, verdict.Fail)
+	testsupport.AssertEqual(t, "verdict", &actual, evaluateExactly(t, fleet, change, source))
 }
 
 func TestTheScreeningOfAWideChangeIsExactUnderAFaultOnAFractionOfAllHosts(t *testing.T) {
@@ -144,6 +137,6 @@ func TestTheScreeningOfAWideChangeIsExactUnderAFaultOnAFractionOfAllHosts(t *tes
 
 func TestAWideChangeWithHarmAtOnlyTheUnsharedFaultTimesIsBlocked(t *testing.T) {
 	harm := syntheticHarm{1, []float64{0, 3, 0, 0, 3}, false} // Exact pairs have a mean of 2.7.
-	actual, _ := evaluateWithHarm(t, "services: all, multiply: {cpu_cost: 1.01}", harm, func(verdict.PairRequest) {})
-	knownbug.Expect(t, "wide-cones-lose-approvals", actual.Result == verdict.Pass, "a harm of 3 margins in 29 of 32 replicates passes")
+	actual, _ := evaluateWithHarm(t, "services: all, multiply: {cpu_cost: 1.01}", harm)
+	knownbug.Expect(t, "rare-harm-passes", actual.Result == verdict.Pass, "a harm of 3 margins in 29 of 32 replicates passes")
 }

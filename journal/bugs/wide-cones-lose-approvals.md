@@ -1,7 +1,8 @@
-# wide-cones-lose-approvals (open)
+# wide-cones-lose-approvals (fixed)
 
-- Found by comparing cones with exact pairs on 88 fleet-wide changes; [the runs of a fleet-wide change](../wide-changes.md#accuracy) has the figures.
-- Got: 15 of 4,400 verdicts, with exact means of 1.0 to 3.0, pass without their approval.
-- Cause: From the fifth pair on, a wide change's cones have the fault times and strengths of three replicates. Harm that needs others is in none of them.
-- Attempts: That page has seven variants. The exact screening is restored under a fault on a fraction of the fleet, which lost the two severe cases. Exact pairs for every sporadic subject cost 56 full runs a scenario.
-- Expected failure: TestAWideChangeWithHarmAtOnlyTheUnsharedFaultTimesIsBlocked.
+- Found by comparing cones with exact pairs on fleet-wide changes; [the runs of a fleet-wide change](../wide-changes.md#cones-clear-only-what-is-far-from-the-margin) has the figures.
+- Got: About a quarter of the verdicts that need an approval with exact pairs passed without one, with exact means of 1.0 to 4.1. Almost none gained one.
+- Cause: From the fifth pair on, a wide change's cones have the fault times and strengths of three replicates, and lack some causes. Their mean is too low, and a mean of at most 1 cleared a subject.
+- Fix: Wide cones clear a subject only if its interval after twelve pairs ends at 1 or below. They decide no approval. Exact pairs replace them unless they confirm a failure.
+- Remainder: Harm that none of the three boundaries has, and that scores under 4 in the pair with the highest load, is a case of rare-harm-passes.
+- Tests: TestOnlyHarmThatRecursWithoutTheSharedBoundariesFails, TestAWideChangeNearItsMarginHasTheVerdictOfExactPairs.

@@ -9,7 +9,8 @@ import (
 )
 
 // The first pair of every kind is exact, unless the change is an outage in itself. The later pairs of a narrow change are cones that grow from its targets and from
-// the subjects that are still open. Those of a wide change are exact during the screening, and then cones of the open subjects.
+// the subjects that are still open. Those of a wide change are exact during the screening. Its cones then confirm a failure, or clear
+// subjects that are far from their margins; exact pairs decide all others.
 // journal/cone-pairs.md and journal/wide-changes.md have the alternatives that were measured.
 
 const (
@@ -201,14 +202,12 @@ func (t *trial) planWideCone() {
 	if t.planWideConfirmation() {
 		return
 	}
-	if slices.ContainsFunc(open, func(subject Subject) bool { return subject.Service == NoService }) {
-		t.cones = append(t.cones, exactCone) // The stages of a wide cone are those of its boundary.
+	// The stages of a wide cone are those of its boundary, so it cannot measure a subject of the rollout.
+	if t.test.replicateCount >= intermediateCount || slices.ContainsFunc(open, func(subject Subject) bool { return subject.Service == NoService }) {
+		t.cones = append(t.cones, exactCone)
 		return
 	}
 	cone := plannedCone{Cone: model.Cone{IsWide: true, Services: t.addFailingCallees(listServices(open, len(open)))}, sharesBoundaries: true}
-	if extended := model.MergeServices(cone.Services, t.listCalleesOfWorst()); t.prepared.IsSmallCone(extended) {
-		cone.Services = extended
-	}
 	if t.test.isScreening() {
 		sampled, _ := t.listSampledServices()
 		cone.Services = model.MergeServices(cone.Services, sampled)
@@ -216,31 +215,11 @@ func (t *trial) planWideCone() {
 	t.cones = append(t.cones, t.addCone(cone))
 }
 
-// listCalleesOfWorst returns the direct callees of the worst open subjects whose errors rise in several pairs. A callee that is slower
-// in only some replicates has no errors of its own, and need not differ in the boundary of a cone.
-func (t *trial) listCalleesOfWorst() (callees []int) {
-	var worst []Subject
-	for _, current := range t.test.estimates {
-		if current.Check.measuresErrors() && current.countViolations() > 0 && current.countScoresAbove(suspectScore) > 1 &&
-			len(worst) < maxConfirmedCount && slices.Contains(t.test.open, current.Subject) {
-			worst = append(worst, current.Subject)
-		}
-	}
-	for _, subject := range worst {
-		for _, call := range listOutgoingCalls(t.prepared.Snapshot.Calls, subject.Service) {
-			if call.Kind != snapshot.CallAsync {
-				callees = append(callees, call.Callee)
-			}
-		}
-	}
-	return callees
-}
-
-// planWideConfirmation reports whether it has planned a cone of only the worst of many open subjects, because a failure needs
-// only one. The others keep their estimates.
+// planWideConfirmation reports whether it has planned a cone of only the worst likely failures, because a scenario fails with
+// one subject. The others keep their estimates.
 func (t *trial) planWideConfirmation() bool {
 	worst := listServices(t.listLikelyFailures(), maxConfirmedCount)
-	if t.hasConfirmed || len(worst) == 0 || len(t.test.open) <= 2*maxConfirmedCount {
+	if t.hasConfirmed || len(worst) == 0 {
 		return false
 	}
 	cone := plannedCone{Cone: model.Cone{IsWide: true, Services: t.addFailingCallees(worst)}, sharesBoundaries: true}
