@@ -20,6 +20,39 @@ type hostRate struct {
 	isIdle bool
 	// coveredShare is the share of the host's requests that have an error rate.
 	coveredShare float64
+	// weights holds the request rate of each series by its labels, or 1 if the policy has no query for it.
+	weights map[uint64]float64
+}
+
+// hasLostSeries reports whether the series of half of the requests of baseline have ended, and no new one has replaced them.
+func (r hostRate) hasLostSeries(baseline hostRate) bool {
+	for signature := range r.weights {
+		if _, existed := baseline.weights[signature]; !existed {
+			return false
+		}
+	}
+	var endedWeight, totalWeight float64
+	for signature, weight := range baseline.weights {
+		if _, exists := r.weights[signature]; !exists {
+			endedWeight += weight
+		}
+		totalWeight += weight
+	}
+	return endedWeight > 0 && 2*endedWeight >= totalWeight
+}
+
+// indexWeights returns hostRate.weights.
+func (s *hostSamples) indexWeights(queries *spec.Signals) map[uint64]float64 {
+	weights, ignored := map[uint64]float64{}, map[model.LabelName]struct{}{model.MetricNameLabel: {}}
+	for _, sample := range s.requestRates {
+		weights[model.SignatureWithoutLabels(sample.Metric, ignored)] = getValue(sample)
+	}
+	if queries.RequestsPerSecond == "" {
+		for _, sample := range s.errorRates {
+			weights[model.SignatureWithoutLabels(sample.Metric, ignored)] = 1
+		}
+	}
+	return weights
 }
 
 // getValue returns 0 for a sample that is negative or not a number.

@@ -79,6 +79,21 @@ func TestRateOfAFewRequestsDoesNotReplaceOneThatHasEnded(t *testing.T) {
 	testsupport.AssertEqual(t, "IsKnown and IsMissing", []bool{result.ErrorRates["a"].IsKnown, result.IsMissing["a"]}, []bool{false, true})
 }
 
+func TestHostWhoseBusiestSeriesHasEndedIsMissing(t *testing.T) {
+	for _, test := range []struct {
+		requestsQuery, errorsAfter, requestsAfter string
+		isMissing                                 bool
+	}{
+		{"requests", "a:2=0", "a:2=1", true}, {"", "a:2=0", "", true},
+		{"requests", "a:1=0", "a:1=9", false}, {"requests", "a:2=0 a:3=0", "a:2=1 a:3=9", false},
+	} {
+		result := readFixedValues(t, test.requestsQuery, map[string]string{
+			"errors@1": "a:1=0 a:2=0", "requests@1": "a:1=99 a:2=1", "errors@6": test.errorsAfter, "requests@6": test.requestsAfter,
+		})
+		testsupport.AssertEqual(t, fmt.Sprint("IsKnown and IsMissing for ", test), []bool{result.ErrorRates["a"].IsKnown, result.IsMissing["a"]}, []bool{!test.isMissing, test.isMissing})
+	}
+}
+
 func TestPartialResultIsAnError(t *testing.T) {
 	for notice, isPartial := range map[string]bool{
 		`"isPartial": false`: false, `"infos": ["advice"]`: false, `"warnings": ["PromQL info: metric might not be a counter"]`: false,
