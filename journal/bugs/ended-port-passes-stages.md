@@ -1,0 +1,8 @@
+# ended-port-passes-stages
+
+Found by an independent tester (a model), with a real Prometheus. A value ended the series of the port with 99% of a host's requests. A second port kept reporting no errors, and the rollout completed.
+
+- Cause: the covered share of the requests was relative to the current series, which no longer had that port.
+- Fix: a host is missing if the series of half of its baseline's requests have ended, and it has no new series. A new one stands for a changed label.
+- Remains: a query that adds a host's ports into one series hides their end.
+- Test: `TestHostWhoseBusiestSeriesHasEndedIsMissing`
