@@ -34,3 +34,10 @@ type PendingApproval struct {
 type PendingApprovalList struct {
 	Approvals []PendingApproval `json:"approvals"`
 }
+
+// RolloutOwnership says who may resume, revert and abort a rollout.
+type RolloutOwnership struct {
+	// Teams holds the owners of its services. IsOwner is true if the caller owns all of them.
+	Teams   []string `json:"teams"`
+	IsOwner bool     `json:"is_owner"`
+}

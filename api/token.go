@@ -17,18 +17,25 @@ const (
 	RoleOperator Role = "operator"
 )
 
-// RoleImporter only stores and prunes recordings. Of the other roles, only RoleOperator includes it.
-const RoleImporter Role = "importer"
+// Roles of one program each. Of the other roles, only RoleOperator includes them.
+const (
+	// RoleImporter only stores and prunes recordings.
+	RoleImporter Role = "importer"
+	// RoleAdmitter only admits the reviewed Kubernetes edits of all teams, and follows their rollouts.
+	RoleAdmitter Role = "admitter"
+)
 
 var rolesByRank = []Role{RoleViewer, RoleProposer, RoleOperator}
 
 // IsValid reports whether r is one of the token roles.
-func (r Role) IsValid() bool { return slices.Contains(rolesByRank, r) || r == RoleImporter }
+func (r Role) IsValid() bool {
+	return slices.Contains(rolesByRank, r) || r == RoleImporter || r == RoleAdmitter
+}
 
 // Includes reports whether r authorizes everything that required does.
 func (r Role) Includes(required Role) bool {
-	if required == RoleImporter {
-		return r == RoleImporter || r == RoleOperator
+	if required == RoleImporter || required == RoleAdmitter {
+		return r == required || r == RoleOperator
 	}
 	return required.IsValid() && slices.Index(rolesByRank, r) >= slices.Index(rolesByRank, required)
 }

@@ -52,7 +52,7 @@ func newServeCommand() *cobra.Command {
 	var options serveOptions
 	command := &cobra.Command{
 		Use: "serve", Short: "Serve the admission webhook, and the gate of Argo Rollouts and Flagger", Args: cobra.NoArgs, RunE: options.run,
-		Long: "Serve the admission webhook, and the gate of Argo Rollouts and Flagger. TWIN_CONFIG and TWIN_TOKEN give access to twin, as a proposer.",
+		Long: "Serve the admission webhook, and the gate of Argo Rollouts and Flagger. TWIN_CONFIG and TWIN_TOKEN give access to twin, as an admitter.",
 	}
 	command.Flags().StringVar(&options.webhookAddress, "listen", ":8443", "address of the webhook, with TLS")
 	command.Flags().StringVar(&options.httpAddress, "http-listen", ":8080", "address of /healthz, /readyz, /metrics, /argo and /flagger")

@@ -34,7 +34,7 @@ func newTokenCommand() *cobra.Command {
 		}, func(output io.Writer, token api.Token) { fmt.Fprintln(output, token.Token) }),
 	}
 	create.Flags().StringVar(&name, "name", "", "submitter identity")
-	create.Flags().StringVar(&role, "role", "", "viewer, proposer, operator or importer (default with --team: proposer)")
+	create.Flags().StringVar(&role, "role", "", "viewer, proposer, operator, importer or admitter (default with --team: proposer)")
 	create.Flags().StringArrayVar(&teams, "team", nil, "a team of the policy, whose services the token owns; repeatable")
 	create.Flags().DurationVar(&validity, "validity", 0, "lifetime of the token, such as 720h (default: until it is revoked)")
 	cobra.CheckErr(create.MarkFlagRequired("name"))

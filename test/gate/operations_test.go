@@ -30,7 +30,7 @@ func TestStoresWithSecretsArePrivateInAPublicDataDirectory(t *testing.T) {
 
 func TestTokenCannotHaveTheNameOfAnInternalActor(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
-	for _, name := range []string{"the gate", "the restore of a backup", "the gate ", "The  Gate", "the\u00a0gate", "the gate\u200b", "\uff54he gate"} {
+	for _, name := range []string{"the gate", "the restore of a backup", "the gate ", "The  Gate", "the\u00a0gate", "the gate\u200b", "\uff54he gate", "twin", "Twin"} {
 		if _, err := c.Client.CreateToken(t.Context(), name, api.RoleProposer); !api.HasCode(err, api.CodeInvalidInput) {
 			t.Errorf("token %q: error %v; expected %s", name, err, api.CodeInvalidInput)
 		}

@@ -243,10 +243,12 @@ func TestAnotherTeamCannotAdmitAReviewedEdit(t *testing.T) {
 	for index, test := range []struct {
 		flags     string
 		isAllowed bool
-	}{{"--team data", false}, {"--team shop", true}, {"--role proposer", true}} {
+	}{{"--team data", false}, {"--team shop", true}, {"--role proposer", false}, {"--role admitter", true}} {
 		config.Token = strings.TrimSpace(c.Run(fmt.Sprintf("echo $(twin token create --name caller-%d %s 2>/dev/null)", index, test.flags)))
 		c.gate = testsupport.RequireValue(client.New(config))
 		t.Cleanup(c.gate.Close)
-		testsupport.AssertEqual(t, "admission by a token with "+test.flags, c.requestAdmission(before, after, false).Allowed, test.isAllowed)
+		for _, isDryRun := range []bool{true, false} {
+			testsupport.AssertEqual(t, "admission by a token with "+test.flags, c.requestAdmission(before, after, isDryRun).Allowed, test.isAllowed)
+		}
 	}
 }

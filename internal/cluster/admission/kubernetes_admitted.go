@@ -32,11 +32,8 @@ func (c *checkedReview) readAdmittedPushes() ([]snapshot.Push, error) {
 // saveAdmission records an admitted edit, unless the request is a dry run. It returns errRehearsing if a concurrent admission
 // has outdated checked. An edit without a modelled key outdates no other check, so its commit needs no order.
 func (s *Service) saveAdmission(ctx context.Context, requestID string, request api.ObjectAdmissionRequest, edit *manifest.ObjectEdit, checked *checkedReview) error {
-	if request.DryRun {
-		return nil
-	}
 	change := checked.review.Change
-	if err := s.checkAdmitter(ctx, change.Services.Names); err != nil {
+	if err := s.checkAdmitter(ctx, change.Services.Names); err != nil || request.DryRun {
 		return err
 	}
 	if slices.ContainsFunc(change.Services.Names, func(service string) bool {
@@ -55,13 +52,11 @@ func (s *Service) saveAdmission(ctx context.Context, requestID string, request a
 	return s.ledger.CallWithTimeout(ctx, func(ctx context.Context) error { return s.ledger.SaveAdmission(ctx, requestID, admission) })
 }
 
-// checkAdmitter refuses a team's member or a provider's identity that owns none of services. Only a token that an operator has
-// created without a team, such as the webhook's, admits the edits of all teams.
+// checkAdmitter refuses a caller that owns none of services, unless it is an admitter, as the webhook is.
 func (s *Service) checkAdmitter(ctx context.Context, services []string) error {
 	rules, err := s.ledger.ReadRules()
-	token, caller := access.GetToken(ctx), access.GetCaller(ctx)
-	isClusterWide := token.Issuer == "" && len(token.Teams) == 0
-	if err != nil || !rules.HasTeams() || isClusterWide || rules.OwnsAnyService(caller, services) {
+	caller := access.GetCaller(ctx)
+	if err != nil || !rules.HasTeams() || caller.Role == api.RoleAdmitter || rules.OwnsAnyService(caller, services) {
 		return err
 	}
 	return rules.CheckOwner(caller, "admit this edit", services)

@@ -15,19 +15,33 @@ func (s *Service) CheckRolloutOwner(ctx context.Context, caller access.Caller, r
 	if caller.Role == api.RoleOperator {
 		return nil
 	}
-	rules, err := s.ledger.ReadRules()
+	rules, services, err := s.readOwnedServices(ctx, rolloutID)
 	if err != nil {
 		return err
+	}
+	return rules.CheckOwner(caller, "decide on rollout "+rolloutID, services)
+}
+
+// DescribeOwnership returns the owners of a rollout, and whether CheckRolloutOwner would accept caller.
+func (s *Service) DescribeOwnership(ctx context.Context, caller access.Caller, rolloutID string) (api.RolloutOwnership, error) {
+	rules, services, err := s.readOwnedServices(ctx, rolloutID)
+	return api.RolloutOwnership{Teams: rules.ListOwners(services), IsOwner: rules.CheckOwner(caller, "", services) == nil}, err
+}
+
+// readOwnedServices returns the services that a caller must own to decide on a rollout.
+func (s *Service) readOwnedServices(ctx context.Context, rolloutID string) (rules access.Rules, services []string, err error) {
+	if rules, err = s.ledger.ReadRules(); err != nil {
+		return rules, nil, err
 	}
 	document, err := s.DescribeRollout(ctx, rolloutID, false)
 	if err != nil {
-		return err
+		return rules, nil, err
 	}
 	proposal, err := s.ReadProposal(document.Rehearsal, &api.Admission{})
 	if err != nil {
-		return err
+		return rules, nil, err
 	}
-	return rules.CheckOwner(caller, "decide on rollout "+rolloutID, proposal.ChangedServices)
+	return rules, proposal.ChangedServices, nil
 }
 
 // ReadProposal returns a rehearsal's proposal, with the risks and the approvers of admission.

@@ -75,7 +75,7 @@ func (s *Server) authorizeToken(r *http.Request, required routeAccess) (ledger.T
 	if required.needsOwner && !rules.HasTeams() {
 		requiredRole = api.RoleOperator
 	}
-	if role := api.Role(token.Role); !role.Includes(requiredRole) && (role != api.RoleImporter || !required.admitsImporter) {
+	if role := api.Role(token.Role); !role.Includes(requiredRole) && (required.programRole == "" || role != required.programRole) {
 		return token, api.Errorf(api.CodeForbidden, "this request needs the role %s, and the token of %q has the role %s", requiredRole, token.Name, token.Role)
 	}
 	// Routes that work without a majority are for emergencies, so no flood may close them.

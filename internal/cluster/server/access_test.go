@@ -59,7 +59,7 @@ func (c *testCluster) sendRequest(r rawRequest) rawResponse {
 }
 
 const (
-	everyone  = "anonymous revoked importer server worker relay agent " + viewers
+	everyone  = "anonymous revoked importer admitter server worker relay agent " + viewers
 	viewers   = "viewer " + proposers
 	proposers = "proposer stranger owner operator"
 )
@@ -72,12 +72,14 @@ var expectedCallers = []struct{ expression, callers, callersWithTeams string }{
 	{`^POST /v1/sign-in-codes$`, viewers, viewers},
 	{`^GET /v1/identity$`, "importer " + viewers, "importer " + viewers},
 	{`^GET /v1/backup$|^\w+ /v1/tokens|^GET /debug/`, "operator", "operator"},
+	{`^GET /v1/rollouts/\{id\}$`, "admitter " + viewers, "admitter " + viewers},
+	{`^POST /v1/kubernetes/`, "admitter " + proposers, "admitter " + proposers},
 	{`^GET /(v1/|metrics$)|^/v1/$`, viewers, viewers},
 	{`^POST /v1/(config/\w+|rollouts/resume|leadership|revocations)$`, "operator", "operator"},
 	{`^POST /v1/(rehearsals/\{id\}/approve|rollouts/\{id\}/(resume|abort|revert)|enrollment-tokens)$`, "operator", "owner operator"},
 	{`^POST /v1/rollouts$`, proposers, "owner operator"},
 	{`^POST /v1/rehearsals/(\{id\}/)?cancel$`, "operator", "operator"}, // The submitter may too.
-	{`^POST /v1/(rehearsals|rehearsals/\{id\}/suggestions|halts|scans|kubernetes/.+)$`, proposers, proposers},
+	{`^POST /v1/(rehearsals|rehearsals/\{id\}/suggestions|halts|scans)$`, proposers, proposers},
 	{`^(POST|PUT) /v1/(chunks|snapshots)`, "importer operator", "importer operator"},
 	{`^(PUT /v1/policy|DELETE /v1/snapshots/)`, "operator", "operator"},
 	{`^GET /relay/v1/(watch|leader-watch|permits|trust|enrollment)$`, "relay", "relay"},
@@ -126,7 +128,7 @@ func TestEveryRouteEnforcesItsRoleAndItsTeam(t *testing.T) {
 	for _, request := range []api.TokenRequest{
 		{Name: "viewer", Role: "viewer", Teams: []string{"shop"}}, {Name: "proposer", Role: "proposer"}, {Name: "importer", Role: "importer"},
 		{Name: "owner", Role: "proposer", Teams: []string{"shop"}}, {Name: "stranger", Role: "proposer", Teams: []string{"data"}},
-		{Name: "operator", Role: "operator"}, {Name: "revoked", Role: "operator"},
+		{Name: "operator", Role: "operator"}, {Name: "revoked", Role: "operator"}, {Name: "admitter", Role: "admitter"},
 	} {
 		callers[request.Name] = rawRequest{token: c.createToken(request)}
 	}

@@ -56,6 +56,10 @@ func (s *Server) getRollout(r *http.Request) (api.Rollout, error) {
 	return s.rollouts.DescribeRollout(r.Context(), r.PathValue("id"), r.URL.Query().Get("hosts") == "true")
 }
 
+func (s *Server) getRolloutOwnership(r *http.Request) (api.RolloutOwnership, error) {
+	return s.rollouts.DescribeOwnership(r.Context(), access.GetCaller(r.Context()), r.PathValue("id"))
+}
+
 func (s *Server) listRollouts(r *http.Request) (api.RolloutList, error) {
 	list := api.RolloutList{Rollouts: []api.RolloutSummary{}}
 	limit, err := parseQuery(r, "limit", strconv.Atoi, defaultListLimit, maxListLimit)

@@ -31,8 +31,8 @@ type routeAccess struct {
 	tokenRole api.Role
 	// needsOwner raises tokenRole to api.RoleOperator unless the policy has teams. The handler must check the caller's services.
 	needsOwner bool
-	// admitsImporter also admits api.RoleImporter.
-	admitsImporter bool
+	// programRole, which is api.RoleImporter, api.RoleAdmitter or empty, is admitted too.
+	programRole api.Role
 	// allowsStaleToken checks the token against the local replica, so the route works
 	// without a majority. A cut-off or recovering server may then accept a token that was revoked since.
 	allowsStaleToken bool
@@ -46,8 +46,10 @@ var (
 	proposerAccess = routeAccess{tokenRole: api.RoleProposer}
 	operatorAccess = routeAccess{tokenRole: api.RoleOperator}
 	ownerAccess    = routeAccess{tokenRole: api.RoleProposer, needsOwner: true}
-	importerAccess = routeAccess{tokenRole: api.RoleOperator, admitsImporter: true}
-	identityAccess = routeAccess{tokenRole: api.RoleViewer, admitsImporter: true, allowsStaleToken: true}
+	importerAccess = routeAccess{tokenRole: api.RoleOperator, programRole: api.RoleImporter}
+	admitterAccess = routeAccess{tokenRole: api.RoleProposer, programRole: api.RoleAdmitter}
+	progressAccess = routeAccess{tokenRole: api.RoleViewer, programRole: api.RoleAdmitter}
+	identityAccess = routeAccess{tokenRole: api.RoleViewer, programRole: api.RoleImporter, allowsStaleToken: true}
 	monitorAccess  = routeAccess{tokenRole: api.RoleViewer, allowsStaleToken: true}
 	haltAccess     = routeAccess{tokenRole: api.RoleProposer, allowsStaleToken: true}
 	relayAccess    = routeAccess{certificateRole: pki.RoleRelay}
@@ -77,7 +79,8 @@ func (s *Server) listGateRoutes() []route {
 		{"POST /v1/rollouts", proposerAccess, serveOnLeader(s, (*leaderState).startRollout)},
 		{"GET /v1/rollouts", viewerAccess, serveJSON(s.listRollouts)},
 		{"POST /v1/rollouts/resume", operatorAccess, s.refuseReusedKey(serveDecision(s, s.resumeAllRollouts))},
-		{"GET /v1/rollouts/{id}", viewerAccess, serveJSON(s.getRollout)},
+		{"GET /v1/rollouts/{id}", progressAccess, serveJSON(s.getRollout)},
+		{"GET /v1/rollouts/{id}/ownership", viewerAccess, serveJSON(s.getRolloutOwnership)},
 		{"POST /v1/rollouts/{id}/resume", ownerAccess, s.requireRolloutOwner(s.serveIntervention(s.rollouts.ResumeRollout))},
 		{"POST /v1/rollouts/{id}/abort", ownerAccess, s.requireRolloutOwner(s.serveIntervention(s.rollouts.AbortRollout))},
 		{"POST /v1/rollouts/{id}/revert", ownerAccess, s.requireRolloutOwner(s.serveIntervention(s.rollouts.RevertRollout))},
@@ -94,9 +97,9 @@ func (s *Server) listGateRoutes() []route {
 		{"GET /v1/halts", monitorAccess, s.forwardIfUnrecovered(serveJSON(s.listHalts))},
 		{"GET /v1/halts/{id}", monitorAccess, s.forwardIfUnrecovered(serveJSON(s.getHalt))},
 
-		{"POST /v1/kubernetes/admissions", proposerAccess, serveOnLeader(s, (*leaderState).admitObject)},
-		{"POST /v1/kubernetes/rollouts/{id}/abort", proposerAccess, serveOnLeader(s, (*leaderState).abortWorkloadRollout)},
-		{"POST /v1/kubernetes/steps", proposerAccess, serveOnLeader(s, (*leaderState).admitStep)},
+		{"POST /v1/kubernetes/admissions", admitterAccess, serveOnLeader(s, (*leaderState).admitObject)},
+		{"POST /v1/kubernetes/rollouts/{id}/abort", admitterAccess, serveOnLeader(s, (*leaderState).abortWorkloadRollout)},
+		{"POST /v1/kubernetes/steps", admitterAccess, serveOnLeader(s, (*leaderState).admitStep)},
 	}
 }
 

@@ -67,7 +67,7 @@ func (s *Server) createToken(r *http.Request) (document api.Token, err error) {
 		return document, api.Errorf(api.CodeInvalidInput, "validity %v must not be negative", request.Validity)
 	}
 	if !request.Role.IsValid() {
-		return document, api.Errorf(api.CodeInvalidInput, "role %.80q must be viewer, proposer, operator or importer", request.Role)
+		return document, api.Errorf(api.CodeInvalidInput, "role %.80q must be viewer, proposer, operator, importer or admitter", request.Role)
 	}
 	origin := ledger.TokenOrigin{Teams: slices.Compact(slices.Sorted(slices.Values(request.Teams))), CreatedBy: getCaller(r).Name}
 	err = s.ledger.CallWithTimeout(r.Context(), func(ctx context.Context) error {

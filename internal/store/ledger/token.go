@@ -21,11 +21,15 @@ const (
 	RoleOperator = "operator"
 )
 
-// Roles that need version4. RoleImporter only stores recordings, and RoleEnroller only enrolls the agents of one service.
+// Roles that need version4. RoleImporter only stores recordings, RoleAdmitter only admits reviewed Kubernetes edits,
+// and RoleEnroller only enrolls the agents of one service.
 const (
 	RoleImporter = "importer"
+	RoleAdmitter = "admitter"
 	RoleEnroller = "enroller"
 )
+
+var version4Roles = []string{RoleImporter, RoleAdmitter, RoleEnroller}
 
 // Kinds of the events of tokens.
 const (
@@ -35,9 +39,12 @@ const (
 
 const tokenIDLength = 16
 
+// AutomaticActor is shown as the actor of the events that have none.
+const AutomaticActor = "twin"
+
 // IsInternalActor reports whether the ledger attributes the cluster's own actions to name, or to one with the same letters and digits.
 func IsInternalActor(name string) bool {
-	return foldName(name) == foldName(gateActor) || foldName(name) == foldName(restoreActor)
+	return slices.Contains([]string{foldName(gateActor), foldName(restoreActor), foldName(AutomaticActor)}, foldName(name))
 }
 
 func foldName(name string) string {
@@ -134,7 +141,7 @@ func (l *Ledger) CreateToken(ctx context.Context, requestID, name, role string, 
 	computeID := func(requestID string) string {
 		return hashSecret(requestID + keySeparator + name + keySeparator + role)[:tokenIDLength]
 	}
-	id, needsVersion4 := computeID(keyDigest), role == RoleImporter || role == RoleEnroller || len(origin.Teams) > 0 || origin.Issuer != ""
+	id, needsVersion4 := computeID(keyDigest), slices.Contains(version4Roles, role) || len(origin.Teams) > 0 || origin.Issuer != ""
 	err = l.ReadUnrecovered(func(view *View) error {
 		if !needsVersion4 && !view.HasVersion4() {
 			origin = TokenOrigin{}
@@ -166,7 +173,7 @@ func applyCreateToken(tx *transaction, input createTokenInput) (Token, error) {
 	if err := checkIdentifiers("token name", input.Name); err != nil {
 		return Token{}, err
 	}
-	if roles := []string{RoleViewer, RoleProposer, RoleOperator}; !slices.Contains(roles, input.Role) && (input.Role != RoleImporter && input.Role != RoleEnroller || !tx.HasVersion4()) {
+	if roles := []string{RoleViewer, RoleProposer, RoleOperator}; !slices.Contains(roles, input.Role) && (!slices.Contains(version4Roles, input.Role) || !tx.HasVersion4()) {
 		return Token{}, newRefusal(ErrInvalid, "token role %q must be one of %q", input.Role, roles)
 	}
 	token, found := getRecord[Token](tx.View, TableTokens, input.ID)

@@ -4,7 +4,7 @@ imagePullSecrets: []
 
 webhook:
   enabled: true
-  # A Secret whose key client.yaml has twin's servers, their ca_certificate and a proposer's token.
+  # A Secret whose key client.yaml has twin's servers, their ca_certificate and an admitter's token.
   clientSecret: twin-webhook-client
   replicas: 2
   resources:
