@@ -44,13 +44,16 @@ const (
 	HostConfigError   HostProblemKind = "config_error"
 	HostBehind        HostProblemKind = "behind"
 	HostUnhealthy     HostProblemKind = "unhealthy"
+	// HostStarting and HostStartBlocked occur only before a rollout's end.
+	HostStarting     HostProblemKind = "starting"
+	HostStartBlocked HostProblemKind = "start_blocked"
 )
 
-// HostProblem is a target host that lacks a rollout's values, cannot get them, or is unhealthy.
+// HostProblem is a target host that lacks a rollout's values, cannot get them, or does not serve.
 type HostProblem struct {
 	Host    string          `json:"host"`
 	Service string          `json:"service"`
 	Problem HostProblemKind `json:"problem"`
-	// Error is set for HostConfigError.
+	// Error is set for HostConfigError and HostStartBlocked.
 	Error string `json:"error,omitempty"`
 }

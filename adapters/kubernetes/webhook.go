@@ -39,14 +39,17 @@ func (c *controller) newWebhookHandler() http.Handler {
 	}
 	for mode, respond := range modes {
 		router.Handle("POST /"+mode, serveAdmission(func(ctx context.Context, request *admissionv1.AdmissionRequest) *admissionv1.AdmissionResponse {
+			if request.Name == "" {
+				request.Name = readName(request.OldObject.Raw)
+			}
 			logger := slog.With("operation", request.Operation, "resource", request.Resource.Resource, "namespace", request.Namespace,
 				"name", request.Name, "user", request.UserInfo.Username)
 			decision := decide(ctx, mode, logger, func(ctx context.Context) (api.ObjectDecision, error) {
 				switch {
 				case mode == stageMode && request.Resource.Resource == "deployments" && request.SubResource == "" && request.Operation == admissionv1.Update:
 					return c.judgeStagedEdit(ctx, request)
-				case mode == stageMode && request.Resource.Resource == configMapResource.Resource:
-					return c.judgeStagedConfigMap(ctx, request)
+				case request.Kind.Kind == manifest.ConfigMapKind || request.Kind.Kind == manifest.SecretKind:
+					return c.judgeReferencedObject(ctx, request, mode == stageMode)
 				}
 				return c.judgeRequest(ctx, request, false)
 			})
@@ -98,6 +101,13 @@ func (c *controller) judgeStagedEdit(ctx context.Context, request *admissionv1.A
 	})
 }
 
+// readName returns the name of an object in JSON. The deletion of a collection sends each object in a request without a name.
+func readName(raw []byte) string {
+	var object metav1.PartialObjectMetadata
+	_ = json.Unmarshal(raw, &object) // A creation has no old object.
+	return object.Name
+}
+
 func isDryRun(request *admissionv1.AdmissionRequest) bool {
 	return request.DryRun != nil && *request.DryRun
 }
@@ -144,7 +154,7 @@ func (c *controller) judgeRequest(
 		question.NewObject, err = convertScale(request, request.Object.Raw)
 		err = cmp.Or(oldErr, err)
 	case request.Resource.Resource == configMapResource.Resource:
-		question.Readers, err = c.workloads.listReaders(request.Namespace, request.Name)
+		question.Readers, err = c.workloads.listReaders(request.Namespace, manifest.PodReference{Kind: manifest.ConfigMapKind, Name: request.Name})
 		if question.Readers = append(question.Readers, updateReaders...); err == nil && len(question.Readers) == 0 {
 			return api.ObjectDecision{Allowed: true}, nil
 		}

@@ -30,12 +30,12 @@ var (
 	errNotSynced = errors.New("the controller has not listed the cluster's workloads yet")
 )
 
-const configMapIndex = "configmap"
+const referenceIndex = "reference"
 
 // cachedWorkload is what the index keeps of a workload.
 type cachedWorkload struct {
 	metav1.ObjectMeta
-	configMaps []string
+	references []manifest.PodReference
 }
 
 // workloadWatch follows the workloads of one kind.
@@ -46,14 +46,14 @@ type workloadWatch struct {
 	isAbsent atomic.Bool
 }
 
-// workloadIndex knows which workloads read each ConfigMap.
+// workloadIndex knows which workloads read each ConfigMap and Secret.
 type workloadIndex struct{ watches []*workloadWatch }
 
 // watchWorkloads returns an index that follows the cluster until ctx ends.
 func watchWorkloads(ctx context.Context, cluster dynamic.Interface) *workloadIndex {
 	index := &workloadIndex{}
 	for kind, resource := range workloadResources {
-		indexers := cache.Indexers{configMapIndex: listConfigMapKeys}
+		indexers := cache.Indexers{referenceIndex: listReferenceKeys}
 		watch := &workloadWatch{
 			keyPrefix: resource.Group + "/" + kind + "/",
 			informer:  dynamicinformer.NewFilteredDynamicInformer(cluster, resource, metav1.NamespaceAll, 0, indexers, nil).Informer(),
@@ -80,29 +80,33 @@ func reduceWorkload(item any) (any, error) {
 	}
 	return &cachedWorkload{
 		ObjectMeta: metav1.ObjectMeta{Namespace: workload.GetNamespace(), Name: workload.GetName(), ResourceVersion: workload.GetResourceVersion()},
-		configMaps: manifest.ListConfigMaps(workload.Object),
+		references: manifest.ListPodReferences(workload.Object),
 	}, nil
 }
 
-func listConfigMapKeys(item any) (keys []string, _ error) {
+func listReferenceKeys(item any) (keys []string, _ error) {
 	workload := item.(*cachedWorkload)
-	for _, name := range workload.configMaps {
-		keys = append(keys, workload.Namespace+"/"+name)
+	for _, target := range workload.references {
+		keys = append(keys, formatReferenceKey(workload.Namespace, target))
 	}
 	return keys, nil
+}
+
+func formatReferenceKey(namespace string, target manifest.PodReference) string {
+	return namespace + "/" + target.Kind + "/" + target.Name
 }
 
 func (x *workloadIndex) hasSynced() bool {
 	return !slices.ContainsFunc(x.watches, func(watch *workloadWatch) bool { return !watch.informer.HasSynced() && !watch.isAbsent.Load() })
 }
 
-// listReaders returns the sorted workloads whose pods read a ConfigMap, each as GROUP/KIND/NAME.
-func (x *workloadIndex) listReaders(namespace, name string) (readers []string, err error) {
+// listReaders returns the sorted workloads whose pods read target, each as GROUP/KIND/NAME.
+func (x *workloadIndex) listReaders(namespace string, target manifest.PodReference) (readers []string, err error) {
 	if !x.hasSynced() {
 		return nil, errNotSynced
 	}
 	for _, watch := range x.watches {
-		keys, err := watch.informer.GetIndexer().IndexKeys(configMapIndex, namespace+"/"+name)
+		keys, err := watch.informer.GetIndexer().IndexKeys(referenceIndex, formatReferenceKey(namespace, target))
 		if err != nil {
 			return nil, err
 		}

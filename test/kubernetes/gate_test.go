@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -34,7 +35,7 @@ func TestGate(t *testing.T) {
 	i.runSteps(t, []step{
 		{"guide", checkGuide}, {"unreviewed", checkUnreviewedEditsAreRefused}, {"reviewed", checkOnlyReviewedEditsAreAdmitted},
 		{"failed", checkFailedReviewAdmitsNothing}, {"halt", checkHaltClosesTheGate}, {"recording", checkNewRecordingIsRehearsed},
-		{"config", checkNewConfigMapIsBound}, {"lifecycle", checkCreationAndDeletionNeedApprovals}, {"steps", checkSteps}, {"teams", checkOwnersDecide},
+		{"config", checkNewConfigMapIsBound}, {"secret", checkRequiredSecretIsKept}, {"lifecycle", checkCreationAndDeletionNeedApprovals}, {"steps", checkSteps}, {"teams", checkOwnersDecide},
 		{"autoscaler", checkAutoscaler}, {"export", checkExport}, {"outage", checkOutage},
 	}...)
 }
@@ -59,6 +60,7 @@ func checkUnreviewedEditsAreRefused(_ *testing.T, i *installation) {
 		// With autoscale itself, kubectl 1.34 prints its own error in place of the refusal.
 		"create --filename <(" + inShop + "autoscale deployment api --max 2 --dry-run=client --output json)",
 		`patch configmap api-settings --patch '{"data": {"LOG_LEVEL": "debug"}}'`, "delete configmap api-settings",
+		"delete --raw '/api/v1/namespaces/shop/configmaps?fieldSelector=metadata.name=api-settings'",
 		"create deployment other --image other", `patch deployment api --patch '{"spec": {"paused": true}}'`,
 		`patch deployment api --patch '{"metadata": {"ownerReferences": [{"apiVersion": "v1", "kind": "ConfigMap", "name": "gone", "uid": "1"}]}}'`,
 	} {
@@ -122,7 +124,16 @@ func checkNewRecordingIsRehearsed(t *testing.T, i *installation) {
 	i.Run("sed -i 's/,0.3,/,0.48,/' " + overloaded + "/telemetry.csv; twin snapshot create " + overloaded)
 	i.waitUntilRehearsed(t)
 	i.Expect(1, apply, "the change fails on snapshot")
-	i.Run("twin snapshot create " + writeFleet(t, 0))
+	// While no worker answers, the rehearsal stays pending, and one kubectl process repeats its request.
+	signalWorkers := func(signal syscall.Signal) {
+		for _, worker := range i.twin.ListProcesses(pki.RoleWorker) {
+			worker.Signal(signal)
+		}
+	}
+	signalWorkers(syscall.SIGSTOP)
+	i.Run("twin snapshot create --max-warming 0 " + writeFleet(t, 0))
+	i.Run("[ $(grep --count --max-count 2 'PATCH.*429 Too Many' < <(" + apply + " --dry-run=server -v=6 2>&1)) = 2 ]")
+	signalWorkers(syscall.SIGCONT)
 	i.waitUntilRehearsed(t)
 	i.Run(apply)
 	i.Expect(0, "curl --silent http://"+i.httpAddress+"/metrics", `twin_kubernetes_decision_seconds_count{endpoint="enforce",outcome="pending"}`)
@@ -143,6 +154,21 @@ func checkNewConfigMapIsBound(t *testing.T, i *installation) {
 	i.reviewEdit(0)
 	i.Expect(1, apply, "apps/Deployment/other reads this ConfigMap")
 	i.Run("git reset --quiet --hard HEAD^; " + inShop + asOnCall + "delete deployment other")
+}
+
+func checkRequiredSecretIsKept(t *testing.T, i *installation) {
+	const template = `{"spec": {"template": {"spec": {"imagePullSecrets": [{"name": "pull"}], "volumes": [{"name": "a", "secret": {"secretName": "mounted"}},
+		{"name": "b", "projected": {"sources": [{"secret": {"name": "projected"}}]}}, {"name": "c", "secret": {"secretName": "optional", "optional": true}}],
+		"containers": [{"name": "reader", "envFrom": [{"secretRef": {"name": "whole"}}], "env": [{"name": "A", "valueFrom": {"secretKeyRef": {"name": "key", "key": "a"}}}]}]}}}}`
+	i.Run("for name in pull mounted projected whole key optional unused; do " + inShop + "create secret generic $name --from-literal a=1; done")
+	i.Run(inShop + asOnCall + "create deployment reader --image reader --replicas 0; " + inShop + asOnCall + "patch deployment reader --patch '" + template + "'")
+	waitUntilSucceeds(t, i.Repository, "! "+inShop+"delete secret key --dry-run=server")
+	for _, name := range []string{"pull", "mounted", "projected", "whole", "key"} {
+		i.Expect(1, inShop+"delete secret "+name, "the pods of Deployment reader need this Secret")
+	}
+	i.Expect(1, "kubectl delete --raw '/api/v1/namespaces/shop/secrets?fieldSelector=metadata.name=key'", "need this Secret")
+	i.Run(inShop + "delete secret optional unused; " + inShop + `patch secret key --patch '{"stringData": {"a": "2"}}'`)
+	i.Run(inShop + asOnCall + "delete deployment reader; " + inShop + "delete secret pull mounted projected whole key")
 }
 
 func checkCreationAndDeletionNeedApprovals(_ *testing.T, i *installation) {

@@ -40,7 +40,8 @@ func TestStages(t *testing.T) {
 	i.waitUntilEnforcing(t)
 	c.waitForPods(t, "8 cart:1")
 	i.runSteps(t, []step{
-		{"refusals", c.checkRefusals}, {"crash", c.checkCrashIsReversed}, {"pruning", c.checkOldConfigMapIsKept}, {"budget", c.checkBudgetsAndHalts},
+		{"refusals", c.checkRefusals}, {"crash", c.checkCrashIsReversed}, {"pruning", c.checkOldConfigMapIsKept}, {"secret", c.checkOldSecretIsKept},
+		{"quota", c.checkDelaysOfStartsAreShown}, {"budget", c.checkBudgetsAndHalts},
 		{"outages", c.checkOutages}, {"emergency", c.checkExemptEditEndsTheUpdate}, {"defaults", c.checkEachDeploymentGetsARollout},
 	}...)
 }
@@ -145,6 +146,37 @@ func (c *stagedCluster) checkOldConfigMapIsKept(t *testing.T, _ *installation) {
 	c.waitForEnd(t, id, api.RolloutReverted)
 	c.Expect(1, prune, refusal)
 	waitUntilSucceeds(t, c.Repository, inShop+"delete configmap cart-settings-2")
+	c.Run("git reset --quiet --hard HEAD^")
+}
+
+// checkOldSecretIsKept prunes a Secret that only the old template reads.
+func (c *stagedCluster) checkOldSecretIsKept(t *testing.T, _ *installation) {
+	c.Run(inShop + "create secret generic old --from-literal a=1")
+	c.Replace("deploy/cart.yaml", "      containers:", "      imagePullSecrets: [{name: old}]\n      containers:")
+	c.Commit()
+	c.Run(apply + " --server-side " + asOnCall + "; " + inShop + "rollout status deployment cart")
+	c.pauseImage("cart:crash-3")
+	c.Replace("deploy/cart.yaml", "[{name: old}]", "[{name: new}]")
+	id := c.startUpdate("cart:crash-3")
+	c.waitForStarts(t, "cart:crash-3", 1)
+	c.Expect(1, inShop+"delete secret old", "the pods of Deployment cart need this Secret", id)
+	c.pauseImage("")
+	c.waitForEnd(t, id, api.RolloutReverted)
+	c.Run("git reset --quiet --hard HEAD^")
+}
+
+func (c *stagedCluster) checkDelaysOfStartsAreShown(t *testing.T, _ *installation) {
+	c.waitForPods(t, "8 cart:1")
+	// No controller computes the quota's status here.
+	c.Run(inShop + "create quota full --hard pods=8; " + inShop + `patch quota full --subresource status --patch '{"status": {"hard": {"pods": "8"}, "used": {"pods": "8"}}}'`)
+	c.pauseImage("cart:crash-4")
+	id := c.startUpdate("cart:crash-4")
+	waitUntilSucceeds(t, c.Repository, formatRolloutCheck(id, `any(.host_problems[]?; .problem == "start_blocked" and (.error | contains("exceeded quota: full")))`))
+	c.Run(inShop + "delete quota full; " + inShop + "annotate replicasets --all retry=now")
+	c.waitForStarts(t, "cart:crash-4", 1)
+	waitUntilSucceeds(t, c.Repository, formatRolloutCheck(id, `[.host_problems[]?.problem] == ["starting"] and .unhealthy_host_count == 0`))
+	c.pauseImage("")
+	c.waitForEnd(t, id, api.RolloutReverted)
 	c.Run("git reset --quiet --hard HEAD^")
 }
 

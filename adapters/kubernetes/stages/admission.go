@@ -94,13 +94,13 @@ func (m *Manager) newRecord(ctx context.Context, before, after *appsv1.Deploymen
 		if err != nil {
 			return nil, err
 		}
-		added.ConfigMaps = append(added.ConfigMaps, manifest.ListConfigMaps(object)...)
+		added.References = append(added.References, manifest.ListPodReferences(object)...)
 	}
 	return added, nil
 }
 
-// ListReaders returns the rollouts' IDs, by Deployment, of the updates in which either template reads a ConfigMap.
-func (m *Manager) ListReaders(ctx context.Context, namespace, configMap string) (map[string]string, error) {
+// ListReaders returns the rollouts' IDs, by Deployment, of the updates in which either template reads target.
+func (m *Manager) ListReaders(ctx context.Context, namespace string, target manifest.PodReference) (map[string]string, error) {
 	list, err := m.records.configMaps.List(ctx, metav1.ListOptions{LabelSelector: holdsLabel + "=true"})
 	if err != nil {
 		return nil, err
@@ -111,7 +111,7 @@ func (m *Manager) ListReaders(ctx context.Context, namespace, configMap string) 
 		if err != nil {
 			return nil, err
 		}
-		if running.Namespace == namespace && slices.Contains(running.ConfigMaps, configMap) {
+		if running.Namespace == namespace && slices.Contains(running.References, target) {
 			rolloutIDs[running.Name] = running.Rollout.ID
 		}
 	}

@@ -54,7 +54,25 @@ func describePod(pod *corev1.Pod, wasReady bool) agent.ReplicaStatus {
 		hasFailed = hasFailed || container.State.Waiting != nil && slices.Contains(failureReasons, container.State.Waiting.Reason)
 	}
 	status.IsStarting = !status.IsReady && !wasReady && !hasFailed && status.RestartCount == 0
+	for _, condition := range pod.Status.Conditions {
+		if condition.Type == corev1.PodScheduled && condition.Reason == corev1.PodReasonUnschedulable {
+			status.StartError = fmt.Sprintf("pod %s cannot be scheduled: %s", pod.Name, condition.Message)
+		}
+	}
 	return status
+}
+
+// describeCreationError returns why set, which may be nil, cannot create a pod, or "".
+func describeCreationError(set *appsv1.ReplicaSet) string {
+	if set == nil {
+		return ""
+	}
+	for _, condition := range set.Status.Conditions {
+		if condition.Type == appsv1.ReplicaSetReplicaFailure && condition.Status == corev1.ConditionTrue {
+			return condition.Message
+		}
+	}
+	return ""
 }
 
 func getTemplate(set *appsv1.ReplicaSet) *corev1.PodTemplateSpec {

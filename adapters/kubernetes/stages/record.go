@@ -18,6 +18,7 @@ import (
 	typedcorev1 "k8s.io/client-go/kubernetes/typed/core/v1"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/fleet/manifest"
 )
 
 // holdsLabel marks the ConfigMap of a record. The chart's admission policy reads those in which it is true.
@@ -35,8 +36,8 @@ type record struct {
 	OldHash        string `json:"old_hash"`
 	// FreeHashes names the ReplicaSets whose pods are not held.
 	FreeHashes []string `json:"free_hashes,omitempty"`
-	// ConfigMaps names those that either template reads.
-	ConfigMaps []string `json:"config_maps,omitempty"`
+	// References names the ConfigMaps and Secrets that either template reads.
+	References []manifest.PodReference `json:"references,omitempty"`
 	// Updated holds the indexes of the replicas with the new template, in the order of their writes. Others holds the rest.
 	Updated []int `json:"updated,omitempty"`
 	Others  []int `json:"others,omitempty"`

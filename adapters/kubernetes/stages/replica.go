@@ -1,6 +1,7 @@
 package stages
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -41,9 +42,23 @@ func (u *update) publishReplicas() {
 			if next[index].Name == "" && len(spares) > 0 {
 				next[index], spares = replicaState{describePod(spares[0], false), isUpdated}, spares[1:]
 			}
+			state := next[index]
+			state.StartError = cmp.Or(state.StartError, describeCreationError(u.view.sets[u.getAwaitedHash(index, state)]))
+			next[index] = state
 		}
 	}
 	u.replicas.Store(&next)
+}
+
+// getAwaitedHash returns that of the ReplicaSet from which a replica needs a pod, or "".
+func (u *update) getAwaitedHash(index int, state replicaState) string {
+	switch {
+	case state.Name != "":
+		return u.waiting[index]
+	case state.isUpdated:
+		return u.record.NewHash
+	}
+	return u.record.OldHash
 }
 
 // writeReplica gives a replica a pod with or without the new template. It releases the pod before it stores that, so that no release

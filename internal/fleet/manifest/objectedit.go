@@ -125,21 +125,41 @@ func (e *ObjectEdit) listVersionPaths() []string {
 	return slices.Compact(paths)
 }
 
-// ListConfigMaps returns the sorted names of the ConfigMaps that the pods of a workload's object mount or read.
-func ListConfigMaps(workload map[string]any) []string { return listConfigMaps(workload, true) }
+// Kinds of a PodReference.
+const (
+	ConfigMapKind = "ConfigMap"
+	SecretKind    = "Secret"
+)
 
-// ListRequiredConfigMaps returns those of ListConfigMaps without which no pod starts.
-func ListRequiredConfigMaps(workload map[string]any) []string { return listConfigMaps(workload, false) }
+// PodReference names a ConfigMap or a Secret in the namespace of a pod.
+type PodReference struct {
+	Kind string `json:"kind"`
+	Name string `json:"name"`
+}
 
-func listConfigMaps(workload map[string]any, includeOptional bool) (names []string) {
+// ListPodReferences returns the sorted objects that the pods of a workload's object mount, read, or pull their images with.
+func ListPodReferences(workload map[string]any) []PodReference {
+	return listPodReferences(workload, true)
+}
+
+// ListRequiredReferences returns those of ListPodReferences that are not optional.
+func ListRequiredReferences(workload map[string]any) []PodReference {
+	return listPodReferences(workload, false)
+}
+
+func listPodReferences(workload map[string]any, includeOptional bool) (targets []PodReference) {
 	visitMappings(getMember[any](workload, "spec", "template"), "", func(field string, members map[string]any) {
-		isOptional, _ := members["optional"].(bool)
-		if name, _ := members["name"].(string); name != "" && strings.HasPrefix(field, "configMap") && (includeOptional || !isOptional) {
-			names = append(names, name)
+		name, secretName := getMember[string](members, "name"), getMember[string](members, "secretName")
+		switch {
+		case getMember[bool](members, "optional") && !includeOptional:
+		case name != "" && strings.HasPrefix(field, "configMap"):
+			targets = append(targets, PodReference{ConfigMapKind, name})
+		case secretName != "" || name != "" && strings.Contains(strings.ToLower(field), "secret"):
+			targets = append(targets, PodReference{SecretKind, cmp.Or(secretName, name)})
 		}
 	})
-	slices.Sort(names)
-	return slices.Compact(names)
+	slices.SortFunc(targets, func(a, b PodReference) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Name, b.Name)) })
+	return slices.Compact(targets)
 }
 
 // ObjectEdit is the creation, update or deletion of an object. It is the same for two manifests and for the objects that the API server
@@ -175,8 +195,12 @@ func CompareObjects(before, after *Object) ObjectEdit {
 		}
 	}
 	edit.paths, edit.Digest = append(edit.paths, slices.Sorted(maps.Keys(values))...), computeDigest(after.GetKey(), after.getTargetName(), values)
-	oldNames := ListConfigMaps(before.tree)
-	edit.AddedConfigMaps = slices.DeleteFunc(ListConfigMaps(after.tree), func(name string) bool { return slices.Contains(oldNames, name) })
+	oldTargets := ListPodReferences(before.tree)
+	for _, target := range ListPodReferences(after.tree) {
+		if target.Kind == ConfigMapKind && !slices.Contains(oldTargets, target) {
+			edit.AddedConfigMaps = append(edit.AddedConfigMaps, target.Name)
+		}
+	}
 	return edit
 }
 

@@ -157,9 +157,10 @@ func (h *host) activateConfig() {
 		time.Sleep(min(interval, startupCheckInterval))
 		hasPassed = h.target.checkHealth(context.Background())
 	}
+	status, _ := h.getReplicaStatus()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.machine.FinishApply(h.recordCheck(hasPassed))
+	h.machine.FinishApply(h.recordCheck(hasPassed) || status.IsStarting) // A start that outlasts maxStartWait has not failed.
 	h.writeRetryDelay = 0
 	h.scheduleReloadRetry()
 	h.agent.requestStep()

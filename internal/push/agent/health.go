@@ -2,7 +2,9 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -15,12 +17,14 @@ const (
 	reportRetention = time.Minute
 	// A passed health check answers surveys for half of the stage's age, and for at least minCheckLifetime.
 	minCheckLifetime = 10 * time.Second
+	// maxStartErrorLength keeps a presence within its size limit.
+	maxStartErrorLength = 300
 )
 
 // hostCondition is the part of a presence that the host sends as soon as it changes.
 type hostCondition struct {
-	isDuplicate, isUnavailable, isStopping bool
-	configError, processName               string
+	isDuplicate, isUnavailable, isStarting, isStopping bool
+	configError, processName, startError               string
 }
 
 // timedReport is the answer to a rollout's latest survey.
@@ -134,8 +138,11 @@ func (h *host) answerSurvey(invitation *twinv1.Invitation) {
 
 func (h *host) getCondition(now time.Duration) hostCondition {
 	status, _ := h.getReplicaStatus()
+	isUnavailable := !h.isHealthy(now)
 	return hostCondition{
-		isDuplicate: h.isDuplicate, isUnavailable: !h.isHealthy(now), isStopping: h.agent.isDraining.Load(), configError: h.machine.ConfigError(), processName: status.Name,
+		isDuplicate: h.isDuplicate, isUnavailable: isUnavailable, isStarting: isUnavailable && (status.IsStarting || h.machine.IsActivating()),
+		isStopping: h.agent.isDraining.Load(), configError: h.machine.ConfigError(), processName: status.Name,
+		startError: strings.ToValidUTF8(fmt.Sprintf("%.*s", maxStartErrorLength, status.StartError), "?"),
 	}
 }
 
@@ -152,6 +159,7 @@ func (h *host) takePresence(now time.Duration) (presence *twinv1.HostPresence, i
 		Host: h.Name, Service: h.Service, Instance: h.agent.instance, DiskId: h.agent.store.diskID, Version: h.presenceVersion,
 		Controller: h.agent.config.IsController, Unchecked: !h.target.hasHealthCheck(), ProcessName: condition.processName,
 		Duplicate: condition.isDuplicate, Unavailable: condition.isUnavailable, Error: condition.configError, Stopping: condition.isStopping,
+		Starting: condition.isStarting, StartError: condition.startError,
 	}
 	for _, halt := range h.confirmedHalts {
 		presence.Halts = append(presence.Halts, halt.GetId())

@@ -33,6 +33,8 @@ type ReplicaStatus struct {
 	// IsStarting is true until the process has been ready or has failed, also while there is none.
 	IsStarting, IsReady bool
 	RestartCount        int
+	// StartError says why the orchestrator cannot create or schedule the replica's next process.
+	StartError string
 }
 
 // ReplicaOptions configures hosts that are replicas.

@@ -157,6 +157,9 @@ func (r *Reader) addHostProblems(progress *api.RolloutProgress, record *plan.Rol
 		isUnknown := host == nil || host.Incarnation == 0 || host.IsUnreadable
 		mayLackValues := record.Status.IsOpen() || behind[name] != "" || isUnknown && record.Status == plan.StatusComplete
 		problem := api.HostProblem{Host: name, Service: service, Problem: classifyHost(agent, mayLackValues, canCatchUp), Error: agent.GetError()}
+		if problem.Problem == api.HostStartBlocked {
+			problem.Error = agent.GetStartError()
+		}
 		if agent != nil && mayLackValues && !isUnknown && state.DescribeHostError(host) != "" {
 			problem.Problem, problem.Error = api.HostConfigError, state.DescribeHostError(host)
 		}
@@ -181,7 +184,11 @@ func classifyHost(agent *twinv1.HostPresence, mayLackValues, hasEnded bool) api.
 		return api.HostConfigError
 	case mayLackValues && hasEnded:
 		return api.HostBehind
-	case agent.GetUnavailable():
+	case mayLackValues && agent.GetStartError() != "":
+		return api.HostStartBlocked
+	case mayLackValues && agent.GetStarting():
+		return api.HostStarting
+	case agent.GetUnavailable() && !agent.GetStarting():
 		return api.HostUnhealthy
 	}
 	return ""

@@ -57,6 +57,7 @@ webhooks:
         (list "" "v1" (list "configmaps")) }}
       - {apiGroups: [{{ index . 0 | quote }}], apiVersions: [{{ index . 1 }}], resources: {{ index . 2 | toJson }}, operations: [CREATE, UPDATE, DELETE]}
       {{- end }}
+      - {apiGroups: [""], apiVersions: [v1], resources: [secrets], operations: [DELETE]}
 {{- end }}
 {{- if .Values.stages.relays }}
 ---
