@@ -3,6 +3,7 @@ package manifest
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -49,7 +50,7 @@ func getResourceMetric(metric autoscalingv2.MetricSpec) autoscalingv2.ContainerR
 
 func (w *Workload) readAutoscaler(source object) error {
 	if w.Autoscaler != nil {
-		return errDefinedTwice
+		return fmt.Errorf("its target has another autoscaler, or %w", errDefinedTwice)
 	}
 	decoded, err := decodeSpec[struct {
 		autoscalingv2.HorizontalPodAutoscalerSpec

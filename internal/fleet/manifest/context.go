@@ -130,7 +130,12 @@ func (w *Workload) stopsMoreThanAStage() bool {
 	} else if w.hasReplicas {
 		counts = []int{int(w.replicas)}
 	}
-	return slices.ContainsFunc(counts, func(count int) bool { return w.countUnavailable(count) > max(count/4, 1) })
+	return slices.ContainsFunc(counts, w.HasBulkUpdate)
+}
+
+// HasBulkUpdate reports whether an update of podCount pods may stop more than one, and more than a quarter.
+func (w *Workload) HasBulkUpdate(podCount int) bool {
+	return w.countUnavailable(podCount) > max(podCount/4, 1)
 }
 
 // listResizers returns what keeps the edited resources of a workload from being those that run.
@@ -185,7 +190,7 @@ func (c container) isAffectedBy(limitRange corev1.LimitRangeSpec) bool {
 
 // addContext adds the context keys, and returns what makes the cluster do other than the keys of the difference say.
 func (d *difference) addContext(before, after *Workload) []string {
-	names := listResizers(before, after)
+	names := append(listResizers(before, after), listMissingKeys(before, after)...)
 	addName := func(applies bool, name string) {
 		if applies {
 			names = append(names, name)
@@ -205,7 +210,9 @@ func (d *difference) addContext(before, after *Workload) []string {
 		// An update then does not wait for the start.
 		addName(previous.gatesReadiness() && !current.gatesReadiness() && (current.prefix == "" || !after.isMainStated), "the missing "+current.prefix+"readinessProbe")
 	}
-	addName(d.recreatesUntranslatedPods(after) || after.stopsMoreThanAStage() && (before.isRecreated != after.isRecreated ||
+	// Only an import knows the size of a DaemonSet, so a higher count may be most of its pods.
+	widensUpdate := after.kind == "DaemonSet" && after.HasBulkUpdate(4) && after.countUnavailable(unknownPodCount) > before.countUnavailable(unknownPodCount)
+	addName(widensUpdate || d.recreatesUntranslatedPods(after) || after.stopsMoreThanAStage() && (before.isRecreated != after.isRecreated ||
 		!equality.Semantic.DeepEqual(before.update, after.update) || !equality.Semantic.DeepEqual(before.source.getTemplate(), after.source.getTemplate())),
 		"the update strategy, which stops more pods together than a stage")
 	isLowered := func(key string) bool { return d.Multiply[key] != 0 && d.Multiply[key] < spec.One }

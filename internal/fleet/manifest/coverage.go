@@ -40,7 +40,7 @@ var (
 		`(^|[^a-z])(release|sha|hash|build|chart|date|time|owner|team|contact|cost|department|managed-by)([^a-z]|$)`)
 	// bookkeepingPattern matches the fields of a workload or an autoscaler that do not affect its pods, or that addContext and addResources judge.
 	bookkeepingPattern = regexp.MustCompile(`^(spec\.(revisionHistoryLimit|progressDeadlineSeconds|strategy\.type|\w+trategy\.rollingUpdate\.max\w+)|` +
-		`hpa\.(scaleTargetRef\.apiVersion|targetCPUUtilizationPercentage))$`)
+		`hpa\.targetCPUUtilizationPercentage)$`)
 	// containerFieldPattern's groups are the prefix of a container, its field, and the rest.
 	containerFieldPattern = regexp.MustCompile(`^(pod\.(?:containers|initContainers)\.[^.]+\.|)(resources|volumeMounts|\w+Probe)(?:_order$|\.|$)(.*)`)
 	probeTimePattern      = regexp.MustCompile(`^((initialDelay|period|timeout)Seconds|(failure|success)Threshold)$`)
@@ -114,7 +114,8 @@ func isCovered(before, after *Workload, key string, source fieldSource) bool {
 	oldValue, newValue, isDirective := before.fields[key], after.fields[key], strings.HasSuffix(key, patchDirective)
 	if match := podMetadataPattern.FindStringSubmatch(source.path); match != nil {
 		isLabel := strings.Contains(source.path, ".labels.") || strings.Contains(source.path, "podLabels.")
-		return !isDirective && plainNamePattern.MatchString(match[1]) && (!isLabel || isLabelCovered(before, after, match[1], oldValue, newValue))
+		feedsAutoscaler := strings.HasPrefix(match[1], "prometheus.io/") && oldValue != nil && after.scalesByCustomMetrics()
+		return !isDirective && !feedsAutoscaler && plainNamePattern.MatchString(match[1]) && (!isLabel || isLabelCovered(before, after, match[1], oldValue, newValue))
 	}
 	switch {
 	case source.isChartValues || chartPathPattern.MatchString(source.path):
@@ -128,6 +129,9 @@ func isCovered(before, after *Workload, key string, source fieldSource) bool {
 		return stableVersionPattern.MatchString(formatScalar(newValue)) || strings.HasPrefix(key, autoscalerPrefix) && after.Autoscaler == nil
 	case softwarePathPattern.MatchString(source.path):
 		return true
+	case key == autoscalerPrefix+"scaleTargetRef.apiVersion" && after.Autoscaler != nil: // The controller finds its target by the group alone.
+		group, _, _ := strings.Cut(formatScalar(newValue), "/")
+		return strings.HasPrefix(formatScalar(oldValue), group+"/") || group == after.source.group
 	case strings.HasPrefix(key, autoscalerPrefix):
 		return after.Autoscaler == nil || bookkeepingPattern.MatchString(key)
 	case !source.isWorkload() || isDirective:

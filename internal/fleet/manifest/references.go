@@ -32,11 +32,17 @@ func (s labelSet) contains(name string, value any) bool {
 	return s[[2]any{name, nil}] || s[[2]any{name, formatScalar(value)}]
 }
 
+var labelNamePattern = regexp.MustCompile(`[\w./-]+`)
+
 // listSelectedLabels returns the labels that the selectors of objects read.
 func listSelectedLabels(objects []object) labelSet {
 	labels := labelSet{}
 	for _, current := range objects {
 		visitMappings(current.tree["spec"], "", func(field string, members map[string]any) {
+			// A selector can also be an expression, as in Calico's policies. Any of its words may name a label.
+			for _, name := range labelNamePattern.FindAllString(getMember[string](members, "selector")+" "+getMember[string](members, "labelSelector"), -1) {
+				labels[[2]any{name, nil}] = true
+			}
 			switch field {
 			case "matchExpressions":
 				labels[[2]any{formatScalar(members["key"]), nil}] = true
@@ -54,7 +60,7 @@ func listSelectedLabels(objects []object) labelSet {
 
 // referencePatterns match the fields that name an object of each kind, such as configMapKeyRef, imagePullSecrets and credentialName.
 var referencePatterns = map[string]*regexp.Regexp{
-	"ConfigMap": regexp.MustCompile(`(?i)configmap`), "Secret": regexp.MustCompile(`(?i)secret|credential|certificate`),
+	ConfigMapKind: regexp.MustCompile(`(?i)configmap`), SecretKind: regexp.MustCompile(`(?i)secret|credential|certificate`),
 }
 
 // reference names a ConfigMap or a Secret.
@@ -109,14 +115,51 @@ func (w *Workload) listReferrers(id objectID) (referrers []object) {
 	return referrers
 }
 
+// findReferenced returns the ConfigMap or Secret that the workload's pods get for target. It is zero if the manifests lack that.
+func (w *Workload) findReferenced(target reference) object {
+	for _, other := range w.listNeighbors(target.kind) {
+		if other.group == "" && other.Name == target.name {
+			return other
+		}
+	}
+	return object{}
+}
+
+// listRequiredKeys returns the keys that a reference to a ConfigMap or Secret names, unless it is optional.
+func listRequiredKeys(reference map[string]any) (keys []string) {
+	for _, item := range append([]any{reference}, getMember[[]any](reference, "items")...) {
+		if key := getMember[string](item, "key"); key != "" && !getMember[bool](reference, "optional") {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
 // requiresKey reports whether an object has a reference to a key of the ConfigMap or Secret id that is not optional.
 func (w *Workload) requiresKey(id objectID, key string) bool {
-	hasKey := func(item any) bool { return getMember[string](item, "key") == key }
 	return slices.ContainsFunc(w.listReferrers(id), func(referrer object) bool {
 		return slices.ContainsFunc(listReferences(referrer.tree["spec"], id), func(reference map[string]any) bool {
-			return !getMember[bool](reference, "optional") && (hasKey(reference) || slices.ContainsFunc(getMember[[]any](reference, "items"), hasKey))
+			return slices.Contains(listRequiredKeys(reference), key)
 		})
 	})
+}
+
+// hasKey reports whether a ConfigMap or Secret has key.
+func (o object) hasKey(key string) bool {
+	return slices.ContainsFunc([]string{"data", "stringData", "binaryData"}, func(section string) bool { return getMember[any](o.tree, section, key) != nil })
+}
+
+// listMissingKeys describes, in order, the keys that only the new pods require, and that their ConfigMap or Secret in the manifests lacks. No such pod starts.
+func listMissingKeys(before, after *Workload) (names []string) {
+	visitReferences(after.source.getTemplate(), func(target reference, members map[string]any) {
+		for _, key := range listRequiredKeys(members) {
+			if source := after.findReferenced(target); source.tree != nil && !source.hasKey(key) && !before.requiresKey(source.objectID, key) {
+				names = append(names, "the key "+key+", which "+source.formatName()+" lacks")
+			}
+		}
+	})
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // platformNamespacePattern matches the namespaces of the controllers of a cluster, its mesh and its ingress.
@@ -140,7 +183,6 @@ func isConfigData(before, after *Workload, source object) bool {
 // isConfigFieldCovered judges the field at path of a ConfigMap or Secret that is in both versions.
 func isConfigFieldCovered(after *Workload, oldObject, newObject object, path string) bool {
 	section, key, _ := strings.Cut(path, ".")
-	isKept := slices.ContainsFunc([]string{"data", "stringData", "binaryData"}, func(section string) bool { return getMember[any](newObject.tree, section, key) != nil })
 	// The API server refuses an edit of an immutable object.
-	return section != "metadata" && !getMember[bool](oldObject.tree, "immutable") && (isKept || key == "" || !after.requiresKey(newObject.objectID, key))
+	return section != "metadata" && !getMember[bool](oldObject.tree, "immutable") && (newObject.hasKey(key) || key == "" || !after.requiresKey(newObject.objectID, key))
 }

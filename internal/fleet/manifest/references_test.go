@@ -28,6 +28,7 @@ func TestLabelThatMayIdentifyPodsNeedsAnApproval(t *testing.T) {
 		{text, "tier: front, ", "", "pod.metadata.labels.tier"},
 		{text, "s1", "s2", "pod.metadata.labels.shard"},
 		{text, "c1", "c2", ""},
+		{text + formatObject("projectcalico.org/v3", "NetworkPolicy", `selector: "team == 'a'"`), "team: a", "team: b", "pod.metadata.labels.team"},
 		{text, "version: v1", "version: v2", ""},
 		{text, "team: a", "team: b, zone: c", ""},
 		{"{replicaCount: 2, podLabels: {tier: front}}", "front", "back", "podLabels.tier"},
@@ -42,6 +43,11 @@ func TestConfigDataThatOthersNeedIsNotCovered(t *testing.T) {
 		{referring, "a1", "a2", ""},
 		{referring, ", second: b1", "", ""},
 		{referring, "first: a1, ", "", "configmap.flags.first"},
+		{referring, "key: first", "key: second", ""},
+		{referring, "key: first", "key: third", "the key third, which ConfigMap flags lacks"},
+		{referring, "key: first", "key: third, optional: true", ""},
+		{referring, "name: flags, key: first", "name: elsewhere, key: third", ""},
+		{formatPods("", "volumes: [{name: a, configMap: {name: flags, items: [{key: first}]}}]", "") + config, "key: first", "key: third", "the key third, which ConfigMap flags lacks"},
 		{strings.Replace(referring, "key: first", "key: first, optional: true", 1), "first: a1, ", "", ""},
 		{formatPods("", "volumes: [{name: a, configMap: {name: flags, items: [{key: first}]}}]", "") + config, "first: a1, ", "", "configmap.flags.first"},
 		{strings.Replace(referring, "data: {first", "immutable: true, data: {first", 1), "a1", "a2", "configmap.flags.first"},
@@ -61,7 +67,17 @@ func TestObjectThatActsOnRunningPodsIsNotCovered(t *testing.T) {
 	scaled := plain + formatObject("keda.sh/v1alpha1", "ScaledObject", "scaleTargetRef: {name: cart}") + "\n---\n"
 	const route = "{apiVersion: route.openshift.io/v1, kind: Route, metadata: {name: cart, labels: {shard: public}}}"
 	const kustomization = "{apiVersion: kustomize.config.k8s.io/v1beta1, kind: Kustomization, configMapGenerator: [{name: first, literals: [A=1]}, {name: second}]}"
+	autoscaled := plain + formatObject("autoscaling/v2", "HorizontalPodAutoscaler", "maxReplicas: 9, scaleTargetRef: {apiVersion: 'apps/v1', kind: Deployment, name: cart}")
+	daemon := strings.NewReplacer("Deployment", "DaemonSet", "selector: {}", "updateStrategy: {rollingUpdate: {maxUnavailable: 5}}, selector: {}").Replace(plain)
+	addScrapeAnnotation := strings.NewReplacer("labels: {}", "annotations: {prometheus.io/scrape: 'true'}").Replace
 	assertEditsNeedApprovals(t, []editCase{
+		{daemon, ": 5", ": 20", "the update strategy, which stops more pods together than a stage"},
+		{daemon, ": 5", ": 2", ""},
+		{daemon, ": 5", ": 10%", ""},
+		{addScrapeAnnotation(plain), "'true'", "'false'", ""},
+		{addScrapeAnnotation(scaled), "'true'", "'false'", "pod.metadata.annotations.prometheus.io/scrape"},
+		{autoscaled, "'apps/v1'", "extensions/v1beta1", "hpa.scaleTargetRef.apiVersion"},
+		{autoscaled, "'apps/v1'", "apps/v1beta2", ""},
 		{route, "public", "internal", "route.cart.metadata.labels.shard"},
 		{route, "public", "public, app: cart", ""},
 		{kustomization, "A=1", "A=2", ""},

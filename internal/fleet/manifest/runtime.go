@@ -12,26 +12,59 @@ import (
 )
 
 // heapPattern matches the heap size of a JVM, Go or Node.js process. Its groups are the option, the number and the first letter of the unit.
-var heapPattern = regexp.MustCompile(`(-Xm[xs]|GOMEMLIMIT=|--max[-_]old[-_]space[-_]size[= ])(\d+)([kKmMgGtT]?)`)
+var heapPattern = regexp.MustCompile(`(-Xm[xs]|-XX:\w+HeapSize=|-XX:\w+RAMPercentage=|GOMEMLIMIT=|--max[-_]old[-_]space[-_]size[= ])(\d+)([kKmMgGtT]?)`)
+
+// resolveEnvironment returns a container's variables, with the values from the ConfigMaps that the manifests have.
+func (w *Workload) resolveEnvironment(c container) map[string]string {
+	getData := func(name string) map[string]any {
+		return getMember[map[string]any](w.findReferenced(reference{ConfigMapKind, name}).tree, "data")
+	}
+	variables := map[string]string{}
+	for _, source := range c.EnvFrom {
+		if source.ConfigMapRef != nil {
+			for name, value := range getData(source.ConfigMapRef.Name) {
+				variables[source.Prefix+name] = formatScalar(value)
+			}
+		}
+	}
+	for _, variable := range c.Env {
+		if variables[variable.Name] = variable.Value; variable.ValueFrom != nil && variable.ValueFrom.ConfigMapKeyRef != nil {
+			variables[variable.Name] = formatScalar(getData(variable.ValueFrom.ConfigMapKeyRef.Name)[variable.ValueFrom.ConfigMapKeyRef.Key])
+		}
+	}
+	return variables
+}
 
 // computeHeapShare returns the largest heap that the container's arguments and environment allow, as a fraction of its memory limit. It is 0 without either.
-func (c container) computeHeapShare() (share float64) {
-	texts := slices.Concat(c.Command, c.Args)
-	for _, variable := range c.Env {
-		texts = append(texts, variable.Name+"="+variable.Value)
-	}
+func (w *Workload) computeHeapShare(c container) (share float64) {
 	limit := c.getLimit(corev1.ResourceMemory)
+	if limit == 0 {
+		return 0
+	}
+	texts := slices.Concat(c.Command, c.Args)
+	for name, value := range w.resolveEnvironment(c) {
+		texts = append(texts, name+"="+value)
+	}
 	for _, match := range heapPattern.FindAllStringSubmatch(strings.Join(texts, " "), -1) {
 		number, _ := strconv.ParseFloat(match[2], 64)
-		unit := cmp.Or(strings.ToLower(match[3]), "b")
-		if strings.HasPrefix(match[1], "--") {
-			unit = "m"
-		}
-		if limit > 0 {
-			share = max(share, number*math.Pow(1024, float64(strings.Index("bkmgt", unit)))/limit)
+		switch option := match[1]; {
+		case strings.HasSuffix(option, "Percentage="):
+			share = max(share, number/100)
+		case strings.HasPrefix(option, "--"):
+			share = max(share, number*(1<<20)/limit)
+		default:
+			share = max(share, number*math.Pow(1024, float64(strings.Index("bkmgt", cmp.Or(strings.ToLower(match[3]), "b"))))/limit)
 		}
 	}
 	return share
+}
+
+// getThreadLimit returns a container's GOMAXPROCS, which is infinite unless it is stated.
+func (w *Workload) getThreadLimit(c container) float64 {
+	if count, err := strconv.ParseFloat(w.resolveEnvironment(c)["GOMAXPROCS"], 64); err == nil && count > 0 {
+		return count
+	}
+	return math.Inf(1)
 }
 
 // listResourceConflicts returns why the edited resources of a container would not do what their keys say.
@@ -42,7 +75,8 @@ func listResourceConflicts(before, after *Workload, current container) (names []
 			names = append(names, current.prefix+name)
 		}
 	}
-	addName(current.computeHeapShare() >= 1 && current.computeHeapShare() > previous.computeHeapShare(), "resources.limits.memory, which the heap size reaches")
+	heapShare := after.computeHeapShare(current)
+	addName(heapShare >= 1 && heapShare > before.computeHeapShare(previous), "resources.limits.memory, which the heap size reaches")
 	for _, name := range measuredResources {
 		requestField, limitField := "resources.requests."+string(name), "resources.limits."+string(name)
 		oldRequest, request, oldLimit, limit := previous.getRequest(name), current.getRequest(name), previous.getLimit(name), current.getLimit(name)
@@ -57,10 +91,9 @@ func listResourceConflicts(before, after *Workload, current container) (names []
 		addName(oldLimit > 0 && limit == 0 && after.exposesResource("limits."+string(name)), limitField+", which the environment reads")
 	}
 	oldCores, cores := previous.getLimit(corev1.ResourceCPU), current.getLimit(corev1.ResourceCPU)
-	addName(oldCores > 0 && cores > oldCores && slices.ContainsFunc(current.Env, func(variable corev1.EnvVar) bool {
-		threadCount, err := strconv.ParseFloat(variable.Value, 64)
-		return variable.Name == "GOMAXPROCS" && err == nil && threadCount < cores
-	}), "resources.limits.cpu, which exceeds GOMAXPROCS")
+	threadLimit := after.getThreadLimit(current)
+	isThreadCut := previous.Name != "" && threadLimit < min(before.getThreadLimit(previous), math.Floor(cores))
+	addName(oldCores > 0 && cores > max(oldCores, threadLimit) || isThreadCut, "resources.limits.cpu, which exceeds GOMAXPROCS")
 	return names
 }
 

@@ -14,9 +14,21 @@ func TestResourcesAreJudgedWithTheProcessThatUsesThem(t *testing.T) {
 		return formatContainer("env: [{name: SIZE, valueFrom: {resourceFieldRef: {resource: " + resource + "}}}]")
 	}
 	plain, java := formatContainer(""), formatContainer("env: [{name: JAVA_OPTS, value: -Xmx1536m}]")
+	const config = "{apiVersion: v1, kind: ConfigMap, metadata: {name: flags}, data: {JAVA_OPTS: -Xmx1536m, THREADS: '4'}}"
+	configured := formatContainer("envFrom: [{configMapRef: {name: flags}}]") + config
+	threaded := strings.Replace(formatContainer("env: [{name: GOMAXPROCS, valueFrom: {configMapKeyRef: {name: flags, key: THREADS}}}]"), "cpu: 1,", "cpu: 4,", 1) + config
 	assertEditsNeedApprovals(t, []editCase{
 		{java, "1536m", "1800m", ""},
 		{java, "1536m", "4G", heapName},
+		{java, "-Xmx1536m", "'-XX:MaxHeapSize=4g'", heapName},
+		{java, "-Xmx1536m", "'-XX:MaxRAMPercentage=100.0'", heapName},
+		{java, "-Xmx1536m", "'-XX:MaxRAMPercentage=75.0'", ""},
+		{configured, "1536m", "4g", heapName},
+		{configured, "2Gi", "1500Mi", heapName},
+		{strings.Replace(configured, "envFrom", "env: [{name: JAVA_OPTS, value: -Xmx1g}], envFrom", 1), "1536m", "4g", ""},
+		{threaded, "'4'", "'1'", "resources.limits.cpu, which exceeds GOMAXPROCS"},
+		{threaded, "'4'", "'8'", ""},
+		{threaded, "cpu: 4,", "cpu: 8,", "resources.limits.cpu, which exceeds GOMAXPROCS"},
 		{java, "2Gi", "1500Mi", heapName},
 		{strings.Replace(java, "1536m", "4g", 1), "2Gi", "3Gi", ""},
 		{formatContainer("args: [--max-old-space-size=1024]"), "1024", "4096", heapName},

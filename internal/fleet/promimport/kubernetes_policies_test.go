@@ -31,3 +31,19 @@ func TestResourcePoliciesOfANamespaceAreImported(t *testing.T) {
 		return fmt.Sprintf("quota %q, defaults %q", fleet.Config.Imported["web"][spec.QuotaKey], fleet.Config.Imported["web"][spec.DefaultedKey])
 	})
 }
+
+func TestUpdateOfADaemonSetIsJudgedOnItsRecordedPods(t *testing.T) {
+	withPods := func(podCount int) func(clusterScrape) {
+		return func(s clusterScrape) {
+			for index := range podCount {
+				s.addNode(fmt.Sprint("n", index), map[string]float64{"cpu": 8})
+				s.addPod(newSteadyPod(fmt.Sprint("web-", index), "DaemonSet/web", fmt.Sprint("n", index), 1))
+			}
+		}
+	}
+	const daemonSet = `{apiVersion: apps/v1, kind: DaemonSet, metadata: {name: web},
+  spec: {updateStrategy: {rollingUpdate: {maxUnavailable: 2}}, template: {spec: {containers: [{name: app}]}}}}`
+	checkSituations(t, map[string]importCase{"three": {withPods(3), daemonSet, "true"}, "eight": {withPods(8), daemonSet, ""}}, func(fleet *snapshot.Snapshot) string {
+		return string(fleet.Config.Imported["web"][spec.BulkUpdateKey])
+	})
+}

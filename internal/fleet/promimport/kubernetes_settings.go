@@ -82,6 +82,9 @@ func (w *workload) addManifestSettings(settings spec.Settings) {
 	}
 	maps.Copy(settings, w.manifest.Settings)
 	maps.Copy(settings, w.manifest.TranslateStrategy(float64(len(w.currentPods))))
+	if w.manifest.HasBulkUpdate(len(w.currentPods)) {
+		settings[spec.BulkUpdateKey] = "true"
+	}
 	delete(settings, "replicas") // The recording shows the count.
 	if w.manifest.LacksReadinessProbe() {
 		settings[spec.MissingReadinessProbeKey] = "true"
