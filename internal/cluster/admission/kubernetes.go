@@ -64,7 +64,8 @@ func parseObjectEdit(request api.ObjectAdmissionRequest) (edit manifest.ObjectEd
 	if err := cmp.Or(oldErr, newErr); err != nil {
 		return edit, nil, err
 	}
-	if before == nil && after == nil || before != nil && after != nil && before.GetKey() != after.GetKey() {
+	areDifferentObjects := before != nil && after != nil && before.GetKey() != after.GetKey()
+	if before == nil && after == nil || areDifferentObjects {
 		return edit, nil, api.Errorf(api.CodeInvalidInput, "the request needs old_object, new_object, or both for one object")
 	}
 	for _, text := range request.ConfigMaps {

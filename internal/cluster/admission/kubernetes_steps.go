@@ -20,7 +20,8 @@ import (
 func (s *Service) AdmitStep(ctx context.Context, request api.StepRequest) (decision api.ObjectDecision, err error) {
 	workload, err := manifest.ParseObject(request.Workload)
 	stable, stableErr := manifest.ParseObject(request.StableWorkload)
-	if workload == nil || stable == nil || request.FromPercent < 0 || request.ToPercent < 0 || max(request.FromPercent, request.ToPercent) > 100 {
+	hasInvalidPercent := request.FromPercent < 0 || request.ToPercent < 0 || max(request.FromPercent, request.ToPercent) > 100
+	if workload == nil || stable == nil || hasInvalidPercent {
 		return decision, cmp.Or[error](err, stableErr, api.Errorf(api.CodeInvalidInput, "the request needs a workload, a stable_workload, and from_percent and to_percent between 0 and 100"))
 	}
 	isApplied := func(binding *manifest.Binding) bool { return binding.CoversStep(stable, workload) }

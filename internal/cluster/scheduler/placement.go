@@ -267,7 +267,8 @@ func (p *placement) selectWorker(t *task, needsIdleCore bool) (best *worker) {
 			continue
 		}
 		hasAnyCapacity = true
-		if !p.mayExecute(t, w) || t.isPaced() && !w.hasCapacity(p.level, pacedUsage) || needsIdleCore && p.countGroupAttempts(t, w) > 0 {
+		lacksPacedCapacity := t.isPaced() && !w.hasCapacity(p.level, pacedUsage)
+		if !p.mayExecute(t, w) || lacksPacedCapacity || needsIdleCore && p.countGroupAttempts(t, w) > 0 {
 			continue
 		}
 		if best == nil || p.compareWorkers(t, w, best) < 0 {

@@ -184,7 +184,8 @@ func (d *difference) representsField(before, after *Workload, name string) bool 
 		translated, isTranslated = before.translations[name]
 	}
 	if path, isOfAutoscaler := strings.CutPrefix(name, autoscalerPrefix); isOfAutoscaler && (before.Autoscaler == nil) != (after.Autoscaler == nil) {
-		if path == "apiVersion" || path == "kind" || spec.CoversKey("scaleTargetRef", path) || isTranslated && after.Autoscaler == nil {
+		isIdentityField := path == "apiVersion" || path == "kind" || spec.CoversKey("scaleTargetRef", path)
+		if isIdentityField || isTranslated && after.Autoscaler == nil {
 			return true
 		}
 	}

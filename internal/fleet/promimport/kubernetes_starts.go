@@ -37,7 +37,9 @@ func (c *cluster) listStartQueries() []inventoryQuery {
 // measureProvisioning returns the time for scheduling, image pulls and init containers, or -1.
 func (p *pod) measureProvisioning() float64 {
 	seconds := p.startedAt - p.createdAt
-	if p.createdAt == 0 || p.restartCount == nil && seconds > maxMeasuredDelaySeconds || p.restartCount != nil && *p.restartCount > 0 {
+	mayHaveRestarted := p.restartCount == nil && seconds > maxMeasuredDelaySeconds
+	hasRestarted := p.restartCount != nil && *p.restartCount > 0
+	if p.createdAt == 0 || mayHaveRestarted || hasRestarted {
 		return -1
 	}
 	return seconds

@@ -24,7 +24,8 @@ func recoverFlowComments(node, owner *yaml.Node, lines []string) {
 	isFlow := node.Style&yaml.FlowStyle != 0
 	// The parser also counts other line breaks and decodes UTF-16, so a position need not exist in lines.
 	start := ""
-	if (isFlow || len(node.Content) > 0) && node.Line > 0 && node.Line <= len(lines) && node.Column <= utf8.RuneCountInString(lines[node.Line-1]) {
+	isWithinLines := node.Line > 0 && node.Line <= len(lines) && node.Column <= utf8.RuneCountInString(lines[node.Line-1])
+	if (isFlow || len(node.Content) > 0) && isWithinLines {
 		start = string([]rune(lines[node.Line-1])[node.Column-1:])
 	}
 	if match := anchorCommentPattern.FindStringSubmatch(start); match != nil && !isFlow && removeLineComment(node, match[1]) {

@@ -24,7 +24,8 @@ func (a *assessment) describeHost(service *watchedService, host *observedHost, l
 		entry.Cohort = health.CohortEarlier
 	}
 	// A host that returns with its old file and its data directory looks edited.
-	if outcome == plan.OutcomeReimaged || outcome == plan.OutcomeDrifted && a.Lifecycles.ByService[service.name][host.name].VanishedAt > host.listing.Stage.LifecycleClock {
+	hasReturnedWithOldFile := outcome == plan.OutcomeDrifted && a.Lifecycles.ByService[service.name][host.name].VanishedAt > host.listing.Stage.LifecycleClock
+	if outcome == plan.OutcomeReimaged || hasReturnedWithOldFile {
 		entry.State = health.StateReimaged
 		return entry
 	}
@@ -36,8 +37,9 @@ func (a *assessment) describeHost(service *watchedService, host *observedHost, l
 		return entry
 	}
 	// A report from the future answers a survey from before a restore.
-	if report == nil || report.GetClockMillis() < a.answeredAt.Milliseconds() || report.GetClockMillis() > a.Clock.Milliseconds() ||
-		entry.Cohort != health.CohortOther && outcome != plan.OutcomeApplied && outcome != plan.OutcomeUnhealthy {
+	isOutdated := report == nil || report.GetClockMillis() < a.answeredAt.Milliseconds() || report.GetClockMillis() > a.Clock.Milliseconds()
+	lacksValue := entry.Cohort != health.CohortOther && outcome != plan.OutcomeApplied && outcome != plan.OutcomeUnhealthy
+	if isOutdated || lacksValue {
 		return entry
 	}
 	entry.FailingFor, entry.RestartCount = spec.Duration(report.GetFailingMillis()), int(report.GetRestartCount())

@@ -78,7 +78,8 @@ func (s *simulator) listParticipants(found *loop) []int {
 	if hasRetries || hasLoad {
 		for _, caller := range s.listCallers(found.service) {
 			config := s.describeService(caller, nil).Config
-			if (config.MaxRetries > 0 && config.RetryBudget > safeRetryBudget || config.ColdCallFactor > maxHarmlessColdCallFactor) && !slices.Contains(participants, caller) {
+			amplifiesLoad := config.MaxRetries > 0 && config.RetryBudget > safeRetryBudget || config.ColdCallFactor > maxHarmlessColdCallFactor
+			if amplifiesLoad && !slices.Contains(participants, caller) {
 				participants = append(participants, caller)
 			}
 		}

@@ -107,8 +107,10 @@ func addObjectContext(unverified *unverifiedList, service string, edit spec.Edit
 	mayRaiseResource := edit.Set[spec.CPURequestKey] != "" || edit.Set[spec.MemoryRequestKey] != "" || edit.Multiply["memory_limit"] > spec.One ||
 		hasResourceEdit(edit) && edit.Multiply["cpu_cost"] != 0 && edit.Multiply["cpu_cost"] < spec.One ||
 		slices.ContainsFunc(edit.ListKeys(), func(key string) bool { return strings.Contains(key, "resources.limits.") })
-	if getStated(spec.QuotaKey) == "true" && (removesResource || mayRaiseResource) || getStated(spec.DefaultedKey) == "true" && removesResource ||
-		getStated(spec.BoundedKey) == "true" && hasResourceEdit(edit) {
+	mayViolateQuota := getStated(spec.QuotaKey) == "true" && (removesResource || mayRaiseResource)
+	mayGetDefault := getStated(spec.DefaultedKey) == "true" && removesResource
+	mayViolateBounds := getStated(spec.BoundedKey) == "true" && hasResourceEdit(edit)
+	if mayViolateQuota || mayGetDefault || mayViolateBounds {
 		unverified.addKeys(service, keys, formatReason("a ResourceQuota or LimitRange of its namespace may refuse or alter the new resources",
 			"from the first stage on, the service may get no new pods, or smaller ones, while the update removes old ones", "none; compare the resources with that object"))
 	}

@@ -43,7 +43,8 @@ func (e *Evaluation) listManifestMarkers() (unverified unverifiedList) {
 			unverified.addKeys(e.getServiceName(group.Service), keys, reason)
 		}
 		for _, marker := range manifestMarkers {
-			if group.Edit.Set[marker.key] != "" && e.prepared.Snapshot.Config.IsOpaque(marker.key) && (marker.key != spec.MissingRequestKey || e.mayScaleByRequests(group)) {
+			hasMarker := group.Edit.Set[marker.key] != "" && e.prepared.Snapshot.Config.IsOpaque(marker.key)
+			if hasMarker && (marker.key != spec.MissingRequestKey || e.mayScaleByRequests(group)) {
 				unverified.addKeys(e.getServiceName(group.Service), []string{marker.key}, formatReason(marker.cause+describeMarker(group.Edit.Set[marker.key]), marker.risk, marker.remedy))
 			}
 		}

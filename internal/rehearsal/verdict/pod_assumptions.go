@@ -111,7 +111,9 @@ func (e *Evaluation) listKeysWithEarlierGain(group *scenario.Effect) (keys []str
 		recordedCost = resolveRecorded(fleet.SampleCount - 1).CPUCost
 	}
 	hasCPUGain := before.CPUCost < multiply(recordedCost, before.SidecarRatio)
-	if cutsSidecarMemory && before.MemoryLimit > first.MemoryLimit || hasCPUGain && (after.CPUCost > before.CPUCost || usesCPUHeadroom(&fleet.Config, group)) {
+	usesMemoryGain := cutsSidecarMemory && before.MemoryLimit > first.MemoryLimit
+	usesCPUGain := hasCPUGain && (after.CPUCost > before.CPUCost || usesCPUHeadroom(&fleet.Config, group))
+	if usesMemoryGain || usesCPUGain {
 		return e.listEffectiveKeys(group), formatReason("it relies on the gain of an earlier push, which a sidecar's own limit may prevent, and which the recording does not show throughout",
 			riskOverload, remedyLaterRecording)
 	}

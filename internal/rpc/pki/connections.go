@@ -93,7 +93,8 @@ func (i *Identity) closeInvalidConnections() {
 			return true
 		}
 		isExpired, isRevoked := now.After(connection.notAfter), i.trust.checkChain(connection.subjects) != nil
-		if !isExpired && !isRevoked && (connection.authority == nil || connection.peer.IsEnrolled || authorities.contains(connection.authority)) {
+		hasTrustedAuthority := connection.authority == nil || connection.peer.IsEnrolled || authorities.contains(connection.authority)
+		if !isExpired && !isRevoked && hasTrustedAuthority {
 			return false
 		}
 		slog.Warn("closing a connection whose certificate expired or was revoked, or whose authority was replaced",

@@ -105,7 +105,8 @@ func (t *trustTable) checkChain(subjects []Peer) error {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	peer := subjects[0]
-	if peer.IsEnrolled && (peer.Role != RoleAgent || len(peer.Hosts) != 1 || peer.Hosts[0] == AllHosts || len(peer.Services) != 1) {
+	isSingleAgent := peer.Role == RoleAgent && len(peer.Hosts) == 1 && peer.Hosts[0] != AllHosts && len(peer.Services) == 1
+	if peer.IsEnrolled && !isSingleAgent {
 		return fmt.Errorf("certificate %q of the online issuer is not that of one host of one service", peer.Name)
 	}
 	if t.isRevoked(peer) || peer.IsEnrolled && t.isRevoked(subjects[1]) {

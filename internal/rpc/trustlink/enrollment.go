@@ -127,7 +127,8 @@ func (e Enrollment) EnsureCertificate(ctx context.Context) error {
 func (e Enrollment) RenewUntilDone(ctx context.Context) {
 	for isDue := true; ; isDue = false {
 		subject, err := pki.ReadSubject(e.CredentialsDirectory)
-		if err == nil && subject.IsEnrolled && (isDue && time.Since(subject.IssuedAt) > EnrollmentTimeout || time.Until(subject.NotAfter) < pki.EnrolledValidity*3/4) {
+		needsRenewal := isDue && time.Since(subject.IssuedAt) > EnrollmentTimeout || time.Until(subject.NotAfter) < pki.EnrolledValidity*3/4
+		if err == nil && subject.IsEnrolled && needsRenewal {
 			err = e.requestCertificate(ctx)
 		}
 		if err != nil && ctx.Err() == nil {
