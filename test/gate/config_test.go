@@ -195,6 +195,19 @@ func TestMappingAndItsMembersAreChangedByDifferentRollouts(t *testing.T) {
 	}
 }
 
+func TestNewHostGetsTheDottedNamesOfAManagedMappingAndLosesOnlyItsEmptyOne(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	const original = `{"app":"debug","example.com":"info"}`
+	for _, host := range listHosts("api") {
+		c.writeHostConfig(host, `{"loggers": `+original+`}`)
+	}
+	c.revertRollout(c.completeChange("unset: [loggers]"))
+	c.waitForValue("loggers", original, listHosts("api")...)
+	c.writeHostConfig("api-new", `{"loggers": {"": "warn", "app": "debug"}}`)
+	c.startAgent("api-new", "api")
+	c.waitForValue("loggers", original, "api-new")
+}
+
 func TestControllerAgentGetsOnlyCommittedValues(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	c.writeHostConfig("api-controllers", `{"autoscaler.max_hosts": 10}`)

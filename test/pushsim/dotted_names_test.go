@@ -5,6 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"go.yaml.in/yaml/v3"
+
+	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/test/pushsim/checker"
 	"github.com/kobaltline/twin/test/testsupport"
 )
@@ -66,6 +69,44 @@ func TestDottedNamesOfWhichOneExtendsTheOther(t *testing.T) {
 				f.addDottedHost(kind, kind)
 			}
 			f.requireLevels(expected)
+		})
+	}
+}
+
+func TestMappingValueGivesHostsItsNamesAndItsRevertRestoresTheFile(t *testing.T) {
+	const sibling = "  # Kept.\n  app: 'debug' # why\n"
+	for name, test := range map[string]struct{ members, value string }{
+		"new dotted name":                {"", `{"app":"debug","example.com":"on"}`},
+		"dotted name with a known start": {"  example.org: 'on'\n", `{"app":"debug","example.com":"on","example.org":"on"}`},
+		"dotted name in a dotted name":   {"  a.b:\n    c: 1\n", `{"a.b":{"c":1,"d.e":2},"app":"debug"}`},
+		"removed dotted name":            {"  # Old.\n  example.org: 'on'\n", `{"app":"debug"}`},
+		"leading and trailing dots":      {"", `{".com":"on","app":"debug","example.com.":"on"}`},
+		"new empty name":                 {"", `{"":"info","app":"debug"}`},
+		"changed empty name":             {"  '': info\n", `{"":"warn","app":"debug"}`},
+		"removed empty name":             {"  '': info\n", `{"app":"debug"}`},
+		"member of an empty name":        {"  '':\n    level: info\n", `{"":{"level":"warn"},"app":"debug"}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, original := newFleet(t, "", 0), "loggers:\n"+test.members+sibling
+			f.isUnchecked = true // The checker's documents have no dotted or empty names.
+			a := f.addWebHost("h0", "")
+			a.path += ".yaml"
+			testsupport.RequireNoError(t, os.WriteFile(a.path, []byte(original), 0o600))
+			f.advanceTime(5)
+
+			f.pushValues("A", "loggers="+test.value, atOnce)
+			f.requireStatus("A", plan.StatusComplete)
+			pushed := testsupport.RequireValue(os.ReadFile(a.path))
+			var actual, expected any
+			testsupport.RequireNoError(t, yaml.Unmarshal(pushed, &actual))
+			testsupport.RequireNoError(t, yaml.Unmarshal([]byte("loggers: "+test.value), &expected))
+			testsupport.AssertEqual(t, "pushed file", actual, expected)
+			testsupport.AssertEqual(t, "the unchanged member keeps its spelling", strings.Contains(string(pushed), strings.TrimPrefix(sibling, "  # Kept.\n")), true)
+
+			f.revertRollouts("A")
+			testsupport.AssertEqual(t, "reverted file", string(testsupport.RequireValue(os.ReadFile(a.path))), original)
+			testsupport.AssertEqual(t, "writes", len(f.listWriteTimes(0, "h0")), 2)
 		})
 	}
 }

@@ -194,6 +194,7 @@ func (d *Document) setValue(key, text string) error {
 	if previous := d.findNode(d.resolvePath(key)); previous != nil {
 		copyTemplateStyles(value, previous)
 		copyMemberOrder(value, previous)
+		keepEqualMembers(value, previous)
 		value = addItemComments(value, previous)
 	}
 	if err := d.setMember(d.root.Content[0], d.resolvePath(key), value); err != nil || value.Kind != yaml.MappingNode {

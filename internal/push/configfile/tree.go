@@ -287,6 +287,26 @@ func (d *Document) expandAliases(removed *yaml.Node) {
 	})
 }
 
+// keepEqualMembers gives the members of the mapping value the names and comments that they have in previous, and those with an equal value also its spelling.
+func keepEqualMembers(value, previous *yaml.Node) {
+	if value.Kind != yaml.MappingNode || previous.Kind != yaml.MappingNode {
+		return
+	}
+	for entry := range slices.Chunk(value.Content, 2) {
+		index := findOwnIndex(previous, entry[0].Value)
+		if index < 0 {
+			continue
+		}
+		old := copyNode(previous.Content[index+1])
+		if entry[0] = copyNode(previous.Content[index]); hasEqualJSON(entry[1], old) {
+			entry[1] = old
+		} else {
+			entry[1].LineComment = old.LineComment
+			keepEqualMembers(entry[1], old)
+		}
+	}
+}
+
 // copyNode returns a deep copy without anchors.
 func copyNode(node *yaml.Node) *yaml.Node {
 	copied := *resolveAlias(node)

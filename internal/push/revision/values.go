@@ -126,6 +126,15 @@ func (v Values) FormatJSON(path Path) string {
 	return string(encoded)
 }
 
+// ListNames returns the names that lead from the top level of the file to the leaf.
+func (l Leaf) ListNames() []string {
+	first, _, isNested := strings.Cut(string(l.Path), ".")
+	if !isNested {
+		return []string{first}
+	}
+	return append([]string{first}, l.listNames(Path(first))...)
+}
+
 // listNames returns the names that lead from parent to the leaf.
 func (l Leaf) listNames(parent Path) (names []string) {
 	parentDotCount := strings.Count(string(parent), ".")

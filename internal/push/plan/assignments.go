@@ -1,0 +1,61 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/kobaltline/twin/internal/push/revision"
+)
+
+// listAssignments returns the keys that an agent must set to apply write, with their JSON text. A mapping that only one side has is
+// one key, under which the agent saves and restores its spelling. So is one with two dotted names of which one extends the other,
+// because the JSON text of the shorter name has only its own value.
+func (v *hostView) listAssignments(write *Write) (keys revision.Paths, values map[revision.Path]string) {
+	values = map[revision.Path]string{}
+	origin, target, spelled := v.observed.ListPaths(), write.Target.ListPaths(), slices.Clone(write.Target)
+	for index, leaf := range spelled {
+		if held := v.observed.GetLeaf(leaf.Path); held.Value != "" {
+			spelled[index].DottedNames = held.DottedNames
+		}
+	}
+	for _, change := range write.Changes {
+		isAmbiguous := func(path revision.Path) bool { return target.Has(path) && hasMember(target, path) }
+		key := v.findAddressablePath(write, change, origin)
+		hasAmbiguousMember := isAmbiguous(key)
+		for parent := key.GetParent(); v.service.Committed.Paths.Covers(parent); parent = parent.GetParent() {
+			if isAmbiguous(parent) {
+				hasAmbiguousMember = true
+			} else if hasAmbiguousMember || !hasMember(origin, parent) || !hasMember(target, parent) {
+				key = parent
+			}
+		}
+		keys, values[key] = append(keys, key), spelled.FormatJSON(key)
+	}
+	return revision.NewPaths(keys...), values
+}
+
+// findAddressablePath returns the path of change, or else the managed mapping of its first name that no key can state. An agent finds
+// no name with an empty segment, and nests a dotted name that its file lacks, unless a rollback restores the saved spelling.
+func (v *hostView) findAddressablePath(write *Write, change revision.Change, origin revision.Paths) revision.Path {
+	leaf, isSpellingKnown := v.observed.GetLeaf(change.Path), true
+	if change.From == "" {
+		leaf, isSpellingKnown = write.Target.GetLeaf(change.Path), write.IsReverse && v.hasHeldValue(change)
+	}
+	var mapping revision.Path
+	for _, name := range leaf.ListNames() {
+		path := revision.Path(name)
+		if mapping != "" {
+			path = mapping + "." + path
+		}
+		isNested := strings.Contains(name, ".") && !isSpellingKnown && !hasMember(origin, path)
+		if (isNested || slices.Contains(strings.Split(name, "."), "")) && v.service.Committed.Paths.Covers(mapping) {
+			return mapping
+		}
+		mapping = path
+	}
+	return change.Path
+}
+
+func hasMember(leaves revision.Paths, mapping revision.Path) bool {
+	return slices.ContainsFunc(leaves, func(leaf revision.Path) bool { return leaf != mapping && mapping.Contains(leaf) })
+}
