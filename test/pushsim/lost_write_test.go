@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/test/pushsim/checker"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -87,6 +89,22 @@ func TestRulesOfLostWrites(t *testing.T) {
 			testsupport.AssertEqual(t, "times of writes", f.listWriteTimes(since, ""), nil)
 		},
 	})
+}
+
+func TestHostWithAnOldDiskBlocksNoRevertWithoutARestore(t *testing.T) {
+	f := newFleet(t, "mode=old", 3)
+	f.pushValues("A", "mode=first", atOnce)
+	a := f.findAgent("h0")
+	oldState := proto.CloneOf(a.stored)
+	f.pushValues("B", "mode=second", atOnce)
+	a.editFile("mode", "first")
+	a.stored = oldState
+	a.restart()
+	f.advanceTime(5)
+	f.requireDriftedHosts("h0")
+	f.pushValues("C", "size=new", atOnce)
+	f.revertRollouts("C")
+	f.requireFiles("mode=second", "h0", "mode=first")
 }
 
 func TestRevertGivesASecretWithinAValueOnlyToAVerifiedHost(t *testing.T) {

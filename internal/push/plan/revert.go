@@ -46,8 +46,11 @@ func (t *Target) OmitReverted(rolloutID string, reverted *Target) {
 }
 
 // checkLostValues refuses the revert of an ended rollout while a host has a value of one that a restore has lost, which may depend on it.
-// A value that the revert restores is no obstacle.
+// A value that the revert restores is no obstacle. Unless the ledger has lost commands, such a value comes from an old disk of the host.
 func (s *State) checkLostValues(target *Target) error {
+	if !s.hasLostCommands {
+		return nil
+	}
 	for _, host := range s.findService(target.Service).hosts {
 		lost := host.LostPaths.Select(s.getView(host).listDriftedPaths().Has).Add(revision.Values(host.Unexplained).ListPaths()...)
 		for _, path := range lost {

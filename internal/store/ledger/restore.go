@@ -93,6 +93,14 @@ func (v *View) FollowsRestore(event Event) bool {
 	return false
 }
 
+// HasLostCommands reports whether the ledger has ever continued from a backup, or from old disks on a majority.
+func (v *View) HasLostCommands() bool {
+	for range v.reader.Scan(TableHalts, schema.RestoreHaltPrefix) {
+		return true
+	}
+	return false
+}
+
 // CountRestoreHalts returns the number of restores that the ledger has had.
 func (v *View) CountRestoreHalts() int { return len(v.listBackupTimes()) }
 
