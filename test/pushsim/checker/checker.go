@@ -88,6 +88,11 @@ type halt struct {
 
 type pathValue struct{ service, leaf, value string }
 
+type managedPaths struct {
+	paths   []string
+	endedAt int
+}
+
 // Checker holds a history so far. Its methods record the first violation.
 type Checker struct {
 	options   Options
@@ -100,11 +105,9 @@ type Checker struct {
 	completions []string
 	halts       []halt
 	passed      []passedConfig
-	// managed holds the paths of each service, and releases the time at which a path was last released.
-	managed  map[string][]string
-	releases map[pathValue]int
-	// captureTimes holds the time at which a start last added a path to managed.
-	captureTimes map[pathValue]int
+	// managed holds the paths of each service, earlierManaged its previous values, and released the paths that were ever released.
+	managed, released map[string][]string
+	earlierManaged    map[string][]managedPaths
 	// isOwnValue holds what files had while twin did not manage the leaf, and what people wrote into them.
 	isOwnValue map[pathValue]bool
 	// touchedPaths holds those whose final values a replay cannot predict, because of an edit or a release.
@@ -120,8 +123,8 @@ type Checker struct {
 // New returns the checker of an empty history.
 func New(options Options) *Checker {
 	return &Checker{
-		options: options, changes: map[string]*changeState{}, managed: map[string][]string{}, releases: map[pathValue]int{},
-		captureTimes: map[pathValue]int{}, isOwnValue: map[pathValue]bool{}, hosts: map[string]*Host{},
+		options: options, changes: map[string]*changeState{}, managed: map[string][]string{}, released: map[string][]string{},
+		earlierManaged: map[string][]managedPaths{}, isOwnValue: map[pathValue]bool{}, hosts: map[string]*Host{},
 	}
 }
 
@@ -192,9 +195,14 @@ func (c *Checker) CheckAbortOverride(id, name, leaf string) {
 	}
 }
 
+func (c *Checker) setManaged(service string, paths []string) {
+	c.earlierManaged[service] = append(c.earlierManaged[service], managedPaths{c.managed[service], c.Now})
+	c.managed[service] = paths
+}
+
 // RecordAdoption follows the adoption of paths.
 func (c *Checker) RecordAdoption(service string, paths []string) {
-	c.managed[service] = slices.Concat(c.managed[service], paths)
+	c.setManaged(service, slices.Concat(c.managed[service], paths))
 	c.touchedPaths = append(c.touchedPaths, paths...)
 }
 
@@ -213,8 +221,8 @@ func (c *Checker) CheckFailedWrite(host *Host, leaves Document) {
 // RecordRelease follows the release of a path.
 func (c *Checker) RecordRelease(service, path string) {
 	isReleased := func(managed string) bool { return isUnder(managed, path) }
-	c.managed[service] = slices.DeleteFunc(slices.Clone(c.managed[service]), isReleased)
-	c.releases[pathValue{service: service, leaf: path}], c.touchedPaths = c.Now, append(c.touchedPaths, path)
+	c.setManaged(service, slices.DeleteFunc(slices.Clone(c.managed[service]), isReleased))
+	c.released[service], c.touchedPaths = append(c.released[service], path), append(c.touchedPaths, path)
 	for index := range c.passed {
 		if c.passed[index].Service == service {
 			c.passed[index].Paths = slices.DeleteFunc(slices.Clone(c.passed[index].Paths), isReleased)
@@ -240,12 +248,7 @@ func (c *Checker) RecordStart(id string, paths map[string][]string) {
 	}
 	c.changes[id].paths = paths
 	for service, locked := range paths {
-		for _, path := range locked {
-			if !isCovered(path, c.managed[service]) {
-				c.captureTimes[pathValue{service: service, leaf: path}] = c.Now
-			}
-		}
-		c.managed[service] = slices.Concat(c.managed[service], locked)
+		c.setManaged(service, slices.Concat(c.managed[service], locked))
 	}
 }
 

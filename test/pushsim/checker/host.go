@@ -63,21 +63,12 @@ func (c *Checker) MoveHost(host *Host, service string) {
 	host.memberships[host.Service] = c.Now
 	// A value that its service has released is the host's own, also if the next service has pushed the same one.
 	for leaf := range host.written {
-		if c.wasReleased(host.Service, leaf) && !isCovered(leaf, c.managed[host.Service]) {
+		if isCovered(leaf, c.released[host.Service]) && !isCovered(leaf, c.managed[host.Service]) {
 			host.foreignLeaves = append(host.foreignLeaves, leaf)
 		}
 	}
 	host.Service, host.isNew, host.editTimes = service, true, map[string]int{}
 	c.recordOwnValues(host)
-}
-
-func (c *Checker) wasReleased(service, leaf string) bool {
-	for released := range c.releases {
-		if released.service == service && isUnder(leaf, released.leaf) {
-			return true
-		}
-	}
-	return false
 }
 
 // RecordJoined follows a reply which tells a host that it lacks nothing.
@@ -144,11 +135,11 @@ func (c *Checker) CheckFinalFile(host *Host, drifted []string) {
 	}
 }
 
-// wasPushedTo reports whether a change of service has given leaf that value, and no host has had it by itself.
+// wasPushedTo reports whether a started change of service has given leaf that value, and no host has had it by itself.
 func (c *Checker) wasPushedTo(service, leaf, value string) bool {
 	isEdit := func(edit Edit) bool { return edit.Path == leaf && edit.Value == value }
 	for _, change := range c.changes {
-		if slices.Contains(change.Services, service) && slices.ContainsFunc(change.Edits, isEdit) {
+		if len(change.paths[service]) > 0 && slices.ContainsFunc(change.Edits, isEdit) {
 			return !c.isOwnValue[pathValue{service, leaf, value}]
 		}
 	}

@@ -83,7 +83,8 @@ func (c *Checker) checkRehearsed(host *Host, changed []string, file Document, st
 		}
 		return !slices.ContainsFunc(listDifferences(config.Document, file), func(leaf string) bool {
 			isPushed := c.isPushedOnly(host.Service, leaf, file[leaf])
-			if isRelated(leaf, kept) || !isCovered(leaf, c.managed[host.Service]) {
+			_, mayBeUnmanaged := c.judgeManagement(host.Service, leaf)
+			if isRelated(leaf, kept) || !isCovered(leaf, c.managed[host.Service]) || mayBeUnmanaged && host.restoresLeftover(leaf, file) {
 				return false
 			}
 			if !isCovered(leaf, config.Paths) {
@@ -107,14 +108,11 @@ func (c *Checker) checkRehearsed(host *Host, changed []string, file Document, st
 func (c *Checker) checkReplacedValues(w Write, changed []string) {
 	host := w.Host
 	for _, leaf := range changed {
-		capturedAt, wasCaptured := c.captureTimes[pathValue{service: host.Service, leaf: leaf}]
-		wasUnmanagedAtPermit := !isCovered(leaf, c.managed[host.Service]) || wasCaptured && c.Now-capturedAt < permitLifetime
-		if host.file[leaf] == EmptyMapping && w.File.hasMember(leaf) && wasUnmanagedAtPermit {
+		mayBeManaged, mayBeUnmanaged := c.judgeManagement(host.Service, leaf)
+		if host.file[leaf] == EmptyMapping && w.File.hasMember(leaf) && mayBeUnmanaged {
 			continue // The first member of a mapping replaces no value.
 		}
-		isRestored := w.File[leaf] == "" || host.wasReplaced[pathValue{leaf: leaf, value: w.File[leaf]}]
-		isLeftover := isRestored && host.wasWritten[pathValue{leaf: leaf, value: host.file[leaf]}] && len(host.memberships) > 0
-		if !isCovered(leaf, c.managed[host.Service]) && !isLeftover && !c.wasJustReleased(host.Service, leaf) {
+		if !mayBeManaged && !host.restoresLeftover(leaf, w.File) {
 			c.Failf("scope: %s got a write of %s, which twin does not manage", host.Name, leaf)
 		}
 		if value := host.file[leaf]; value != "" && !w.IsSaved(leaf, value) {
@@ -130,13 +128,23 @@ func (c *Checker) checkReplacedValues(w Write, changed []string) {
 	}
 }
 
-func (c *Checker) wasJustReleased(service, leaf string) bool {
-	for released, time := range c.releases {
-		if released.service == service && isUnder(leaf, released.leaf) && c.Now-time < permitLifetime {
-			return true
+// judgeManagement tells how twin may have treated leaf at the time of a permit that is still valid.
+func (c *Checker) judgeManagement(service, leaf string) (mayBeManaged, mayBeUnmanaged bool) {
+	mayBeManaged = isCovered(leaf, c.managed[service])
+	mayBeUnmanaged = !mayBeManaged
+	for _, earlier := range c.earlierManaged[service] {
+		if c.Now-earlier.endedAt < permitLifetime {
+			wasManaged := isCovered(leaf, earlier.paths)
+			mayBeManaged, mayBeUnmanaged = mayBeManaged || wasManaged, mayBeUnmanaged || !wasManaged
 		}
 	}
-	return false
+	return mayBeManaged, mayBeUnmanaged
+}
+
+// restoresLeftover reports whether the write of file to a host that has moved replaces a value that twin has written by an earlier one, or removes it.
+func (h *Host) restoresLeftover(leaf string, file Document) bool {
+	isRestored := file[leaf] == "" || h.wasReplaced[pathValue{leaf: leaf, value: file[leaf]}]
+	return len(h.memberships) > 0 && file[leaf] != h.file[leaf] && isRestored && h.wasWritten[pathValue{leaf: leaf, value: h.file[leaf]}]
 }
 
 func (c *Checker) checkSecrets(host *Host, changed []string, file Document) {
