@@ -62,7 +62,7 @@ func (e *Evaluation) listNarrowedUpgrades() (unverified unverifiedList) {
 	return unverified
 }
 
-// listLowFidelityUpgrades is listUnfaithful for upgrades.
+// listLowFidelityUpgrades is listLowFidelityKeys for upgrades.
 func (e *Evaluation) listLowFidelityUpgrades(fidelity *Fidelity) (unverified unverifiedList) {
 	keys := e.listLiveUpgradeKeys()
 	if len(keys) == 0 {
