@@ -1,6 +1,10 @@
 package api
 
-import "time"
+import (
+	"time"
+
+	"github.com/kobaltline/twin/internal/fleet/spec"
+)
 
 // RolloutRequest is the body of POST /v1/rollouts.
 type RolloutRequest struct {
@@ -122,6 +126,8 @@ type Rollout struct {
 	Edits    []KeyEdit      `json:"edits,omitempty"`
 	// Approval is the one that the start consumed.
 	Approval *Approval `json:"approval,omitempty"`
+	// Narrowed replaces the rehearsal's fitted envelopes, because a stage has passed only with these.
+	Narrowed *spec.Envelopes `json:"narrowed,omitempty"`
 }
 
 // RolloutStage is one started stage. The last one is the current stage.
@@ -138,6 +144,9 @@ type RolloutStage struct {
 	StartedAt      time.Time `json:"started_at"`
 	// Snapshot pins the mixes on which a forward stage passed.
 	Snapshot string `json:"snapshot,omitempty"`
+	// Change is the digest of what passed on Snapshot, unless that is the rollout's change. It has a narrower envelope,
+	// the bakes of an incident, or the values of a catch-up.
+	Change string `json:"change,omitempty"`
 	// CatchUp marks a stage after the rollout's end, for hosts that missed it.
 	CatchUp bool `json:"catch_up,omitempty"`
 	// ReleasedAt is set if the stage freed its share of the budgets before the next one started, if a rollback took one of its hosts,

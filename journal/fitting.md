@@ -114,11 +114,28 @@ The failure had another cause: repair restarted the crashing boot before it coul
 I first counted a boot that repair restarts twice as failed. That also stopped the inert push of a marginal service, which hid a change that stalls its own rollout (TestAPushThatNeedsItsControllerKeysAtOnceIsUnverified).
 The crash test's boot now passes the probes until it crashes.
 
+## Narrowing at a stage
+
+bugs/fitted-envelope-fails-a-stage.md has the problem, and the attempts to foresee it in the fit. Only the gate knows a stage's hosts and its recording, so it now continues the search there.
+
+| Question | Decision | Rejected |
+|---|---|---|
+| Who narrows | The step's rehearsal returns the new details with its evidence, and one decision stores both with the stage. | A new rollout that supersedes the old one: it needs no new record, but ends the ID that a pipeline waits for, and repeats the stages. |
+| The search | That of the fit, on the three worst pairs of a mix and a scenario | One step at a time in all scenarios: `ads-queue` of seed 46002 needs four steps, and a failure of the change's own would take seven. |
+| The earlier stages | Their mean must be within the new factor, and their credit is dropped. | Leaving it to the next stage, which would give more hosts a cost that is known to exceed its verdicts. |
+| The approval | The narrower change also runs on the snapshot of the start, and may have no new risk there, as for an incident's bakes. | An approval of the running rollout, which would be a second kind of approval. |
+| The live limits | Each stage computes its own. | The cache by rollout, which would have enforced the wider envelope. |
+
+The report of a failed stage said that the change fails even without an effect. That is true only of a fit, and the report now checks the envelope.
+
+`twin outcomes` keeps the exit code 0 at harm. Code 1 is a failed verdict or a refusal, the other commands that only report give 0, and the list would give 1 until 1,000 further rollouts had completed.
+
 ## Changed tests
 
 | Test | Change |
 |---|---|
 | TestAnEnvelopeThatIsTooNarrowToMeasureNeedsAnApproval | Its service is at 90% CPU instead of 85%, where it bears the now measurable 1.04. |
+| TestAFittedVersionPassesOnTheHostsOfEachStage | It expected the failure of one mix in one process, which remains. It now pushes through a cluster, with a service that fails on the hosts that live stages choose. |
 | TestCrashContainmentDoesNotAssumeTheEnvelope | Boots take 17 s instead of 12 s, so that the envelope still exceeds the later deadline. |
 
 ## Wrong guesses

@@ -234,6 +234,9 @@ func writeRollout(output io.Writer, r api.Rollout) {
 	if r.Incident != "" {
 		fmt.Fprintf(output, "Incident:\t%q, declared by %s\n", r.Incident, r.StartedBy)
 	}
+	if r.Narrowed != nil {
+		fmt.Fprintf(output, "Narrowed to:\t%v\n", r.Narrowed)
+	}
 	if r.Approval != nil {
 		fmt.Fprintf(output, "Approved by:\t%s: %q\n", r.Approval.ApprovedBy, r.Approval.Reason)
 	}

@@ -1,4 +1,4 @@
-# fitted-envelope-fails-a-stage (open)
+# fitted-envelope-fails-a-stage
 
 - Found by a tester, with stand-in agents on generated `busy` fleets of 400 hosts and 30 services.
 - Got: A version passes without an approval, and the gate's rehearsal of one of its stages then fails on the same recording. The rollout waits for two further recordings, and a second failure halts it.
@@ -19,11 +19,12 @@
   | `metrics-queue` at 1.2, `zone-loss-2` | 0.38 | 1.10 | 4.21 | 1.10 |
 
   So the harm is real in the model, and passing such a stage would weaken the gate. It depends on the host too: single hosts of `metrics-queue` score from 0.04 to 1.10.
-- Expected failure: TestAFittedVersionPassesOnTheHostsOfEachStage, with the default stages.
+- Fix: C below. The gate narrows the envelope when a stage fails; journal/fitting.md has the design and the results.
+- Tests: test/gate/narrowing_test.go.
 
 ## Attempts
 
-None is in the product. Each was measured in one process, with a version of every service of three `busy` fleets of 400 hosts, 30 services and 120 calls, under all 50 scenarios.
+Each was measured in one process, with a version of every service of three `busy` fleets of 400 hosts, 30 services and 120 calls, under all 50 scenarios.
 A version stalls if a mix without an approval fails with the first host, or the first quarter, half or three quarters of the hosts by name. Live stages choose other hosts.
 The cost is that of all 30 fits in core-seconds, from one run on a loaded machine. Seed 4242 and a part of 7001 shaped the attempts; 7002 did not.
 
@@ -39,11 +40,5 @@ The cost is that of all 30 fits in core-seconds, from one run on a loaded machin
 - Headroom on all hosts cannot work. In eight of the nine failing pairs of a version and a scenario, all hosts score 0.26 to 0.49, and the other has 0.86. Six of the eight stalled versions had the policy's envelope.
 - A fit at a fixed size was not tried. The first table suggests that it would narrow far more than a stage needs.
 - C was only emulated, with stated envelopes. It ends without a stall by construction; the finding is that each of the eight needed one or two steps, and kept at least 1.07. No `calm` or larger fleet was measured.
-
-## Next step
-
-Build C, because only the gate knows a stage's hosts and its recording. It would also cover a stage that fails on a newer recording, and it costs nothing where stages pass.
-The rollout has to store its narrower envelope before the stage starts, as `FasterStages` stores an incident's bakes. Later stages, catch-ups and the live checks must all use it,
-and the evidence of earlier stages must be judged against it. Only a fitted factor may narrow, and not below what the stages can measure without an approval.
 
 Commit 72e4c633 has prototype B, without its wiring in the server.

@@ -89,7 +89,7 @@ func (a *startAttempt) shortenBakes(ctx context.Context) ([]plan.Rehearsed, erro
 		})
 		if err == nil {
 			err = a.ledger.ReadWithTimeout(ctx, func(view *ledger.View) (err error) {
-				isCovered, err = a.coversChange(view, faster.Digest())
+				isCovered, err = a.CoversVariant(view, a.details.Snapshot, a.details.ChangeDigest, faster.Digest())
 				return err
 			})
 		}
@@ -104,19 +104,20 @@ func (a *startAttempt) shortenBakes(ctx context.Context) ([]plan.Rehearsed, erro
 	return nil, nil
 }
 
-// coversChange reports whether a variant of the start's change has passed, with no risk that the approval of that change does not name.
-func (a *startAttempt) coversChange(view *ledger.View, digest string) (bool, error) {
-	policy, err := a.ledger.ReadPolicy(view)
-	if err != nil || view.CheckStartVerdicts(digest, a.details.Snapshot, scenarioset.GetBuiltInReferences()) != nil {
+// CoversVariant reports whether a variant of a started change has passed on the snapshot of the start, with no risk that the approval
+// of that change does not name.
+func (s *Service) CoversVariant(view *ledger.View, snapshotID, startedDigest, variantDigest string) (bool, error) {
+	policy, err := s.ledger.ReadPolicy(view)
+	if err != nil || view.CheckStartVerdicts(variantDigest, snapshotID, scenarioset.GetBuiltInReferences()) != nil {
 		return false, err
 	}
-	approvedVerdicts, approvedKeys, approvedError := a.readEvidence(view, policy.Required)
-	verdicts, keys, err := decodeEvidence(view.GetVerdicts(digest, a.details.Snapshot), policy.Required)
+	approvedVerdicts, approvedKeys, approvedError := decodeEvidence(view.GetVerdicts(startedDigest, snapshotID), policy.Required)
+	verdicts, keys, err := decodeEvidence(view.GetVerdicts(variantDigest, snapshotID), policy.Required)
 	for index := range verdicts {
 		if fitting.ExceedsMargin(verdicts[index]) && !fitting.ExceedsMargin(approvedVerdicts[index]) {
 			return false, nil
 		}
 	}
-	isNew := func(key verdict.UnverifiedKey) bool { return !slices.Contains(approvedKeys, key) }
+	isNew := func(key verdict.UnverifiedKey) bool { return !slices.ContainsFunc(approvedKeys, key.HasSameRisk) }
 	return !slices.ContainsFunc(keys, isNew), cmp.Or(approvedError, err)
 }

@@ -36,7 +36,9 @@ type GateRehearsal struct {
 	Change     *spec.Change
 	SnapshotID string
 	Submitter  string
-	// attempt is part of the rehearsals' IDs. A retry with the same one, also under a new leader, finds the same rehearsals.
+	// Probes, unless it is empty, replaces the required scenarios.
+	Probes scenarioset.Set
+	// Attempt is part of the rehearsals' IDs. A retry with the same one, also under a new leader, finds the same rehearsals.
 	Attempt       string
 	NeedsRollback bool
 	IsIncident    bool
@@ -60,7 +62,9 @@ func (s *Service) SubmitGateRehearsal(ctx context.Context, needed GateRehearsal)
 			return err
 		}
 		// The rollback scenario is a group of its own if the policy omits it, because the policy may use its name.
-		groups = []scenarioset.Set{policy.Required}
+		if groups = []scenarioset.Set{policy.Required}; len(needed.Probes) > 0 {
+			groups[0] = needed.Probes
+		}
 		if _, isRequired := policy.Required.FindDigest(scenarioset.GetRollback().Digest); needed.NeedsRollback && !isRequired {
 			groups = append(groups, scenarioset.Set{scenarioset.GetRollback()})
 		}

@@ -132,8 +132,14 @@ func (s *Service) ReadRolloutChange(details records.Details) (change *spec.Chang
 	if err != nil {
 		return nil, err
 	}
-	if len(details.FasterStages) > 0 {
-		return change.WithStages(details.FasterStages), nil
+	if len(details.FasterStages) == 0 && details.Narrowed == nil {
+		return change.WithDigest(details.ChangeDigest), nil
 	}
-	return change.WithDigest(details.ChangeDigest), nil
+	if len(details.FasterStages) > 0 {
+		change = change.WithStages(details.FasterStages)
+	}
+	if details.Narrowed != nil {
+		change = change.WithEnvelopes(details.Narrowed)
+	}
+	return change, nil
 }

@@ -88,23 +88,23 @@ type stepFailure struct{ error }
 
 // RehearseStep gets the verdicts that a step of the gate needs. It returns once ctx ends.
 func (s *Service) RehearseStep(ctx context.Context, rehearsal gate.Rehearsal) gate.Result {
-	var evidence []plan.Rehearsed
+	var result gate.Result
 	var err error
 	switch rehearsal.Step.Kind {
 	case plan.StepStart:
 		return s.admissions.RehearseStart(ctx, rehearsal.Step.Rollout)
 	case plan.StepRevert:
-		evidence, err = s.rehearseRevert(ctx, &rehearsal)
+		result.Evidence, err = s.rehearseRevert(ctx, &rehearsal)
 	case plan.StepCatchUp:
-		evidence, err = s.rehearseCatchUp(ctx, &rehearsal)
+		result.Evidence, err = s.rehearseCatchUp(ctx, &rehearsal)
 	default:
-		evidence, err = s.rehearseStage(ctx, &rehearsal)
+		result, err = s.rehearseStage(ctx, &rehearsal)
 	}
 	_, hasFailed := errors.AsType[stepFailure](err)
 	_, isInvalid := errors.AsType[*spec.InputError](err)
 	switch isForward := rehearsal.Step.Kind == plan.StepStage || rehearsal.Step.Kind == plan.StepCommit; {
 	case err == nil:
-		return gate.Result{Evidence: evidence}
+		return result
 	case isInvalid && isForward:
 		return gate.Result{Failure: err.Error() + invalidChangeAdvice, IsFinal: true}
 	case hasFailed || isInvalid:
@@ -117,15 +117,15 @@ func (s *Service) RehearseStep(ctx context.Context, rehearsal gate.Rehearsal) ga
 }
 
 // rehearseStage gets the verdicts of a rollout's own change on the mixes of a stage or a commit.
-func (s *Service) rehearseStage(ctx context.Context, rehearsal *gate.Rehearsal) ([]plan.Rehearsed, error) {
+func (s *Service) rehearseStage(ctx context.Context, rehearsal *gate.Rehearsal) (result gate.Result, err error) {
 	details := records.DecodeDetails(rehearsal.Mixes[0].Rollout)
 	change, err := s.rollouts.ReadRolloutChange(details)
 	if err != nil {
-		return nil, err
+		return result, err
 	}
 	recordingID, err := s.selectStageRecording(ctx, rehearsal.Mixes[0].Rollout, rehearsal.Recording)
 	if err != nil {
-		return nil, err
+		return result, err
 	}
 	var needed []rehearsals.GateRehearsal
 	mixes := rehearsal.Mixes
@@ -145,11 +145,15 @@ func (s *Service) rehearseStage(ctx context.Context, rehearsal *gate.Rehearsal) 
 			return built, err
 		})
 		if err != nil {
-			return nil, err
+			return result, err
 		}
 		needed = append(needed, rehearsals.GateRehearsal{Change: change, SnapshotID: pinned.ID, Submitter: schema.GateActor, IsIncident: required.Rollout.Incident != nil})
 	}
-	return s.collectEvidence(ctx, needed...)
+	result.Evidence, err = s.collectEvidence(ctx, needed...)
+	if _, hasFailed := errors.AsType[stepFailure](err); hasFailed && change.HasFittedEnvelope() {
+		return s.narrowEnvelope(ctx, rehearsal, needed, err)
+	}
+	return result, err
 }
 
 // rehearseCatchUp gives the hosts of a catch-up the values that they lack, with the `accept` entries and the widest envelope of their rollouts.

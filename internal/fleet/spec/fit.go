@@ -2,8 +2,10 @@ package spec
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"go.yaml.in/yaml/v4"
 )
@@ -40,6 +42,36 @@ func (c *Change) GetEnvelope(service string) Envelope {
 		CPUCost:     min(c.Envelope.CPUCost, cmp.Or(own.CPUCost, c.Envelope.CPUCost)),
 		StartupTime: min(c.Envelope.StartupTime, cmp.Or(own.StartupTime, c.Envelope.StartupTime)),
 	}
+}
+
+// Envelopes holds the fields of a Change that have its assumed effects.
+type Envelopes struct {
+	Envelope         Envelope            `json:"envelope"`
+	ServiceEnvelopes map[string]Envelope `json:"service_envelopes,omitempty"`
+}
+
+// String returns the fields as a change file has them.
+func (e Envelopes) String() string {
+	var entries []string
+	for _, service := range slices.Sorted(maps.Keys(e.ServiceEnvelopes)) {
+		entries = append(entries, service+": "+e.ServiceEnvelopes[service].String())
+	}
+	if len(entries) == 0 {
+		return "envelope: " + e.Envelope.String()
+	}
+	return fmt.Sprintf("envelope: %v, service_envelopes: {%s}", e.Envelope, strings.Join(entries, ", "))
+}
+
+// String returns a YAML flow mapping.
+func (e Envelope) String() string {
+	return fmt.Sprintf("{%s: %v, %s: %v}", cpuCostKey, e.CPUCost, startupTimeKey, e.StartupTime)
+}
+
+// WithEnvelopes returns a copy of the change with other envelopes, and so with another digest.
+func (c *Change) WithEnvelopes(envelopes *Envelopes) *Change {
+	replaced := *c
+	replaced.Envelope, replaced.ServiceEnvelopes = envelopes.Envelope, envelopes.ServiceEnvelopes
+	return &replaced
 }
 
 // RemoveFit returns the change as its author stated it, without the values that Fitted names.

@@ -199,8 +199,9 @@ func (r *Reader) DescribeRollout(record *plan.Rollout, edits []records.ServiceEd
 	if err != nil {
 		return api.Rollout{}, err
 	}
+	details := records.DecodeDetails(record)
 	document := api.Rollout{
-		RolloutSummary: r.summarizeRollout(record, stages), Stages: []api.RolloutStage{}, Approval: (*api.Approval)(records.DecodeDetails(record).Approval),
+		RolloutSummary: r.summarizeRollout(record, stages), Stages: []api.RolloutStage{}, Approval: (*api.Approval)(details.Approval), Narrowed: details.Narrowed,
 	}
 	for index := range stages {
 		stage := &stages[index]
@@ -211,6 +212,9 @@ func (r *Reader) DescribeRollout(record *plan.Rollout, edits []records.ServiceEd
 		}
 		if len(stage.Snapshots) > 0 {
 			entry.Snapshot = stage.Snapshots[0]
+		}
+		if stage.Change != details.ChangeDigest {
+			entry.Change = stage.Change
 		}
 		if includeHosts {
 			hosts, hostsError := records.ListStageHosts(r.View, record.ID, index, stage)

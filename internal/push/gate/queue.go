@@ -22,6 +22,8 @@ type Rehearsal struct {
 	Step      *plan.Step
 	Recording string
 	Mixes     []plan.Mix
+	// Measurements are those of all stages of the step's rollout.
+	Measurements map[string]plan.Measurement
 }
 
 // Result is the end of a rehearsal. With neither field, as after a timeout, the rehearsal is repeated later.
@@ -30,6 +32,8 @@ type Result struct {
 	Evidence []plan.Rehearsed
 	// Start, if the step is a start, replaces what was queued.
 	Start *plan.Start
+	// Narrowing is set if Evidence is for a narrower envelope than the rollout's.
+	Narrowing *plan.Narrowing
 	// Failure says why the step must not be taken.
 	Failure string
 	// IsFinal is true if no other recording can end the failure, as when the change no longer fits the fleet.
@@ -213,7 +217,9 @@ func (g *Gate) requestRehearsal(e *entry, predecessors ...*rehearsal) {
 		e.rehearsal.result = &Result{Failure: err.Error()}
 		return
 	}
-	g.output.Rehearsals = append(g.output.Rehearsals, Rehearsal{ID: e.rehearsal.id, Step: e.step, Recording: e.rehearsal.recording, Mixes: mixes})
+	g.output.Rehearsals = append(g.output.Rehearsals, Rehearsal{
+		ID: e.rehearsal.id, Step: e.step, Recording: e.rehearsal.recording, Mixes: mixes, Measurements: g.state.GetMeasurements(e.step.Rollout),
+	})
 }
 
 // concludeRehearsal returns the decision that follows from the result of e, or else prepares the next attempt and returns nil.
@@ -243,6 +249,9 @@ func (g *Gate) concludeRehearsal(e *entry) *plan.Decision {
 			err = decision.TakeStep(e.step, done.recording, result.Evidence)
 		}
 		if err == nil {
+			if result.Narrowing != nil {
+				decision.NarrowEnvelope(e.step.Rollout, result.Narrowing)
+			}
 			return decision
 		}
 		if errors.Is(err, plan.ErrRefused) {

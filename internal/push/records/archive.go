@@ -48,7 +48,8 @@ type StageSummary struct {
 	ConfirmedCount int       `json:"confirmed_count,omitempty"`
 	StartedAt      time.Time `json:"started_at"`
 	ClosedAt       time.Time `json:"closed_at,omitzero"`
-	// Snapshots holds those of plan.Stage.Evidence.
+	// Change and Snapshots are those of plan.Stage.Evidence.
+	Change    string   `json:"change,omitempty"`
 	Snapshots []string `json:"snapshots,omitempty"`
 }
 
@@ -78,7 +79,7 @@ func (m *Mirror) summarizeStage(stage *plan.Stage) (rolloutIDs []string, summari
 					summary.ClosedAt = stage.StartedAt
 				}
 				for _, rehearsed := range stage.Evidence {
-					summary.Snapshots = append(summary.Snapshots, rehearsed.Snapshot)
+					summary.Change, summary.Snapshots = rehearsed.Change, append(summary.Snapshots, rehearsed.Snapshot)
 				}
 				rolloutIDs, summaries = append(rolloutIDs, source.Rollout), append(summaries, summary)
 			}

@@ -10,7 +10,7 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 )
 
-// Details is the content of plan.Request.Details: what the admission of a rollout has fixed, and no rule of package plan reads.
+// Details is the content of plan.Request.Details: what the admission and the rehearsals of a rollout have fixed, and no rule of package plan reads.
 type Details struct {
 	Rehearsal string `json:"rehearsal"`
 	// ChangeDigest identifies the change of Rehearsal.
@@ -29,6 +29,8 @@ type Details struct {
 	IsVerified bool `json:"verified,omitempty"`
 	// FasterStages, unless it is empty, replaces the stages of the change. The start of an incident has then rehearsed those too.
 	FasterStages []spec.Stage `json:"faster_stages,omitempty"`
+	// Narrowed, unless it is nil, replaces the envelopes of the change, because a stage has failed its rehearsal with those.
+	Narrowed *spec.Envelopes `json:"narrowed,omitempty"`
 	// IsUnmodelled is true if the change has only opaque and inert keys.
 	IsUnmodelled bool `json:"unmodelled,omitempty"`
 	// IsProposer is true if the submitter is no operator.

@@ -149,7 +149,7 @@ func (s *Supervisor) computeCPUCorrections(
 			if id == "" || id == stage.Rollout || stage.Rollout == "" && stage.Writes[0].HasRollout(id) || !write.listedAt.After(stage.StartedAt.Add(-age)) {
 				continue
 			}
-			limits, err := s.loadRolloutLimits(ctx, id, policy)
+			limits, err := s.loadCachedLimits(ctx, id, policy)
 			if err != nil {
 				return nil, err
 			}

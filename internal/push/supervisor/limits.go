@@ -34,26 +34,34 @@ func (r *Rehearsal) listCurrentEdits(service string) []spec.Edit {
 	return slices.Clip(r.Topology.ListCurrentEdits(service, nil))
 }
 
-// limitsKey holds all that the limits of a rollout depend on.
+// limitsKey holds all that the limits of a rollout depend on, apart from a later narrowing of its envelope.
 type limitsKey struct {
 	rolloutID    string
 	envelope     spec.Envelope
 	maxErrorRate spec.Ratio
 }
 
-// loadRolloutLimits returns the effect that the stages of a rollout tolerate. Callers must not modify it.
-func (s *Supervisor) loadRolloutLimits(ctx context.Context, rolloutID string, policy *spec.Policy) (*evidence.Limits, error) {
-	key := limitsKey{rolloutID, policy.Envelope, policy.MaxErrorRate}
-	if limits, isCached := s.limits.Get(key); isCached {
+func newLimitsKey(rolloutID string, policy *spec.Policy) limitsKey {
+	return limitsKey{rolloutID, policy.Envelope, policy.MaxErrorRate}
+}
+
+// loadCachedLimits is loadRolloutLimits, but may return the wider limits of an earlier stage.
+func (s *Supervisor) loadCachedLimits(ctx context.Context, rolloutID string, policy *spec.Policy) (*evidence.Limits, error) {
+	if limits, isCached := s.limits.Get(newLimitsKey(rolloutID, policy)); isCached {
 		return limits, nil
 	}
+	return s.loadRolloutLimits(ctx, rolloutID, policy)
+}
+
+// loadRolloutLimits returns the effect that the next stage of a rollout tolerates. Callers must not modify it.
+func (s *Supervisor) loadRolloutLimits(ctx context.Context, rolloutID string, policy *spec.Policy) (*evidence.Limits, error) {
 	rehearsal, err := s.LoadRehearsal(ctx, rolloutID)
 	if err != nil {
 		return nil, fmt.Errorf("load the rehearsal of rollout %s: %w", rolloutID, err)
 	}
 	limits, err := computeLimits(rehearsal, policy)
 	if err == nil {
-		s.limits.Add(key, limits)
+		s.limits.Add(newLimitsKey(rolloutID, policy), limits)
 	}
 	return limits, err
 }

@@ -94,11 +94,7 @@ type fitter struct {
 // With an error of Evaluate, it returns the candidate that had it.
 func Fit(input Input) (*spec.Change, error) {
 	f := &fitter{Input: input, space: newSpace(input.Fleet, input.Change)}
-	allIndexes := make([]int, len(input.Modes))
-	for index := range allIndexes {
-		allIndexes[index] = index
-	}
-	current := f.getWidest()
+	current, allIndexes := f.getWidest(), f.listScenarioIndexes()
 	for objections := f.listObjections(current, allIndexes); len(objections) > 0; objections = f.listObjections(current, allIndexes) {
 		probes, isCausedByPush := f.selectProbes(current, objections)
 		smallest := current
@@ -118,6 +114,14 @@ func Fit(input Input) (*spec.Change, error) {
 		current = f.widenStages(f.narrowEnvelopes(smallest, probes, isCausedByCPU), current.stageStep, probes)
 	}
 	return f.evaluated, f.err
+}
+
+func (f *fitter) listScenarioIndexes() []int {
+	indexes := make([]int, len(f.Modes))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	return indexes
 }
 
 // listObjections returns the most severe first.

@@ -32,10 +32,6 @@ func groupByService[T any](items []T, formatServices func([]string) string, desc
 
 func joinNames(names []string) string { return strings.Join(names, ", ") }
 
-func formatEnvelope(envelope *spec.Envelope) string {
-	return fmt.Sprintf("{cpu_cost: %s, startup_time: %s}", envelope.CPUCost, envelope.StartupTime)
-}
-
 // describeEnforcement says what enforces the envelope of rehearsal.
 func describeEnforcement(rehearsal api.Rehearsal) string {
 	if rehearsal.HasManifests {
@@ -65,7 +61,7 @@ func describeEvidence(rehearsal api.Rehearsal) (lines []string) {
 
 func listServiceEnvelopes(envelopes map[string]spec.Envelope) []string {
 	return groupByService(slices.Sorted(maps.Keys(envelopes)), formatNames, func(service string) (_, text string) {
-		return service, "narrower, " + formatEnvelope(new(envelopes[service]))
+		return service, "narrower, " + envelopes[service].String()
 	})
 }
 
@@ -73,7 +69,7 @@ func listReturns(returns map[string]spec.Return) []string {
 	return groupByService(slices.Sorted(maps.Keys(returns)), formatNames, func(service string) (_, text string) {
 		own := returns[service]
 		return service, fmt.Sprintf("returns to the values of rollout %s, with their measured effect %s; the stages allow the policy's envelope on top of it",
-			own.Rollout, formatEnvelope(&own.Effect))
+			own.Rollout, own.Effect)
 	})
 }
 
@@ -82,10 +78,11 @@ func describeFit(rehearsal api.Rehearsal) (lines []string) {
 	fitsCPU, fitsStartup := slices.Contains(rehearsal.Fitted, spec.FittedCPUCost), slices.Contains(rehearsal.Fitted, spec.FittedStartupTime)
 	switch {
 	case !fitsCPU && !fitsStartup || len(rehearsal.Returns) > 0: // The evidence has the effect of each service.
-	case rehearsal.Status == api.StatusFail && fitsCPU && fitsStartup:
+	// The gate rehearses the envelope of an earlier fit.
+	case rehearsal.Status == api.StatusFail && fitsCPU && fitsStartup && rehearsal.Envelope != nil && *rehearsal.Envelope == spec.Envelope{CPUCost: spec.One, StartupTime: spec.One}:
 		lines = append(lines, "The change fails even if its unknown keys have no effect.")
 	case rehearsal.Status == api.StatusPass && rehearsal.Envelope != nil:
-		lines = append(lines, "envelope: "+formatEnvelope(rehearsal.Envelope)+", the widest within the policy's that passes")
+		lines = append(lines, "envelope: "+rehearsal.Envelope.String()+", the widest within the policy's that passes")
 	}
 	if slices.Contains(rehearsal.Fitted, spec.FittedRollout) {
 		var budgets []string
@@ -114,7 +111,7 @@ func listRemedies(rehearsal api.Rehearsal) (sections []api.SummarySection) {
 		sections = append(sections, api.SummarySection{Kind: api.SectionRemedy, Title: title, Lines: lines})
 	}
 	if envelope := rehearsal.SuggestedEnvelope; envelope != nil {
-		addRemedy("It passes with a narrower envelope", "envelope: "+formatEnvelope(envelope))
+		addRemedy("It passes with a narrower envelope", "envelope: "+envelope.String())
 	}
 	var entries []string
 	for _, acceptance := range rehearsal.SuggestedAccept {

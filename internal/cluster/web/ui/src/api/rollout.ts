@@ -28,6 +28,8 @@ export interface Rollout extends RolloutSummary {
   stages: RolloutStage[];
   edits?: KeyEdit[];
   approval?: Approval;
+  /** Replaces the rehearsal's fitted envelopes, because a stage has passed only with these. */
+  narrowed?: { envelope: Envelope; service_envelopes?: Record<string, Envelope> };
   next_step: string;
   coming_stages?: ComingStage[];
   health?: HealthCheck[];
@@ -35,6 +37,11 @@ export interface Rollout extends RolloutSummary {
   unchecked_host_count?: number;
   host_problems?: { host: string; service: string; problem: string; error?: string }[];
   host_problem_count?: number;
+}
+
+export interface Envelope {
+  cpu_cost: number;
+  startup_time: number;
 }
 
 export interface KeyEdit {

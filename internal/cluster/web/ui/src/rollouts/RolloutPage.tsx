@@ -1,6 +1,6 @@
 import { encodeUrl } from "../api/request";
 import { useResource } from "../api/resource";
-import { type Rollout } from "../api/rollout";
+import { type Envelope, type Rollout } from "../api/rollout";
 import { Loaded, Message, Notice } from "../components/feedback";
 import { PageHeader, Statistics } from "../components/layout";
 import { formatChangeName, formatCount, formatDigest, formatNumber, formatTimestamp } from "../format";
@@ -12,6 +12,13 @@ import { OutcomePanel } from "./Outcomes";
 import { RolloutActions } from "./RolloutActions";
 import { Edits, Health, HostProblems, Stages } from "./tables";
 
+function describeNarrowed({ envelope, service_envelopes = {} }: NonNullable<Rollout["narrowed"]>) {
+  const formatFactors = ({ cpu_cost, startup_time }: Envelope) =>
+    `${cpu_cost} times the CPU and ${startup_time} times the startup time`;
+  const services = Object.entries(service_envelopes).map(([service, own]) => `; for ${service}, ${formatFactors(own)}`);
+  return `A stage passed only with a narrower envelope. The stages now allow ${formatFactors(envelope)}${services.join("")}.`;
+}
+
 function RolloutDetails({ rollout }: { rollout: Rollout }) {
   const { approval, unchecked_host_count: uncheckedCount } = rollout;
   return (
@@ -22,6 +29,7 @@ function RolloutDetails({ rollout }: { rollout: Rollout }) {
         </Notice>
       )}
       {rollout.incident && <Notice severity="warning">Started as an incident: {rollout.incident}</Notice>}
+      {rollout.narrowed && <Notice severity="info">{describeNarrowed(rollout.narrowed)}</Notice>}
       {rollout.harm && <Notice severity="error">A recording after the completion shows harm: {rollout.harm}.</Notice>}
       {rollout.waiting_for && (
         <Notice severity="warning">
