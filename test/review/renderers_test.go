@@ -84,6 +84,22 @@ func TestChartIsRenderedWithItsDependencies(t *testing.T) {
 	r.Expect(1, `cd charts/web && twin review HEAD~2 HEAD --local "$FLEET"`, "## FAIL: web: image, replicas")
 }
 
+func TestObjectsThatDependOnTheClusterAreReviewed(t *testing.T) {
+	r := newChartRepository(t)
+	const route = "{apiVersion: networking.istio.io/v1, kind: VirtualService, metadata: {name: web}, spec: {http: [{timeout: 1ms}]}}"
+	r.Write("charts/web/templates/route.yaml", `{{ if .Capabilities.APIVersions.Has "networking.istio.io/v1" }}`+"---\n"+route+"\n{{ end }}")
+	reviewEdit(r, 1, "NEEDS AN APPROVAL", "the new VirtualService web")
+	r.Write("charts/web/templates/job.yaml", "{{ if .Release.IsUpgrade }}---\n{apiVersion: batch/v1, kind: Job, metadata: {name: migration}}\n{{ end }}")
+	reviewEdit(r, 1, "the new Job migration")
+	r.Write("charts/web/crds/policy.yaml", "{apiVersion: networking.k8s.io/v1, kind: NetworkPolicy, metadata: {name: denial}, spec: {podSelector: {}}}")
+	reviewEdit(r, 1, "the new NetworkPolicy denial")
+	r.Run("git rm --quiet charts/web/templates/job.yaml")
+	r.Write("charts/web/templates/check.yaml", `{{ if .Release.IsUpgrade }}{{ fail "an upgrade needs the current password" }}{{ end }}`)
+	r.Commit()
+	r.Replace("charts/web/templates/route.yaml", "1ms", "2ms")
+	reviewEdit(r, 1, "virtualservice.web.spec.http")
+}
+
 func TestChartThatDoesNotRenderGivesTheRenderersMessage(t *testing.T) {
 	r := newChartRepository(t)
 	r.Write("charts/web/templates/check.yaml", `{{ required "a region is required" .Values.region }}`)

@@ -30,21 +30,20 @@ const unstatedNamespace = "default"
 // renderSource returns the objects of a source as a sequence of JSON documents. It is empty for a file that is no manifest.
 func (t *tree) renderSource(ctx context.Context, from source) (objects string, err error) {
 	var output []byte
-	omittedNamespace := ""
 	switch {
 	case t.findKustomization(from.Path) != "":
 		output, err = t.runKustomize(ctx, from.Path)
 	case t.isChart(from.Path):
-		if output, err = t.runHelm(ctx, from); from.Namespace == "" {
-			omittedNamespace = unstatedNamespace
+		if objects, err = t.renderChart(ctx, from); err == nil {
+			objects, err = t.addConditionalObjects(ctx, from, objects)
 		}
 	default:
 		if output, err = spec.ReadDocument(t.locate(from.Path)); err == nil && (from.Service != "" || !objectPattern.Match(output)) {
 			return "", nil
 		}
 	}
-	if err == nil {
-		objects, err = convertObjects(output, from.Namespace, omittedNamespace)
+	if err == nil && output != nil {
+		objects, err = convertObjects(output, from.Namespace, "")
 	}
 	if err != nil && ctx.Err() == nil {
 		err = spec.Errorf("", 0, "%s does not render at %s: %s", from.Path, t.revision, strings.ReplaceAll(err.Error(), t.directory+"/", ""))
@@ -61,12 +60,24 @@ func (t *tree) runKustomize(ctx context.Context, directory string) ([]byte, erro
 	return runProgram(ctx, t.locate(directory), offlineEnvironment, "kustomize", "build", "--enable-helm", ".")
 }
 
-func (t *tree) runHelm(ctx context.Context, chart source) ([]byte, error) {
+// renderChart is renderSource for one run of `helm template`, with further flags.
+func (t *tree) renderChart(ctx context.Context, chart source, flags ...string) (string, error) {
+	output, err := t.runHelm(ctx, chart, flags)
+	if err != nil {
+		return "", err
+	}
+	if chart.Namespace == "" {
+		return convertObjects(output, "", unstatedNamespace)
+	}
+	return convertObjects(output, chart.Namespace, "")
+}
+
+func (t *tree) runHelm(ctx context.Context, chart source, flags []string) ([]byte, error) {
 	name := filepath.Base(chart.Path)
 	if chart.Path == "." { // The name of a clone is arbitrary.
 		name, _ = t.readMapping("Chart.yaml")["name"].(string)
 	}
-	arguments := []string{"template", "--skip-tests", "--namespace=" + cmp.Or(chart.Namespace, unstatedNamespace)}
+	arguments := append([]string{"template", "--skip-tests", "--include-crds", "--namespace=" + cmp.Or(chart.Namespace, unstatedNamespace)}, flags...)
 	for _, path := range chart.Values {
 		arguments = append(arguments, "--values="+t.locate(path))
 	}
