@@ -16,6 +16,9 @@ import (
 // eventFlushTime is how long after a write a crash may still lose the agent's record of it.
 const eventFlushTime = 2 * time.Second
 
+// mixBuildTime is how long the gate may take from planning a stage to submitting its rehearsal, while no server has a fault.
+const mixBuildTime = 5 * time.Second
+
 // heldValue is one value that a key had in a host's file. An empty value means that the file lacked the key.
 type heldValue struct {
 	value spec.Value
@@ -128,15 +131,45 @@ func (c *checker) wasCommittedBefore(service string, value spec.Value, deadline 
 	return c.hasCompleted(pushed) && c.completionTimes[pushed.ID].Before(deadline)
 }
 
-// wasRolledBackDuringRehearsal reports whether the rollout of the rehearsed value listed host in a reverse stage between the time at which stage
-// became due and its start. A rollback waits for no rehearsal, and could as well have followed that start.
-func (c *checker) wasRolledBackDuringRehearsal(pushed api.Rollout, stage api.RolloutStage, host rehearsedHost, key string) bool {
+// findDueTime returns the earliest time at which the gate can have planned stage: after the previous stage, and after each earlier halt.
+func (c *checker) findDueTime(pushed api.Rollout, stage api.RolloutStage) time.Time {
 	dueAt := pushed.StartedAt
 	if stage.Index > 0 {
 		dueAt = cmp.Or(pushed.Stages[stage.Index-1].ReleasedAt, pushed.Stages[stage.Index-1].StartedAt)
 	}
+	for _, halt := range c.halts {
+		resumedAt := halt.findReleaseTime("POST /v1/rollouts/resume", "POST /v1/rollouts/*/resume")
+		if (halt.All || halt.Rollout == pushed.ID) && resumedAt.After(dueAt) && resumedAt.Before(stage.StartedAt) {
+			dueAt = resumedAt
+		}
+	}
+	return dueAt
+}
+
+// findFirstRehearsalTime returns when the change of pushed was first submitted on the snapshot of stage.
+func (c *checker) findFirstRehearsalTime(pushed api.Rollout, stage api.RolloutStage) time.Time {
+	firstTime := endOfTime
+	for _, read := range c.rehearsals {
+		if own := read.document; own.Change == pushed.Change && own.Snapshot == stage.Snapshot && own.SubmittedAt.Before(firstTime) {
+			firstTime = own.SubmittedAt
+		}
+	}
+	return firstTime
+}
+
+// wasRolledBackDuringRehearsal reports whether the rollout of the rehearsed value listed host in a reverse stage between the planning of stage
+// and its start. A rollback waits for no rehearsal, and could as well have followed that start.
+func (c *checker) wasRolledBackDuringRehearsal(pushed api.Rollout, stage api.RolloutStage, host rehearsedHost, key string) bool {
+	var serverFaults []interval
+	for _, process := range c.Processes {
+		if process.Role == "server" {
+			serverFaults = append(serverFaults, c.listProcessFaults(process.Name)...)
+		}
+	}
+	dueAt, submittedAt := c.findDueTime(pushed, stage), c.findFirstRehearsalTime(pushed, stage)
 	isConcurrent := func(other api.RolloutStage) bool {
-		return other.Direction == api.DirectionReverse && other.StartedAt.After(dueAt) && other.StartedAt.Before(stage.StartedAt) && slices.Contains(other.Hosts, host.name)
+		followsPlanning := other.StartedAt.After(dueAt) && measureUncovered(interval{other.StartedAt, submittedAt}, serverFaults) <= mixBuildTime
+		return other.Direction == api.DirectionReverse && followsPlanning && other.StartedAt.Before(stage.StartedAt) && slices.Contains(other.Hosts, host.name)
 	}
 	for _, other := range c.rollouts {
 		if value := getPushedValue(other, host.service, key); value != "" && value == host.values[key] && slices.ContainsFunc(other.Stages, isConcurrent) {
@@ -180,12 +213,7 @@ func (c *checker) hasPassedWithValue(pushed api.Rollout, stage api.RolloutStage,
 // listPassedSnapshots returns the snapshots on which the change of pushed has passed in a rehearsal that was submitted
 // between the first one on the snapshot of stage and the start of stage.
 func (c *checker) listPassedSnapshots(pushed api.Rollout, stage api.RolloutStage) (snapshotIDs []string) {
-	firstTime := endOfTime
-	for _, read := range c.rehearsals {
-		if own := read.document; own.Change == pushed.Change && own.Snapshot == stage.Snapshot && own.SubmittedAt.Before(firstTime) {
-			firstTime = own.SubmittedAt
-		}
-	}
+	firstTime := c.findFirstRehearsalTime(pushed, stage)
 	for _, read := range c.rehearsals {
 		other := read.document
 		if other.Change == pushed.Change && other.Status == api.StatusPass && !other.SubmittedAt.Before(firstTime) && !other.SubmittedAt.After(stage.StartedAt) {

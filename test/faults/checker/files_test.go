@@ -48,3 +48,32 @@ func TestOnlyCurrentPassesCountForAStage(t *testing.T) {
 	snapshotIDs := c.listPassedSnapshots(api.Rollout{}, api.RolloutStage{Snapshot: "stage", StartedAt: convertSeconds(4)})
 	testsupport.AssertEqual(t, "snapshots", strings.Join(snapshotIDs, ","), "stage,current")
 }
+
+func TestOnlyARollbackAfterItsPlanningExplainsTheMixOfAStage(t *testing.T) {
+	// The rollout starts at second 10, and its stage at 60. The fixture's halt lasts from 20 to 30.
+	for name, c := range map[string]struct {
+		submissionSecond, rollbackSecond int
+		hasServerFault, isExplained      bool
+	}{
+		"during the rehearsal":          {50, 55, false, true},
+		"while the mix is built":        {50, 48, false, true},
+		"while a fault delays the mix":  {50, 40, true, true},
+		"long before the rehearsal":     {50, 40, false, false},
+		"under a halt, with an old mix": {15, 25, false, false},
+		"after the start":               {50, 61, false, false},
+	} {
+		f := newFixture(t)
+		host := rehearsedHost{f.hosts[0], f.rollout.Edits[0].Service, spec.Settings{history.UniqueKey: "new"}}
+		f.Processes = []history.Process{{Name: "server", Role: "server"}}
+		if c.hasServerFault {
+			f.addFault("server", 40, 49)
+		}
+		reversed, stage := f.rollout, api.RolloutStage{StartedAt: convertSeconds(60), Snapshot: f.result.Snapshot}
+		reversed.Stages = []api.RolloutStage{{Direction: api.DirectionReverse, StartedAt: convertSeconds(c.rollbackSecond), Hosts: f.hosts[:1]}}
+		f.result.SubmittedAt = convertSeconds(c.submissionSecond)
+		judge := &checker{History: &f.History}
+		judge.rollouts, judge.rehearsals = map[string]api.Rollout{"reversed": reversed}, []reply[api.Rehearsal]{{document: f.result}}
+		judge.halts = judge.listHalts()
+		testsupport.AssertEqual(t, name, judge.wasRolledBackDuringRehearsal(f.rollout, stage, host, history.UniqueKey), c.isExplained)
+	}
+}
