@@ -42,7 +42,8 @@ func TestStages(t *testing.T) {
 	i.runSteps(t, []step{
 		{"refusals", c.checkRefusals}, {"crash", c.checkCrashIsReversed}, {"pruning", c.checkOldConfigMapIsKept}, {"secret", c.checkOldSecretIsKept},
 		{"quota", c.checkDelaysOfStartsAreShown}, {"budget", c.checkBudgetsAndHalts},
-		{"outages", c.checkOutages}, {"emergency", c.checkExemptEditEndsTheUpdate}, {"defaults", c.checkEachDeploymentGetsARollout},
+		{"outages", c.checkOutages}, {"emergency", c.checkExemptEditEndsTheUpdate}, {"last-pod", c.checkAllUpdatedPodsAreReversed},
+		{"defaults", c.checkEachDeploymentGetsARollout},
 	}...)
 }
 

@@ -168,11 +168,11 @@ func (u *update) reconcileDeployment(ctx context.Context) error {
 		}
 		return u.restoreTemplate(ctx, deployment, sets[r.OldHash])
 	}
-	return u.reconcilePods(ctx, deployment, sets, endStatus != "")
+	return u.reconcilePods(ctx, deployment, sets, endStatus)
 }
 
 // reconcilePods gives each replica a running pod of its template. That needs no permit, because it changes no replica's template.
-func (u *update) reconcilePods(ctx context.Context, deployment *appsv1.Deployment, sets map[string]*appsv1.ReplicaSet, hasEnded bool) error {
+func (u *update) reconcilePods(ctx context.Context, deployment *appsv1.Deployment, sets map[string]*appsv1.ReplicaSet, endStatus api.RolloutStatus) error {
 	pods, err := u.listPods(ctx, deployment)
 	if err != nil {
 		return err
@@ -186,7 +186,9 @@ func (u *update) reconcilePods(ctx context.Context, deployment *appsv1.Deploymen
 		}
 	}
 	isRestored := len(r.Updated)+len(current.updated.held)+len(current.updated.released) == 0
-	if hasEnded && (r.IsReversing && isRestored || !r.IsReversing && len(r.Others) == 0) {
+	// The pods of an aborted or reverted rollout can still get reverse stages, even if all of them are updated.
+	isComplete := endStatus == api.RolloutComplete && !r.IsReversing && len(r.Others) == 0
+	if isComplete || endStatus != "" && r.IsReversing && isRestored {
 		return u.endUpdate(ctx)
 	}
 	for group, replicaCount := range map[*podGroup]int{&current.old: len(r.Others), &current.updated: len(r.Updated)} {
