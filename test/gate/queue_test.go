@@ -27,6 +27,7 @@ func TestQueuedRolloutsStartInOrderOnTheConfigOfTheirTime(t *testing.T) {
 	}
 	c.assertRefusal("already has rollout "+second, "rollout", "start", c.getRollout(second).Rehearsal, "--queue")
 	c.runCommand("rollout", "abort", withdrawn)
+	testsupport.AssertEqual(t, "phase of the withdrawn start", c.getRollout(withdrawn).Phase, api.Phase(api.RolloutAborted))
 	c.runCommand("rollout", "resume", owner)
 	c.waitForStatus(last, api.RolloutComplete)
 

@@ -167,7 +167,7 @@ func (s *Service) waitForStart(ctx context.Context, id string) error {
 		return err
 	}
 	if record.Status == plan.StatusRefused {
-		return api.Errorf(api.CodeGateRefused, "%s", record.Refusal)
+		return api.Errorf(api.CodeGateRefused, "%s", record.Reason)
 	}
 	err = s.rollouts.CommitDecision(ctx, "", func(_ *ledger.View, _ *records.Mirror, decision *plan.Decision) error {
 		decision.RefuseStart(id, haltRefusal.Error())

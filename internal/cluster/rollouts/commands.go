@@ -162,8 +162,7 @@ func (s *Service) RevertRollout(ctx context.Context, requestID string, intervent
 		return err
 	}
 	record, err := s.WaitForRollout(ctx, id, func(_ *ledger.View, record *plan.Rollout) bool { return record.Status != plan.StatusRevertQueued })
-	// StatusRefused is that of a queued start which the revert has withdrawn.
-	if err == nil && record.Refusal != "" && record.Status != plan.StatusRefused {
+	if err == nil && record.Refusal != "" {
 		return api.Errorf(api.CodeGateRefused, "%s", record.Refusal)
 	}
 	return err

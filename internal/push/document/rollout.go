@@ -181,7 +181,7 @@ func (r *Reader) selectPhase(summary *api.RolloutSummary, record *plan.Rollout, 
 		return selectByState(api.Phase(api.RolloutHalted), api.PhaseWaiting, api.Phase(api.RolloutRunning))
 	case record.Status.IsOpen():
 		return selectByState(api.PhaseRollbackHalted, api.PhaseRollbackWaiting, api.PhaseRollingBack)
-	case record.Status == plan.StatusRefused:
+	case record.Status == plan.StatusRefused && record.Refusal != "":
 		return api.PhaseRefused
 	case len(catchUp.Failures) > 0:
 		return api.PhaseCatchUpFailed

@@ -92,7 +92,7 @@ func (d *Decision) RejectStep(step *Step, recordingID, message string, isFinal b
 	switch rollout := d.state.rollouts[step.Rollout]; {
 	case rollout == nil:
 	case rollout.Status != StatusForward:
-		d.refuseRequest(rollout, "", message)
+		d.refuseRequest(rollout, message)
 	case rollout.Failure == nil && !isFinal:
 		d.editRollout(rollout.ID).Failure = &RehearsalFailure{Message: message, Recordings: []string{recordingID}}
 	default:
