@@ -105,7 +105,39 @@ What failed on the way:
 
 Cones also replaced the eight later screening pairs under a fault on a fraction of all hosts, and had the services that lose a larger share than in any exact pair. Commit 55828229 has that, in `exposure.go`.
 They lacked those pairs' fault times. Two collapses, of 27 and 57 margins in 5 and 7 of 32 pairs, occurred only at such times, and their verdicts became plain passes instead of approvals.
-A severe miss outweighs the saving of 184 to 269 full runs a burst, so **those pairs are exact again.** The tables of this page predate that, unless they say otherwise; the accuracy was not measured again.
+A severe miss outweighs the saving of 184 to 269 full runs a burst, so **those pairs are exact again.** The tables of this page predate that and the next section, unless they say otherwise.
+
+## Cones clear only what is far from the margin
+
+With the exact screening restored, I drew 176 new fleet-wide changes on 16 fleets of 4,000 hosts and 300 services, from seed 931000. Commit HARNESS has the harness. Exact pairs fail 821 of their 8,800 verdicts, and require an approval for 96.
+Cones differed in fewer verdicts than other random numbers did, so they met their bar. **But their differences were no chance:** they lost 22 approvals and gained one, while other random numbers lost 19 and gained 31.
+The lost subjects had a mean of 0.3 to 1.0 on cones, and of 1.0 to 4.1 on exact pairs. A cone lacks fault times and causes, and either lowers its mean.
+
+The variants ran on the first nine fleets (4,932 verdicts at most), and on the two fleet-wide changes of a burst of `busy` at the reference size, seed 9341, both of which are near a margin.
+In all but the first two rows, exact pairs replace cones that leave any subject open after twelve pairs.
+
+| Cones clear a subject if | Verdicts that differ | Exact pairs | At the reference size: differ; exact pairs |
+|---|---|---|---|
+| Never: no cones | 0 | 40,740 | 0; 1,462 |
+| Its mean is at most 1, as before | 17 | 32,329 | 2; 697 |
+| Its mean is at most 0.75 | 4 | 34,231 | 1; 985 |
+| Its mean is at most 0.5 | 0 | 34,791 | 1; 1,101 |
+| Its mean plus one standard error is at most 1 | 3, one of them a mean of 4.1 | 34,347 | 1; 1,017 |
+| Its mean plus two is, which is its reported interval; **kept** | 0 | 34,855 | 1; 1,093 |
+
+The kept row needs no new constant, and unlike a limit of 0.5 it sends one large score to exact pairs. The reference size's remaining difference is an approval with an exact mean of 1.09.
+Exact pairs for every subject that lacks harm on some boundary removed that one too, for 1,305 exact pairs. Cones that only confirm failures had 98% of the exact pairs of no cones.
+The kept rule made three earlier ones unnecessary, and no verdict changed without them: the direct callees of the worst subjects, clearing cones after the twelfth pair, and a confirmation only among more than eight open subjects.
+
+| All 8,800 verdicts | Milder | Stricter | Changes that lose their approval, of 18 | Exact pairs; cones | Core-seconds |
+|---|---|---|---|---|---|
+| Exact pairs | | | | 72,903; 0 | 2,600 |
+| Other random numbers from the third pair on | 24 | 43 | 5 | 72,531; 0 | 2,636 |
+| Before | 24, of which one failure became a plain pass | 3 | 3 | 57,782; 18,289 | 2,246 |
+| Kept | 0 | 1 | 0 | 62,452; 13,676 | 2,423 |
+
+The last seven fleets took no part in the choice. Of their 3,850 verdicts, 26 differ with other random numbers, 10 differed before, and one does now: an approval that became a failure.
+On a burst that took no part either, seed 27182, the two fleet-wide changes have 973 exact pairs instead of 813, and 1,580 without cones. All three give the same 100 verdicts.
 
 ## Rejected
 
@@ -137,3 +169,12 @@ Anything further needs a cheaper [step](step-roofline.md), or less evidence. A c
 ## Changed tests
 
 With the exact screening, the test of its count expects no cone, and that of a later choice of hosts expects the first violation in replicates 4 to 11 instead of in a cone. The golden digests of two verdicts of the incident `slow-start` changed with their cones; their results did not.
+
+With the interval for wide cones:
+
+| Test | Now |
+|---|---|
+| TestAWideConeHasTheCalleesOfASubjectWithRepeatedErrors | Deleted with that rule. Its harm, a mean that cones understate, is the case "harm that the shared boundaries understate", which fails on the old code. |
+| "an accident in the stress pair" | Its score of 9 needs twelve exact pairs, and is "a large accident". A score of 3 needs four. Both pass. |
+| "a wide change" in TestConesGiveTheResultOfExactPairsOnAnyExecutor | Its factor is 1.22, because 1.17 has no cones. TestAWideChangeNearItsMarginHasTheVerdictOfExactPairs has 1.17, and requires the whole verdict of exact pairs. |
+| TestAWideChangeWithHarmAtOnlyTheUnsharedFaultTimesIsBlocked | Unchanged, and still an expected failure, under rare-harm-passes. The same series with a score of 5 is blocked. |
