@@ -109,7 +109,7 @@ A severe miss outweighs the saving of 184 to 269 full runs a burst, so **those p
 
 ## Cones clear only what is far from the margin
 
-With the exact screening restored, I drew 176 new fleet-wide changes on 16 fleets of 4,000 hosts and 300 services, from seed 931000. Commit HARNESS has the harness. Exact pairs fail 821 of their 8,800 verdicts, and require an approval for 96.
+With the exact screening restored, I drew 176 new fleet-wide changes on 16 fleets of 4,000 hosts and 300 services, from seed 931000. Commit ae7740ed has the harness. Exact pairs fail 821 of their 8,800 verdicts, and require an approval for 96.
 Cones differed in fewer verdicts than other random numbers did, so they met their bar. **But their differences were no chance:** they lost 22 approvals and gained one, while other random numbers lost 19 and gained 31.
 The lost subjects had a mean of 0.3 to 1.0 on cones, and of 1.0 to 4.1 on exact pairs. A cone lacks fault times and causes, and either lowers its mean.
 
