@@ -57,6 +57,7 @@ var mutations = []mutation{
 	newMutation("old-values-are-not-captured", "plan/start.go", "committed.Capture(leaves, votes, given)", "committed.Capture(nil, votes, given)").
 		addEdit("plan/desired.go", "if v.ReconciledPaths.CoversAll(managed) {", "if true {"),
 	newMutation("missed-own-values-are-overwritten", "plan/desired.go", "if v.ReconciledPaths.CoversAll(managed) {", "if true {"),
+	newMutation("reverts-lose-late-edits", "plan/report.go", "if leaf.Path.Overlaps(change.Path) && ", "if false && ").requireCase("released-while-away"),
 	newMutation("replaced-values-are-not-saved", "records/encode.go", "; answer.Write != nil && ", "; false && "),
 	newMutation("permits-need-no-report-of-their-keys", "plan/report.go", "return !keys.Has(key) }", "return false }").requireCase("edit-after-the-request-voids-the-permit"),
 	newMutation("forward-stages-take-hosts-that-are-behind", "plan/step.go", " || len(write.Sources) > 1 && host.presence == PresenceHealthy", "").

@@ -6,7 +6,7 @@ import (
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
-func TestRevertRestoresAnEditThatTheStartHasNotSeen(t *testing.T) {
+func TestRulesOfEditsThatTheStartHasNotSeen(t *testing.T) {
 	for name, prepare := range map[string]func(f fleet){
 		"released-while-away": func(f fleet) {
 			f.pushValues("A", "mode=first", atOnce)
