@@ -212,3 +212,27 @@ func TestVerdictOfAChangeThatTheGateBuiltIsCompared(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnOldDirectoryMakesAnEmptiedFileDrift(t *testing.T) {
+	for name, alterHistory := range map[string]func(*fixture){
+		"drift":           func(*fixture) {},
+		"no old disk":     func(f *fixture) { f.Faults[1].Kind = "empty-disk" },
+		"old disk before": func(f *fixture) { f.Faults[1].StartTime, f.Faults[1].EndTime = convertSeconds(15), convertSeconds(16) },
+		"not named":       func(f *fixture) { f.rollout.HostProblems = nil },
+	} {
+		f := newFixture(t)
+		f.rollout.Status, f.rollout.HostProblems = api.RolloutComplete, []api.HostProblem{{Host: f.hosts[0]}}
+		f.addFileVersion(11, f.hosts[0], "new")
+		f.addFileVersion(40, f.hosts[0], "")
+		f.Faults = []history.Fault{
+			{Kind: "empty-disk", Target: "agent", LosesData: true, StartTime: convertSeconds(39), EndTime: convertSeconds(41)},
+			{Kind: history.OldDiskFault, Target: "agent", LosesData: true, StartTime: convertSeconds(42), EndTime: convertSeconds(43)},
+		}
+		alterHistory(f)
+		c := &checker{History: &f.History, report: &Report{Counts: map[string]int{}}}
+		c.agentsByHost, c.fileVersions = map[string]string{f.hosts[0]: "agent"}, map[string][]history.ConfigFile{f.hosts[0]: f.ConfigFiles}
+		c.rolloutReads = []reply[api.Rollout]{{f.addExchange(70, "GET /v1/rollouts/rollout", nil, f.rollout), f.rollout}}
+		defect := c.findCatchUpDefect(f.rollout, f.hosts[0], f.rollout.Edits[0].Service, interval{convertSeconds(40), endOfTime})
+		testsupport.AssertEqual(t, name, defect == "", name == "drift")
+	}
+}

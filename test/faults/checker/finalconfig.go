@@ -117,7 +117,10 @@ func (c *checker) findRolloutOfValue(service string, value spec.Value) api.Rollo
 func (c *checker) findCatchUpDefect(pushed api.Rollout, host, service string, contradiction interval) string {
 	faults, lifetime := c.listPathFaults(host), interval{pushed.StartedAt, contradiction.start}
 	delay := measureUncovered(contradiction, append(faults, c.listHaltIntervals(service)...))
-	switch {
+	switch driftTime := c.findDriftTime(host, contradiction); {
+	case !driftTime.IsZero():
+		c.report.Counts["emptied files that are drift"]++
+		return c.findOmission(pushed, host, interval{driftTime.Add(catchUpDeadline), contradiction.end})
 	case contradiction.end.Equal(endOfTime):
 		return "it never caught up"
 	case measureUncovered(lifetime, c.listDisconnections(host)) == measureUncovered(lifetime, nil):
@@ -131,9 +134,30 @@ func (c *checker) findCatchUpDefect(pushed api.Rollout, host, service string, co
 	if c.hasLostState(host, pushed.StartedAt, contradiction.end) || c.isAbsent(pushed, host, contradiction.end) {
 		return ""
 	}
+	return c.findOmission(pushed, host, interval{end: contradiction.end})
+}
+
+// findDriftTime returns when the agent got an earlier data directory back, after a reimage had emptied its file and before it caught up.
+// It is zero if that did not happen. Nothing tells such a file from an edited one, and twin undoes no edit.
+func (c *checker) findDriftTime(host string, contradiction interval) time.Time {
+	values := c.listHeldValues(host, history.UniqueKey)
+	for _, fault := range c.Faults {
+		isEmptied := func(held heldValue) bool {
+			return held.value == "" && c.isReimage(host, held) && held.certain.start.Before(fault.StartTime) && held.certain.end.After(fault.EndTime) &&
+				held.possible.end.After(contradiction.start) && held.possible.start.Before(contradiction.end)
+		}
+		if fault.Kind == history.OldDiskFault && fault.Target == c.agentsByHost[host] && slices.ContainsFunc(values, isEmptied) {
+			return fault.EndTime
+		}
+	}
+	return time.Time{}
+}
+
+// findOmission describes a reply within period that shows the end of a rollout without naming host, or returns "".
+func (c *checker) findOmission(pushed api.Rollout, host string, period interval) string {
 	for _, read := range c.rolloutReads {
 		document := read.document
-		isDuring := document.ID == pushed.ID && document.Status == pushed.Status && read.ReturnTime.Before(contradiction.end)
+		isDuring := document.ID == pushed.ID && document.Status == pushed.Status && read.CallTime.After(period.start) && read.ReturnTime.Before(period.end)
 		if isDuring && !slices.ContainsFunc(document.HostProblems, func(problem api.HostProblem) bool { return problem.Host == host }) {
 			return fmt.Sprintf("a reply does not name it: %v", read.Exchange)
 		}

@@ -82,6 +82,9 @@ func (e *Exchange) String() string {
 // FormatTime formats an instant for comparison with the processes' logs.
 func FormatTime(instant time.Time) string { return instant.UTC().Format("15:04:05.000") }
 
+// OldDiskFault is the Fault.Kind that gives a process an earlier copy of its data directory.
+const OldDiskFault = "old-disk"
+
 // Fault is one fault of one process.
 type Fault struct {
 	Kind string `json:"kind"`

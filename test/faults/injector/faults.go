@@ -32,7 +32,7 @@ const (
 	faultCutPeers    faultKind = "cut-peers" // from the processes of the same role
 	faultCutLink     faultKind = "cut-link"  // to one process of the same role, one way
 	faultDelay       faultKind = "delay"
-	faultOldDisk     faultKind = "old-disk"
+	faultOldDisk     faultKind = history.OldDiskFault
 	faultEmptyDisk   faultKind = "empty-disk"
 	faultCorruptDisk faultKind = "corrupt-disk"
 	faultFullDisk    faultKind = "full-disk"
