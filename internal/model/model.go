@@ -33,8 +33,6 @@ type Options struct {
 	Recorder *Recorder
 	// RecordsMessages replaces Recorder for any engine and placement. Only BuildLog can decode the outcome.
 	RecordsMessages bool
-	// Prefix, unless it is nil, lets an only shard fork from one of its checkpoints, and receives further ones.
-	Prefix *Prefix
 	// Prediction, unless it is nil, is the log of any run on the same recording, which then predicts the batches between shards.
 	// All processes of a run need logs with equal message digests. It excludes Recorder and RecordsMessages.
 	Prediction *Log
@@ -75,9 +73,6 @@ func NewSimulation(prepared *Prepared, runSpec RunSpec, options Options) (sim.Si
 			}
 			if options.Recorder != nil {
 				options.Recorder.attachShard(created, index)
-			}
-			if options.Prefix != nil && options.ShardCount == 1 {
-				return &forkingShard{shard: created, prefix: options.Prefix, sharedCount: prepared.CountSharedCheckpoints(runSpec)}, nil
 			}
 			return created, nil
 		},

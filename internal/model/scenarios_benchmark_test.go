@@ -62,7 +62,7 @@ func buildWirings(b *testing.B, prepared *model.Prepared, shardCount int) {
 }
 
 // BenchmarkScenarios measures the mean cost of a full run while each of GOMAXPROCS cores executes one, as in a worker.
-// An iteration is one replicate of every built-in scenario: a control with its log, and a fleet-wide candidate. No run forks.
+// An iteration is one replicate of every built-in scenario: a control with its log, and a fleet-wide candidate.
 func BenchmarkScenarios(b *testing.B) {
 	hugepages.AdviseHeap(int64(runtime.GOMAXPROCS(0)) << 30)
 	fleet, _, _ := planBenchmarkRuns(b)

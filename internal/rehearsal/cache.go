@@ -21,7 +21,6 @@ const (
 	maxFetchedCount = 4
 	// Each of these limits one kind of entry to a part of the cache.
 	transientShareDivisor = 3
-	prefixShareDivisor    = 6
 	pairShareDivisor      = 3
 	// otherRecordingRetention is how long an unused control stays once controls of another recording are stored. It
 	// exceeds the warming of that recording.
@@ -86,8 +85,7 @@ type ControlCache struct {
 	// recordingID is that of the control that was stored last, and previousRecordingID that of the last other one.
 	recordingID, previousRecordingID string
 
-	// pairs and prefixes each take up to a share of maxBytes, which the controls then lack.
-	prefixes     *engine.PrefixStore
+	// pairs takes up to a share of maxBytes, which the controls then lack.
 	pairs        *pairStore
 	runningPairs singleflight.Group
 }
@@ -107,7 +105,7 @@ type sharedRun struct {
 // NewControlCache returns a cache that holds at most maxBytes.
 func NewControlCache(maxBytes int64) *ControlCache {
 	cache := &ControlCache{maxBytes: maxBytes, latestLogs: map[RunID]*storedControl{}, running: map[controlKey]*sharedRun{}}
-	cache.pairs, cache.prefixes = newPairStore(maxBytes/pairShareDivisor), engine.NewPrefixStore(maxBytes/prefixShareDivisor)
+	cache.pairs = newPairStore(maxBytes / pairShareDivisor)
 	// NewLRU fails only for a size below 1.
 	cache.controls, _ = simplelru.NewLRU(math.MaxInt, func(key controlKey, evicted *storedControl) {
 		cache.addSize(key, -evicted.sizeBytes)
@@ -121,11 +119,11 @@ func NewControlCache(maxBytes int64) *ControlCache {
 	return cache
 }
 
-// SizeBytes returns the estimated memory of the stored controls, pairs and checkpoints.
+// SizeBytes returns the estimated memory of the stored controls and pairs.
 func (c *ControlCache) SizeBytes() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.sizeBytes + c.pairs.getSizeBytes() + c.prefixes.SizeBytes()
+	return c.sizeBytes + c.pairs.getSizeBytes()
 }
 
 // HasLog reports whether the cache has the log of a run, for any snapshot of its recording.
@@ -284,7 +282,7 @@ func (c *ControlCache) evictExcess() {
 			}
 		}
 	}
-	for limit := c.maxBytes - c.pairs.getSizeBytes() - c.prefixes.SizeBytes(); c.sizeBytes > max(limit, 0); {
+	for limit := c.maxBytes - c.pairs.getSizeBytes(); c.sizeBytes > max(limit, 0); {
 		c.controls.RemoveOldest()
 	}
 }
@@ -295,7 +293,6 @@ func (c *ControlCache) Resize(maxBytes int64) {
 	defer c.mutex.Unlock()
 	c.maxBytes = maxBytes
 	c.pairs.setLimit(maxBytes / pairShareDivisor)
-	c.prefixes.Resize(maxBytes / prefixShareDivisor)
 	c.evictExcess()
 }
 

@@ -5,14 +5,16 @@ import (
 
 	"github.com/kobaltline/twin/internal/base/runqueue"
 	"github.com/kobaltline/twin/internal/model"
-	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
+
+// commonReplicateCount replicates are needed by every passing verdict.
+const commonReplicateCount = 4
 
 func (x *execution) computeKey(control model.RunSpec, hasLog bool) controlKey {
 	return controlKey{
 		run: x.fleet.ComputeRunID(control), recordingID: x.fleet.GetRecordingID(), snapshotID: x.fleet.Snapshot.ID, hasLog: hasLog,
-		isTransient: control.Change != nil || control.Replicate >= engine.CommonReplicateCount,
+		isTransient: control.Change != nil || control.Replicate >= commonReplicateCount,
 	}
 }
 

@@ -81,7 +81,6 @@ func (e Executor) newExecution(fleet *Fleet) *execution {
 	if e.Cache == nil || e.NoReuse {
 		e.Cache = NewControlCache(0)
 	}
-	e.Options.Prefixes = e.Cache.prefixes
 	if e.Ticket == nil {
 		e.Ticket = defaultQueue.NewTicket(0)
 	}

@@ -54,8 +54,6 @@ type Options struct {
 	KeepLog bool
 	// RequireLog gives every run without a Failure an Outcome.Log, whatever its settings and placement. It costs more than KeepLog.
 	RequireLog bool
-	// Prefixes lets a full run on one shard omit the ticks before its first fault. It is ignored with NoReuse, and unless Settings.AllowsLogs.
-	Prefixes *PrefixStore
 	// NoReuse keeps the run from using the decisions that controller processes made for other runs.
 	NoReuse bool
 	// HangScope is the argument of process.WithHangScope.

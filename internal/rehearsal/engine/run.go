@@ -39,8 +39,6 @@ type run struct {
 
 	// recorder is nil unless a full run keeps its log.
 	recorder *model.Recorder
-	// prefix is nil unless a full run may fork.
-	prefix *model.Prefix
 
 	cores        coreClaim
 	lastPollTime time.Time
@@ -75,7 +73,6 @@ func (r *run) executeFully() (outcome Outcome, err error) {
 	}
 	r.cores = coreClaim{claim: r.options.ClaimCores, account: r.options.Account}
 	defer r.cores.release()
-	storePrefix := r.findPrefix()
 	var executed distributed.Outcome
 	engine, shardCount := Sequential, 1
 	switch r.group = r.takeGroup(); {
@@ -93,7 +90,6 @@ func (r *run) executeFully() (outcome Outcome, err error) {
 	if err != nil {
 		return outcome, err
 	}
-	storePrefix()
 	var file *spill.File
 	if r.fleet.IsDivided() && r.engine.Node != nil {
 		file = r.engine.Node.NewSpillFile()
@@ -165,7 +161,7 @@ func limitShardCount(requested, workerCount int) int {
 
 func (r *run) executeShards(config distributed.RunConfig, shardCount int) (_ distributed.Outcome, err error) {
 	options := newModelOptions(r.session, shardCount)
-	options.Recorder, options.RecordsMessages, options.Prefix = r.recorder, r.options.RequireLog, r.prefix
+	options.Recorder, options.RecordsMessages = r.recorder, r.options.RequireLog
 	if r.group != nil {
 		options.Prediction = r.group.Log
 	}

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/wire"
 )
 
@@ -65,12 +64,4 @@ func (p *process) restoreCheckpoint(part []byte) error {
 		return err
 	}
 	return p.shard.Restore(state)
-}
-
-// fork takes a new process whose shard is the only one.
-func (p *process) fork(forker sim.Forker) error {
-	step, err := forker.Fork(&p.output)
-	p.now, p.gvt, p.history.firstStep = step, step, step
-	p.history.getBoundary(step).received[0], p.output.Batches[0] = p.output.Batches[0], nil
-	return err
 }

@@ -154,8 +154,6 @@ func (n *Node) newProcess(index int) (*process, error) {
 		}
 	} else if n.options.MaxLogBytes > 0 {
 		p.history.log = &BoundaryLog{shardIndex: index, maxBytes: n.options.MaxLogBytes, storeSegment: n.options.StoreLogSegment}
-	} else if forker, canFork := shard.(sim.Forker); canFork && !hasPrediction && n.simulation.ShardCount == 1 {
-		return p, p.fork(forker)
 	}
 	return p, nil
 }
