@@ -30,3 +30,16 @@ A worker's peak memory rose from 2.5 to 3.4 GiB for four cores.
 
 The first version saved one every 25 minutes, in every replicate. Once the step had become cheaper, saving took 21 of a burst's 843 core-seconds, mostly for checkpoints that no run used.
 They are now 50 minutes apart, in the first four replicates. I measured that only together with [a limit on transient logs](burst-placement.md), so the gain of forks at today's step is unknown.
+
+## Removed
+
+Turned off alone, forks [changed no burst's cost](own-gains.md). Their removal was then timed alternately with `scripts/bench-burst ./twin 27183` on an idle machine:
+
+| | With forks (c541f259) | Without |
+|---|---|---|
+| Core-seconds | 644, 535, 544, 581 | 571, 537, 608, 584 |
+| Longest wait in seconds | 16.8, 12.7, 13.4, 14.5 | 14.8, 13.6, 15.7, 14.9 |
+| Peak anonymous memory of the machine in GiB | 17.3 to 18.0 | 13.2 to 13.6 |
+
+The ranges of the times overlap, and the memory is a quarter less. So forks are deleted, with `TestForksHaveTheResultsAndLogsOfWholeRuns`, which tested only them. c541f259 has the code.
+The wrong guess was that the first gain, measured before cone pairs, would last: most of the runs that could fork are now cones.
