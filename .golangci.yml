@@ -23,7 +23,7 @@ linters:
         - name: receiver-naming
         - name: indent-error-flow
         - name: unreachable-code
-    # Import direction, as drawn in docs/internals/architecture.md. test/lint holds the determinism rules.
+    # Boundaries that the layers do not imply. test/lint checks the layers and the determinism rules.
     depguard:
       rules:
         kernel:
@@ -33,10 +33,6 @@ linters:
           deny:
             - {pkg: github.com/kobaltline/twin, desc: the kernel knows nothing of fleets or of the cluster}
             - {pkg: net, desc: the kernel reaches the network only through its Network interface}
-        controller-contract:
-          files: ["**/controller/**", "!$test"]
-          deny:
-            - {pkg: github.com/kobaltline/twin/internal, desc: the public contract imports nothing internal}
         deterministic:
           files:
             - "**/internal/{model,model/traffic,rehearsal/verdict,rehearsal/scenario,base/fixed}/*.go"
@@ -53,18 +49,6 @@ linters:
             - "!$test"
           deny:
             - {pkg: github.com/kobaltline/twin/internal/rpc, desc: simulation and inputs do not depend on the cluster}
-            - {pkg: github.com/kobaltline/twin/internal/cluster/worker, desc: simulation and inputs do not depend on the cluster}
-            - {pkg: github.com/kobaltline/twin/internal/cluster/scheduler, desc: simulation and inputs do not depend on the cluster}
             - {pkg: github.com/kobaltline/twin/internal/store/ledger, desc: simulation and inputs do not depend on the cluster}
-            - {pkg: github.com/kobaltline/twin/internal/cluster/server, desc: simulation and inputs do not depend on the cluster}
-        store:
-          files: ["**/internal/store/**", "!$test"]
-          deny:
-            - {pkg: github.com/kobaltline/twin/internal/push, desc: the ledger stores the live push's records without knowing their rules}
-        below-the-server:
-          files: ["**/internal/{store,rpc,push,cluster/scheduler,cluster/worker}/**", "!$test"]
-          deny:
-            - {pkg: github.com/kobaltline/twin/internal/cluster/server, desc: the server is built on this package}
-            - {pkg: github.com/kobaltline/twin/internal/cli$, desc: the CLI is built on this package}
   exclusions:
     presets: [std-error-handling]

@@ -3,7 +3,7 @@ package api
 import (
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // Revocation is the body and the response of POST /v1/revocations. It has one of Serial, Name and Host.

@@ -3,8 +3,8 @@ package api
 import (
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/api/verdict"
 )
 
 // Activity is the simulation work of the cluster.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/api/verdict"
 )
 
 // Priority orders the queue: a lower priority runs only on otherwise idle cores.

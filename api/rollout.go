@@ -3,7 +3,7 @@ package api
 import (
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // RolloutRequest is the body of POST /v1/rollouts.

@@ -1,6 +1,6 @@
 package api
 
-import "github.com/kobaltline/twin/internal/fleet/spec"
+import "github.com/kobaltline/twin/api/spec"
 
 // ServiceSummary describes a service of the newest recording.
 type ServiceSummary struct {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // Role is what a token authorizes.

@@ -1,6 +1,6 @@
 package api
 
-import "github.com/kobaltline/twin/internal/rehearsal/verdict"
+import "github.com/kobaltline/twin/api/verdict"
 
 // Verdict is the judgment of one scenario.
 type Verdict struct {

@@ -12,9 +12,9 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/base/durable"
 	"github.com/kobaltline/twin/internal/cluster/client"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/store/backup"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )

@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/time/rate"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/bench/kernelbench"
 	"github.com/kobaltline/twin/internal/cluster/worker"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/phold"

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/bench/pushbench"
 	"github.com/kobaltline/twin/internal/cluster/client"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 const benchHaltHelp = `Measure the time from the start of "twin halt --all" to the last agent's own record,

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/sdk"
 	"github.com/kobaltline/twin/controller/wire"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/controllers/autoscaler"
 	"github.com/kobaltline/twin/internal/model/controllers/nodeautoscaler"
 	"github.com/kobaltline/twin/internal/model/controllers/process"

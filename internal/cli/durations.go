@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // prometheusDuration is a flag in the spelling of Go (7.5s), of PromQL (1d) or of Prometheus's API (7.5).

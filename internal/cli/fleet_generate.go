@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/fleet/telemetry"
 )
 

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/fleet/promimport"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 func newFleetImportCommand() *cobra.Command {

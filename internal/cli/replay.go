@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/explain"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )

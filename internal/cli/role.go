@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 )
 

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/base/hugepages"
 	"github.com/kobaltline/twin/internal/cluster/worker"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/rpc/trustlink"
 )

@@ -3,7 +3,7 @@ package model
 import (
 	"fmt"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/sim"
 )
 

@@ -3,7 +3,7 @@ package model
 import (
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // maxConeDivisor limits a cone to a part of the fleet's cost. Both runs of a larger one would cost about as much as an exact pair.

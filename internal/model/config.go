@@ -1,8 +1,8 @@
 package model
 
 import (
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/controller"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/traffic"
 	"github.com/kobaltline/twin/internal/model/vec"
 )

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/model/controllers"
 	"github.com/kobaltline/twin/internal/sim"

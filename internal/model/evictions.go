@@ -1,6 +1,6 @@
 package model
 
-import "github.com/kobaltline/twin/internal/fleet/spec"
+import "github.com/kobaltline/twin/api/spec"
 
 // The functions of this file are a service's side of the shared machines.
 

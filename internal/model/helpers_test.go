@@ -3,8 +3,8 @@ package model_test
 import (
 	"testing"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/sequential"

@@ -5,9 +5,9 @@ import (
 	"container/heap"
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/base/fixed"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // scalePools calls the node autoscaler of each pool that is due, and applies its action.

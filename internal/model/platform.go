@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/base/fixed"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // platformParameters is everything that the zones and the distributor read. It is immutable.

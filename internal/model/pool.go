@@ -3,8 +3,8 @@ package model
 import (
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/controller"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // In a fleet with shared machines, a host is an instance, and each zone has a pool of machines instead of spares. The

@@ -3,8 +3,8 @@ package model
 import (
 	"math"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/base/fixed"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // The functions of this file start and end a host's process. Their callers call updateHost afterwards.

@@ -1,8 +1,8 @@
 package model
 
 import (
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/base/fixed"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/vec"
 	"github.com/kobaltline/twin/internal/sim"
 )

@@ -4,10 +4,10 @@ import (
 	"math"
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/base/fixed"
 	"github.com/kobaltline/twin/internal/base/spill"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // meanCapacity is the capacity of a service's average host, unless its largest one would then not fit 16 bits.

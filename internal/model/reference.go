@@ -3,8 +3,8 @@ package model
 import (
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/traffic"
 	"github.com/kobaltline/twin/internal/model/vec"
 )

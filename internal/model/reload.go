@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/base/fixed"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // minTracedReloadCost is the reload_cpu_cost that raises the one-minute mean of the CPU by 3%.

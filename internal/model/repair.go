@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/controller"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 func (s *service) startRepairDecision() {

@@ -5,9 +5,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/base/fixed"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // A change states a new CPU limit as a factor of cpu_cost, and a recording states it as the capacity of the replacement hosts.

@@ -10,8 +10,8 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/base/deephash"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // A change and a snapshot's mix reach a shard only through compiled parameters. A RunKey covers those by reflection, so

@@ -3,8 +3,8 @@ package model_test
 import (
 	"testing"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 func TestServiceHasThePushesOfAllItsHosts(t *testing.T) {

@@ -3,8 +3,8 @@ package model
 import (
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/model/health"
 )
 
 // A simulated stage is judged by the function that judges a live one. Each service reports what its agents would:

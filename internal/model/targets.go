@@ -3,7 +3,7 @@ package model
 import (
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // TargetGroup is a set of hosts of one service that have one config, and get one edit from a change.

@@ -1,7 +1,7 @@
 package model
 
 import (
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/model/vec"
 )
 

@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/base/fixed"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // zone is a spare pool, a provisioner and a repair limit. Spares are interchangeable, and the zone answers every

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/fitting"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 func TestRevertAfterARestoreReachesTheHostsOfLaterStages(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kobaltline/twin/api/spec"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/internal/model/health"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 

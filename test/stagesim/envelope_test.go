@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/internal/model/health"
 )
 
 // measureReversalPercent rolls out a value with the given factors to one service of hostCount hosts.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kobaltline/twin/api/spec"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/test/testsupport"

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/bench/accuracy/oracle"
 	"github.com/kobaltline/twin/internal/fleet/generator"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/fitting"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/internal/bench/kernelbench"
-	"github.com/kobaltline/twin/internal/cluster/distributed"
+	"github.com/kobaltline/twin/internal/distributed"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/sim/timewarp"

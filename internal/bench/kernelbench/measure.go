@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/internal/base/cpumeter"
-	"github.com/kobaltline/twin/internal/cluster/distributed"
+	"github.com/kobaltline/twin/internal/distributed"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/sim"
 	"github.com/kobaltline/twin/internal/sim/sequential"

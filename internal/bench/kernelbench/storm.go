@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/generator"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/sim"

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kobaltline/twin/internal/base/cpumeter"
-	"github.com/kobaltline/twin/internal/cluster/distributed"
+	"github.com/kobaltline/twin/internal/distributed"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/engine"

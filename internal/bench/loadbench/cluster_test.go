@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/internal/fleet/generator"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
 )

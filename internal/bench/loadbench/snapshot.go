@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // moveAfterLatestRecording postpones the generated recording by whole days until it is the cluster's latest, which

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/bench/loadbench"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 const idleTimeout = 10 * time.Minute

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // WholeFleet is the service of a change to all services, and of a check of the whole fleet. Only the pattern "*" selects it.

@@ -8,10 +8,10 @@ import (
 	"unicode"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/rehearsals"
 	"github.com/kobaltline/twin/internal/cluster/rollouts"
 	"github.com/kobaltline/twin/internal/cluster/scenarioset"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/document"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"

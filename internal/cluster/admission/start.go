@@ -7,11 +7,11 @@ import (
 	"strings"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/rehearsals"
 	"github.com/kobaltline/twin/internal/cluster/rollouts"
 	"github.com/kobaltline/twin/internal/cluster/scenarioset"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/document"
 	"github.com/kobaltline/twin/internal/push/gate"
 	"github.com/kobaltline/twin/internal/push/mix"

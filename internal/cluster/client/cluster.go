@@ -5,7 +5,7 @@ import (
 	"net/http"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // GetStatus returns the state of the cluster. If servers answer but none

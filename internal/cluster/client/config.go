@@ -7,8 +7,8 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/base/durable"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // Environment variables that clients read.

@@ -7,7 +7,7 @@ import (
 	"net/url"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // GetConfig returns the current config of one service, or of all if service is empty.

@@ -12,9 +12,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/base/durable"
 	"github.com/kobaltline/twin/internal/cluster/client"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"time"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/rehearsalrecord"
 	"github.com/kobaltline/twin/internal/cluster/scenarioset"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/fitting"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"

@@ -7,6 +7,7 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/catalog"
 	"github.com/kobaltline/twin/internal/cluster/dispatch"
 	"github.com/kobaltline/twin/internal/cluster/replica"
@@ -14,7 +15,6 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/scenarioset"
 	"github.com/kobaltline/twin/internal/cluster/steprehearsal"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/internal/push/outcome"
 	"github.com/kobaltline/twin/internal/push/records"

@@ -11,11 +11,11 @@ import (
 	fastjson "github.com/segmentio/encoding/json"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/replica"
 	"github.com/kobaltline/twin/internal/cluster/scenarioset"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/report"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"

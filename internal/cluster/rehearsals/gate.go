@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/rehearsalrecord"
 	"github.com/kobaltline/twin/internal/cluster/scenarioset"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/internal/store/ledger/schema"
 )

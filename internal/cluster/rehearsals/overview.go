@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/rehearsalrecord"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/document"
 	"github.com/kobaltline/twin/internal/rehearsal/report"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"

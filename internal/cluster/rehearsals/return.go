@@ -3,8 +3,8 @@ package rehearsals
 import (
 	"time"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/store/ledger"

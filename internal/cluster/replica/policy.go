@@ -4,9 +4,9 @@ import (
 	"encoding/json"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/scenarioset"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )

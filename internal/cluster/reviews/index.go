@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/rehearsalrecord"
 	"github.com/kobaltline/twin/internal/fleet/manifest"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/document"
 	"github.com/kobaltline/twin/internal/push/migration"
 	"github.com/kobaltline/twin/internal/push/mix"

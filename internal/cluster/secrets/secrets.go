@@ -7,10 +7,10 @@ import (
 	"maps"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/catalog"
 	"github.com/kobaltline/twin/internal/cluster/replica"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/internal/push/revision"
 	"github.com/kobaltline/twin/internal/store/ledger"

@@ -11,7 +11,7 @@ import (
 	"unicode"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 

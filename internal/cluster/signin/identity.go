@@ -12,7 +12,7 @@ import (
 	"github.com/go-jose/go-jose/v4/jwt"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // signatureAlgorithms holds the asymmetric ones. With a symmetric one, anyone who has the public key could sign.

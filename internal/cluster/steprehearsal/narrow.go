@@ -9,9 +9,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/rehearsals"
 	"github.com/kobaltline/twin/internal/cluster/scenarioset"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/gate"
 	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/internal/push/plan"

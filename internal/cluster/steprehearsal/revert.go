@@ -10,11 +10,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/catalog"
 	"github.com/kobaltline/twin/internal/cluster/rehearsals"
 	"github.com/kobaltline/twin/internal/cluster/replica"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/gate"
 	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/internal/push/plan"

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/admission"
 	"github.com/kobaltline/twin/internal/cluster/catalog"
 	"github.com/kobaltline/twin/internal/cluster/dispatch"
@@ -21,7 +22,6 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/rollouts"
 	"github.com/kobaltline/twin/internal/cluster/scenarioset"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/gate"
 	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/internal/push/plan"

@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/rehearsalrecord"
 	"github.com/kobaltline/twin/internal/cluster/replica"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/document"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/internal/store/ledger/schema"

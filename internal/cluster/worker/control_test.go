@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kobaltline/twin/api/spec"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rpc/workerlink"

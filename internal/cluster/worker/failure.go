@@ -12,7 +12,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/spill"
-	"github.com/kobaltline/twin/internal/cluster/distributed"
+	"github.com/kobaltline/twin/internal/distributed"
 	"github.com/kobaltline/twin/internal/model/controllers/process"
 	"github.com/kobaltline/twin/internal/sim"
 )

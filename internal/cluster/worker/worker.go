@@ -21,7 +21,7 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/cpumeter"
 	"github.com/kobaltline/twin/internal/base/runqueue"
-	"github.com/kobaltline/twin/internal/cluster/distributed"
+	"github.com/kobaltline/twin/internal/distributed"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/model/controllers/process"

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"io"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // Record holds the fields of one row, without surrounding spaces. It is valid only during a visit.

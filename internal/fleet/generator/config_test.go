@@ -3,7 +3,7 @@ package generator
 import (
 	"testing"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 func TestPlatformRatesGrowAboveTheReferenceSize(t *testing.T) {

@@ -16,8 +16,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // maxHostCount keeps hosts and spares within the snapshot limits at the shortest interval.

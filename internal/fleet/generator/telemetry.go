@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // Every sample is a function of the service's seed, the slot and the absolute time.

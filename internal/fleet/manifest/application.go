@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // EditChecker returns an error unless an agent that writes values, which are JSON text or empty for a removal, turns a

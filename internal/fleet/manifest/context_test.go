@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 

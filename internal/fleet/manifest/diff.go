@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // file is one version of the file that DiffFiles compares.

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // difference is the edit from one version of a workload to another, with the old values of its keys.

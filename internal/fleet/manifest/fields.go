@@ -8,7 +8,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // orderSuffix ends the path of the field that holds the order of a list of named items.

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // ReviewObjects returns the change between two sequences of objects in JSON, in the names of fleet, and the edits of objects for which it stands.

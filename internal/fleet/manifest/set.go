@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // Workloads holds workloads by their ID. The zero ID has the fields of the objects that belong to none.

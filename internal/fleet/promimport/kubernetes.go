@@ -15,8 +15,8 @@ import (
 	autoscalingv2 "k8s.io/api/autoscaling/v2"
 	schedulingv1 "k8s.io/api/scheduling/v1"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/manifest"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // objectID identifies a pod, a ReplicaSet, an autoscaler or a workload.

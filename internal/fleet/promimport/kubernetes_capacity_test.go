@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/manifest"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/test/testsupport"
 )

@@ -5,8 +5,8 @@ import (
 	"maps"
 	"strings"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // kubernetesDefaults states how the kubelet and the controller manager behave with their default flags. The

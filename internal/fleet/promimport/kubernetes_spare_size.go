@@ -3,8 +3,8 @@ package promimport
 import (
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // sparePool holds the spares of all zones. A spare is a pod of the mean request, or a part of one if a workload has more room than that.

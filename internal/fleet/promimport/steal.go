@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // findStolenCPU marks the services with a host that lost over a tenth of its time to its hypervisor for 15 minutes. That

@@ -10,9 +10,9 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/csvtable"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/fleet/telemetry"
 )
 

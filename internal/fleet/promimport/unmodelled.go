@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // finding is something true of a service that rehearsals lack. key is one of spec's Unmodelled keys, or empty for a mere warning.

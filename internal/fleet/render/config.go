@@ -8,7 +8,7 @@ import (
 
 	"sigs.k8s.io/yaml"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // ConfigFileName is the optional file of the reviewed directory that says what to render.

@@ -16,8 +16,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/manifest"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // Comparison holds both revisions of a directory.

@@ -15,7 +15,7 @@ import (
 
 	kubernetesyaml "k8s.io/apimachinery/pkg/util/yaml"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // offlineEnvironment keeps the renderers from reading the context of a cluster, so that every machine renders the same.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/csvtable"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // maxShareSum admits shares that exceed 1 only because each was rounded, such as six times 0.167.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // meanPushChunkBytes is the expected size of a chunk of pushes before compression. Chunk boundaries depend on

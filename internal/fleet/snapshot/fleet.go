@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/telemetry"
 )
 

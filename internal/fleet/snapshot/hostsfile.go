@@ -6,8 +6,8 @@ import (
 	"math"
 	"strings"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/csvtable"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/fleet/telemetry"
 )
 

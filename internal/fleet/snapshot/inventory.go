@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // HostRow is one row of hosts.csv. An empty Service marks a spare.

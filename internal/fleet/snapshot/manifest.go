@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // FormatVersion is the latest version of the manifest and of every chunk encoding. It adds only the machines chunk to

@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // maxMetric bounds a request rate, and a latency in milliseconds.

@@ -11,8 +11,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/csvtable"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/fleet/telemetry"
 )
 

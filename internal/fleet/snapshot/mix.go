@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // Mix is the config of every host, as the values that were pushed on top of fleet.yaml.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 

@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/csvtable"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // absentService is the index of a service that the fleet does not have, such as a retired one.

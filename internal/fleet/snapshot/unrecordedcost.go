@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // UnrecordedCost is a factor by which a service's CPU per request exceeds the recorded one, between two offsets into the recording.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"maps"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // PinControllers reads the executables that the change in the file at changePath names, and sets their

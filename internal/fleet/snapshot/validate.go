@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/telemetry"
 )
 

@@ -1,6 +1,6 @@
 package snapshot
 
-import "github.com/kobaltline/twin/internal/fleet/spec"
+import "github.com/kobaltline/twin/api/spec"
 
 // CheckModelVersion rejects a snapshot whose pinnedVersion is not ModelVersion, because runs on it would
 // give other results than its saved verdicts. process names the caller in the error, such as "this worker".

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // A cell holds the sample chosen for one host and grid time, or 0. The greatest cell wins: a down

@@ -20,8 +20,8 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 	"github.com/x448/float16"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/csvtable"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // The test recording has two hosts with 72 samples, five minutes apart.

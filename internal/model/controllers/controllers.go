@@ -8,9 +8,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/controllers/autoscaler"
 	"github.com/kobaltline/twin/internal/model/controllers/nodeautoscaler"
 	"github.com/kobaltline/twin/internal/model/controllers/pusher"

@@ -3,8 +3,8 @@ package controllers
 import (
 	"testing"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/controller"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 

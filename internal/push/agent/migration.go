@@ -3,8 +3,8 @@ package agent
 import (
 	"encoding/json"
 
+	"github.com/kobaltline/twin/api/spec"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 )
 

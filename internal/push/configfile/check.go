@@ -9,7 +9,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // CheckEdit returns an error unless writing values, as WriteValues does with the result of ListOrder, to a file with oldContent gives it the names

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // Expectation describes a key whose value a rollout, a revert or an adoption has decided.

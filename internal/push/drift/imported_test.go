@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 func TestImportedValueIsDriftIfItFollowsThePushAndDiffers(t *testing.T) {

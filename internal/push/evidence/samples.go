@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/model/health"
 )
 
 const (

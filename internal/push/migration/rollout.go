@@ -7,7 +7,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/internal/model/health"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/push/revision"

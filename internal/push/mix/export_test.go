@@ -3,7 +3,7 @@ package mix
 import (
 	"testing"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 func TestExportResolvesToTheCommittedValues(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/revision"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"

@@ -3,7 +3,7 @@ package mix
 import (
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // IsUnmodelledChange reports whether change has only opaque and inert keys.

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/test/testsupport"
 )

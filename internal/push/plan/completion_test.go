@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/push/revision"
 	"github.com/kobaltline/twin/test/testsupport"
 )

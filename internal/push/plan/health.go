@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/model/health"
 	"github.com/kobaltline/twin/internal/push/revision"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/push/drift"
 	"github.com/kobaltline/twin/internal/push/revision"
 )

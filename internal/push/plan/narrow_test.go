@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/internal/model/health"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 

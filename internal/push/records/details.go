@@ -3,8 +3,8 @@ package records
 import (
 	"encoding/json"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/controller"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/internal/store/ledger/legacy"

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // Path names an entry of a config file by the names that lead to it, joined with dots.

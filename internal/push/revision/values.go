@@ -9,7 +9,7 @@ import (
 	"sort"
 	"strings"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // Value is canonical JSON text. The empty value is an absent one.

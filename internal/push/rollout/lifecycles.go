@@ -4,7 +4,7 @@ import (
 	"maps"
 	"time"
 
-	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/internal/model/health"
 )
 
 // lifecycleRetention is how long the lifecycle of a disconnected host is kept, in milliseconds.

@@ -8,8 +8,8 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // Member is a host of a service.

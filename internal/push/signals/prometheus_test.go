@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/model/health"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/transporttest"
 )

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/push/evidence"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/push/evidence"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/revision"

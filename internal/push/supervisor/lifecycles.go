@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/internal/model/health"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/internal/model/health"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/push/signals"
 	"github.com/kobaltline/twin/test/testsupport"

@@ -12,10 +12,10 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/kobaltline/twin/api/spec"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/base/wakeup"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/evidence"
 	"github.com/kobaltline/twin/internal/push/gate"
 	"github.com/kobaltline/twin/internal/push/plan"

@@ -1,7 +1,7 @@
 package engine
 
 import (
-	"github.com/kobaltline/twin/internal/cluster/distributed"
+	"github.com/kobaltline/twin/internal/distributed"
 	"github.com/kobaltline/twin/internal/sim/timewarp"
 )
 

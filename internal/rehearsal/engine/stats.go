@@ -3,7 +3,7 @@ package engine
 import (
 	"slices"
 
-	"github.com/kobaltline/twin/internal/cluster/distributed"
+	"github.com/kobaltline/twin/internal/distributed"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 

@@ -3,7 +3,7 @@
 package explain
 
 import (
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 

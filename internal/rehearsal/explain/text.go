@@ -6,7 +6,7 @@ import (
 	"io"
 	"strings"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal/report"
 )

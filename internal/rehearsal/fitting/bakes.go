@@ -3,7 +3,7 @@ package fitting
 import (
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // ListFasterStages returns variants of stages with the same budgets and shorter bakes, in the order in which an incident tries them.

@@ -3,7 +3,7 @@ package fitting
 import (
 	"testing"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 

@@ -3,7 +3,7 @@ package fitting
 import (
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // Narrow continues the fit of Input.Change, which is a result of Fit or of Narrow, on scenarios that Fit has not seen. It returns the widest

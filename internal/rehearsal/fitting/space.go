@@ -3,8 +3,8 @@ package fitting
 import (
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // allowancePermille holds the share of the policy's allowance that each step of an envelope keeps. For the default of 20% more CPU,

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )
 

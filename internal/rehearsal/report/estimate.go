@@ -13,7 +13,7 @@ import (
 const maxEstimateLines = 3
 
 // FormatEstimate describes an estimate in one line, in the unit of its check.
-func FormatEstimate(estimate verdict.Estimate) string { return estimate.Describe() }
+func FormatEstimate(estimate verdict.Estimate) string { return verdict.DescribeEstimate(&estimate) }
 
 // listClosestPasses returns the estimates of the passed scenarios whose worst subject loses the most margins.
 func listClosestPasses(rehearsal api.Rehearsal) (lines []string) {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 //go:embed builtin.yaml

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
 )

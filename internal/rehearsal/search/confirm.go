@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // detectLoop reports whether one of services sustains its own harm in one of the replicates from first to last.

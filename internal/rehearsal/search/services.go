@@ -9,7 +9,7 @@ import (
 	"sync"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/fitting"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 )

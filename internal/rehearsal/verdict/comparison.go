@@ -3,8 +3,8 @@ package verdict
 import (
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/base/deephash"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 )
 

@@ -3,8 +3,8 @@ package verdict
 import (
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model"
 )
 
@@ -92,7 +92,7 @@ func (t *trial) planFirstPair() {
 	}
 	isOutage := func(m Measurement) bool {
 		m = t.applyAcceptance(t.applyChangeTerms(m))
-		return m.Check.measuresErrors() && m.ComputeScore() >= maxScore
+		return m.Check.MeasuresErrors() && m.ComputeScore() >= maxScore
 	}
 	cone := t.addCone(plannedCone{Cone: model.Cone{IsFixed: true}, sharesBoundaries: true})
 	switch pair := t.findPair(PairKey{Kind: PairFaultFreeChange, Cone: cone}); {
@@ -117,7 +117,7 @@ func (e *Evaluation) describeCones() []Note {
 	if e.getFirstPair().ConeSize == 0 {
 		return nil
 	}
-	return []Note{{NoteTargetsOnly, "the change is an outage without any fault, so this scenario executed only its targets; " +
+	return []Note{{Code: NoteTargetsOnly, Message: "the change is an outage without any fault, so this scenario executed only its targets; " +
 		"`twin explain` and steady-state show the other services"}}
 }
 
@@ -254,7 +254,7 @@ func (t *trial) addFailingCallees(services []int) []int {
 			case m.getExcess() < multiply(m.ChangedMargin, causeScore):
 			case isListed:
 				reached = append(reached, m.Service)
-			case m.Check.measuresErrors():
+			case m.Check.MeasuresErrors():
 				failsMore[m.Service] = true
 			}
 		}

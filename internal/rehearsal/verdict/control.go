@@ -6,7 +6,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/model"
 )
 
@@ -76,7 +76,7 @@ func summarizeControl(prepared *model.Prepared, result *model.Result) *controlSu
 	summary.weaknessCount = len(violated)
 	slices.SortStableFunc(violated, compareByScore)
 	for _, m := range truncate(violated, maxWeaknessCount) {
-		summary.weaknesses = append(summary.weaknesses, Weakness{m.Check, prepared.Snapshot.Services[m.Service].Name, m.Candidate})
+		summary.weaknesses = append(summary.weaknesses, Weakness{Check: m.Check, Service: prepared.Snapshot.Services[m.Service].Name, Control: m.Candidate})
 	}
 	return summary
 }
@@ -84,8 +84,8 @@ func summarizeControl(prepared *model.Prepared, result *model.Result) *controlSu
 func (e *Evaluation) describeSaturation(summary *controlSummary) (notes []Note) {
 	const condition = "at least half of the requests fail, over the window or in its last 30 minutes, in"
 	if count, total := len(summary.saturatedServices), len(e.prepared.Snapshot.Services); count*saturatedFleetDivisor > total {
-		notes = append(notes, Note{NoteControlSaturated,
-			fmt.Sprintf("the control run can hide harm: without the change, %s %d of %d services", condition, count, total)})
+		notes = append(notes, Note{Code: NoteControlSaturated,
+			Message: fmt.Sprintf("the control run can hide harm: without the change, %s %d of %d services", condition, count, total)})
 	}
 	var names []string
 	for _, service := range summary.saturatedServices {
@@ -94,13 +94,13 @@ func (e *Evaluation) describeSaturation(summary *controlSummary) (notes []Note) 
 		}
 	}
 	if len(names) > 0 {
-		notes = append(notes, Note{NoteControlSaturated,
-			fmt.Sprintf("the control run can hide harm: without the change, %s %d of the changed services (%s)",
+		notes = append(notes, Note{Code: NoteControlSaturated,
+			Message: fmt.Sprintf("the control run can hide harm: without the change, %s %d of the changed services (%s)",
 				condition, len(names), strings.Join(truncate(names, maxNoteServiceCount), ", "))})
 	}
 	if summary.starvedCount > 1 {
-		notes = append(notes, Note{NoteHostsExhausted,
-			fmt.Sprintf("without the change, the requests of %d services for hosts, repairs or pushes time out", summary.starvedCount)})
+		notes = append(notes, Note{Code: NoteHostsExhausted,
+			Message: fmt.Sprintf("without the change, the requests of %d services for hosts, repairs or pushes time out", summary.starvedCount)})
 	}
 	return notes
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // telemetryKind is recorded data, other than CPU, that the effect of a key is computed from.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/model"
 )
 
@@ -49,7 +49,7 @@ func measureFidelity(prepared *model.Prepared, replay *model.Result) *Fidelity {
 		if service.UtilizationError > UtilizationTolerance {
 			fidelity.ServicesOverTolerance++
 		}
-		service.Deviation = service.describeDeviation()
+		service.Deviation = describeDeviation(&service)
 		if service.Deviation != "" {
 			fidelity.DeviatingServiceCount++
 		}
@@ -71,7 +71,7 @@ func hasExcessRepairs(repairCount, failureCount int, extraCount spec.Ratio) bool
 	return convertCount(repairCount) > convertCount(2*failureCount+2)+extraCount
 }
 
-func (f *ServiceFidelity) describeDeviation() string {
+func describeDeviation(f *ServiceFidelity) string {
 	switch {
 	case f.HostCountError > max(spec.One, multiply(f.RecordedHosts, serviceHostCountTolerance)):
 		return fmt.Sprintf("its host count is off by %s of %s hosts", roundUp(f.HostCountError), roundUp(f.RecordedHosts))

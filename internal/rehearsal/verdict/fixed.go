@@ -4,8 +4,8 @@ import (
 	"encoding/json"
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // A verdict records which services its change fixes. Once a rollout has completed it, their config is a reference for later changes.
@@ -45,7 +45,7 @@ func (e *Evaluation) listFixedServices() (names []string) {
 	return names
 }
 
-func (p *AssessmentPart) setFixedServices(names []string) {
+func setFixedServices(p *AssessmentPart, names []string) {
 	p.FixedServices, p.FixedCount = truncate(names, maxFixedCount), len(names)
 }
 

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/base/fixed"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // NoService is the Subject.Service of a check that applies to the whole run.
@@ -13,10 +13,6 @@ const NoService = -1
 
 // serviceChecks lists the checks that apply to each service.
 var serviceChecks = [...]Check{CheckFailedRequests, CheckErrorSpike, CheckRecovery, CheckChurn, CheckOscillation, CheckCost}
-
-func (c Check) measuresErrors() bool {
-	return c == CheckFailedRequests || c == CheckErrorSpike || c == CheckRecovery
-}
 
 // Subject is one check of one service.
 type Subject struct {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // PairSummary describes one pair of an Evaluation.

@@ -4,7 +4,7 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/model"
 )
 
@@ -36,7 +36,7 @@ func listHighFidelityTargets(prepared *model.Prepared, periods []recordedPeriod,
 	for _, period := range periods {
 		measured := measureFidelityBetween(prepared, period.service, prepared.DecodeService(period.service, candidate.GetRecords(period.service)),
 			spec.Duration(period.first)*interval, spec.Duration(period.end)*interval)
-		if measured.describeDeviation() == "" {
+		if describeDeviation(&measured) == "" {
 			services = append(services, period.service)
 		}
 	}

@@ -6,32 +6,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
-// RedactEdits removes the values that fleet treats as secret, and reports whether there were any.
-// A verdict lacks only those that were secret in its own snapshot and release.
-func (a *Assessment) RedactEdits(fleet *spec.FleetConfig) bool {
-	edits := a.Edits
-	a.Edits = redactEdits(fleet, edits)
-	return !slices.Equal(edits, a.Edits)
-}
-
-func redactEdits(fleet *spec.FleetConfig, edits []KeyEdit) []KeyEdit {
-	edits = slices.Clone(edits)
-	for index := range edits {
-		edit := &edits[index]
-		for _, value := range []*spec.Value{&edit.Old, &edit.New} {
-			// An edit without a service describes a controller, and no value.
-			if *value != "" && edit.Service != "" {
-				*value = fleet.RedactValue(edit.Key, *value)
-			}
-		}
-	}
-	return edits
-}
-
-// RedactEncoded is RedactEdits for the JSON of a verdict. It copies all fields but the assessment unchanged.
+// RedactEncoded is Assessment.RedactEdits for the JSON of a verdict. It copies all fields but the assessment unchanged.
 func RedactEncoded(fleet *spec.FleetConfig, encoded []byte) ([]byte, error) {
 	before, field, found := bytes.Cut(encoded, []byte(assessmentField))
 	if !found {
@@ -42,7 +20,7 @@ func RedactEncoded(fleet *spec.FleetConfig, encoded []byte) ([]byte, error) {
 	if err := decoder.Decode(&part); err != nil {
 		return nil, fmt.Errorf("decode the assessment of a verdict: %w", err)
 	}
-	part.Edits = redactEdits(fleet, part.Edits)
+	part.RedactEdits(fleet)
 	redacted, err := json.Marshal(part)
 	return slices.Concat(before, []byte(assessmentField), redacted, field[decoder.InputOffset():]), err
 }

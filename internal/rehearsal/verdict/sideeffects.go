@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 )
 
@@ -27,7 +27,7 @@ func (t *trial) classifySideEffect(current *estimate) sideEffect {
 		return sideEffectOfCost
 	case current.mean <= spec.One:
 		return noSideEffect
-	case !t.isUnconditionalLoss(current.Subject) && t.isFix(), !current.Check.measuresErrors() && t.isImproved(current):
+	case !t.isUnconditionalLoss(current.Subject) && t.isFix(), !current.Check.MeasuresErrors() && t.isImproved(current):
 		return sideEffectOfFix
 	case current.Service != NoService && t.addsHosts() && t.hasBriefErrors(current) && (current.mean < severeScore || t.failsInPush(current.Service)):
 		return sideEffectOfAddedHosts
@@ -53,7 +53,7 @@ func (t *trial) excuseRollback(current *estimate) {
 
 // isUnconditionalLoss reports whether a violation of subject loses requests without any fault or rollback.
 func (e *Evaluation) isUnconditionalLoss(subject Subject) bool {
-	return len(e.run.Faults) == 0 && e.run.Mode != spec.ModeReverted && (subject.Check.measuresErrors() || subject.Check == CheckRollout)
+	return len(e.run.Faults) == 0 && e.run.Mode != spec.ModeReverted && (subject.Check.MeasuresErrors() || subject.Check == CheckRollout)
 }
 
 // isFix reports whether the change has one edit, whose push without faults is better for its service than an inert push, by more than a margin.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"

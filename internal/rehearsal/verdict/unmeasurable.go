@@ -5,25 +5,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
-	"github.com/kobaltline/twin/internal/push/health"
+	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/model/health"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 )
-
-// lackOfHeadroom starts the reason for which a fitted envelope needs an approval.
-const lackOfHeadroom = "the service has no headroom for a wider envelope, and "
-
-// RemoveLackOfHeadroom removes the reasons that are not true of an envelope that is narrower than it needs to be.
-func (a *Assessment) RemoveLackOfHeadroom() {
-	a.Unverified = slices.DeleteFunc(a.Unverified, UnverifiedKey.lacksHeadroom)
-}
-
-func (k UnverifiedKey) lacksHeadroom() bool { return strings.HasPrefix(k.Reason, lackOfHeadroom) }
-
-// HasSameRisk reports whether an approval of other covers k. The reasons for a lack of headroom differ only in their remedies.
-func (k UnverifiedKey) HasSameRisk(other UnverifiedKey) bool {
-	return k == other || k.Service == other.Service && k.Key == other.Key && k.lacksHeadroom() && other.lacksHeadroom()
-}
 
 // listUnmeasurableKeys returns the opaque keys whose envelope the live stages cannot enforce on the hosts that get the value.
 func (e *Evaluation) listUnmeasurableKeys(recipientCounts map[opaqueValue]int) (unverified unverifiedList) {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // An upgrade of a controller alters no settings, so it has no scenario.Effect, though it acts on every service.

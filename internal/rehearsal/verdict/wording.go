@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // Risks that several reasons share. Each says what could happen, to whom and how often.
@@ -54,12 +54,12 @@ func getKeyRisk(key string) string {
 	return riskOverload
 }
 
-// Describe returns the estimate in one line, in the unit of its check. Every report and the console use it.
-func (e *Estimate) Describe() string {
-	return cmp.Or(e.Service, "fleet") + ": " + e.describeDifference()
+// DescribeEstimate returns the estimate in one line, in the unit of its check. Every report and the console use it.
+func DescribeEstimate(e *Estimate) string {
+	return cmp.Or(e.Service, "fleet") + ": " + describeDifference(e)
 }
 
-func (e *Estimate) describeDifference() string {
+func describeDifference(e *Estimate) string {
 	quantity, scale, limit := "", spec.Ratio(1), spec.Ratio(1<<62)
 	switch e.Check {
 	case CheckFailedRequests, CheckErrorSpike, CheckRecovery:
@@ -108,5 +108,5 @@ func (t *trial) describeRisk(subject Subject) string {
 	}
 	source := &t.test.estimates[index]
 	return fmt.Sprintf("in %d of %d simulated events like %s, the service is worse off by more than its margin; on average, %s",
-		source.countViolations(), len(source.measurements), t.source.Name, t.describeEstimate(source).describeDifference())
+		source.countViolations(), len(source.measurements), t.source.Name, describeDifference(t.describeEstimate(source)))
 }

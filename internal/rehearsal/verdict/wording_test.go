@@ -24,7 +24,7 @@ func TestAnEstimateIsShownInTheUnitOfItsCheck(t *testing.T) {
 	} {
 		var estimate verdict.Estimate
 		testsupport.RequireNoError(t, json.Unmarshal([]byte("{"+fields+"}"), &estimate))
-		testsupport.AssertEqual(t, "description", estimate.Describe(), expected)
+		testsupport.AssertEqual(t, "description", verdict.DescribeEstimate(&estimate), expected)
 	}
 }
 
@@ -33,6 +33,6 @@ func TestAnEstimateShowsTheSizeOfAnOutage(t *testing.T) {
 	// The service can serve half of its requests, give or take the load's jitter of a tenth.
 	estimate := rehearseChange(t, fleet, parseChange(fleet, "services: [db], set: {cpu_cost: 4}"), "steady-state").verdicts[0].Estimate
 	if worst := estimate.Worst.Float64(); worst < 0.45 || worst > 0.6 {
-		t.Errorf("estimate is %s; expected a worst pair that fails about half of the requests", estimate.Describe())
+		t.Errorf("estimate is %s; expected a worst pair that fails about half of the requests", verdict.DescribeEstimate(estimate))
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 )
 

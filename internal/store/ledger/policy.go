@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // policyRulesKey is the key of the PolicyRules in TablePolicy.

@@ -1,6 +1,6 @@
 package ledger
 
-import "github.com/kobaltline/twin/internal/fleet/spec"
+import "github.com/kobaltline/twin/api/spec"
 
 // tableCharges holds each charged stage, and the sums of all of them.
 const tableCharges Table = 'l'

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // deletionEpochCounter counts snapshot deletions. It fences uploads against chunk collection.

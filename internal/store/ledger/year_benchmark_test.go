@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/push/agent"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/store/ledger"

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/test/faults/history"

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // UniqueKey is the config key to which each harmless change gives a value that no other change has.

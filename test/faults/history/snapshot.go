@@ -6,9 +6,9 @@ import (
 
 	"al.essio.dev/pkg/shellescape"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // Snapshot says how to generate an uploaded snapshot again.

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/generator"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/test/faults/history"
 )

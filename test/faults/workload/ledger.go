@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 )
 

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/controllers/workload"
 )
 

@@ -14,9 +14,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/controllers/sandbox"
 )
 

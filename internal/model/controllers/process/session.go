@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/controller"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 	"github.com/kobaltline/twin/internal/model/controllers"
 	"github.com/kobaltline/twin/internal/model/controllers/table"
 	"github.com/kobaltline/twin/internal/sim"

@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/controller/wire"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 const (

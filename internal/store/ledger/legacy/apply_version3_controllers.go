@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // removeControllerCorrections keeps the controllers in force. version2 stored the corrections of reverted upgrades, but neither

@@ -3,8 +3,8 @@ package legacy
 import (
 	"strings"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/controller"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // Checkpoint is the planner's state in the ledger, from which a new leader continues. Its

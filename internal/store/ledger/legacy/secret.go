@@ -1,7 +1,7 @@
 package legacy
 
 import (
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 var redactedValue = NewValue(spec.RedactedValue)

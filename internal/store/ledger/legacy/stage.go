@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // Stage is the ledger's record of one started stage.

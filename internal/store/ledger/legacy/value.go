@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
-	"github.com/kobaltline/twin/internal/fleet/spec"
 )
 
 // Value is the JSON text of a key's value. The empty string means that the key is absent.

@@ -1,6 +1,6 @@
 package health
 
-import "github.com/kobaltline/twin/internal/fleet/spec"
+import "github.com/kobaltline/twin/api/spec"
 
 // Stage is the progress of the stage that is judged.
 type Stage struct {

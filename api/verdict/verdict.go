@@ -1,11 +1,10 @@
-// Package verdict judges a candidate run against its control run: the checks, the sequential test
-// over paired replicates, and the causal chains across controllers. It is deterministic.
+// Package verdict has the documents of verdicts, as the ledger stores them and the API returns them.
 package verdict
 
 import (
 	"slices"
 
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // Result is the outcome of one scenario.
@@ -84,7 +83,7 @@ type Estimate struct {
 	// Margin and Control are in the unit of the check. They are means over the pairs in which the runs differ.
 	Margin  spec.Ratio `json:"margin"`
 	Control spec.Ratio `json:"control"`
-	// Worst is the largest excess of one pair, in the unit of the check. Mean counts at most maxScore margins of it.
+	// Worst is the largest excess of one pair, in the unit of the check. Mean counts only a bounded number of its margins.
 	Worst spec.Ratio `json:"worst"`
 	// Pairs is the sample size of Mean.
 	Pairs int `json:"pairs"`

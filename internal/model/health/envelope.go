@@ -1,7 +1,7 @@
 package health
 
 import (
-	"github.com/kobaltline/twin/internal/fleet/spec"
+	"github.com/kobaltline/twin/api/spec"
 )
 
 // One host's reading gives at most this much surprise, because noise has no upper bound. So one slow start

@@ -2,7 +2,7 @@
 // live push both call JudgeStage. It is pure and uses only integer arithmetic.
 package health
 
-import "github.com/kobaltline/twin/internal/fleet/spec"
+import "github.com/kobaltline/twin/api/spec"
 
 // Cohort says whether, and since when, a host has the rollout's value.
 type Cohort uint8

@@ -1,6 +1,6 @@
 package health
 
-import "github.com/kobaltline/twin/internal/fleet/spec"
+import "github.com/kobaltline/twin/api/spec"
 
 // journal/stage-health.md has the measurements behind these constants.
 const (

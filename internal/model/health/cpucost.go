@@ -1,6 +1,6 @@
 package health
 
-import "github.com/kobaltline/twin/internal/fleet/spec"
+import "github.com/kobaltline/twin/api/spec"
 
 // MeasureCPUCost returns the factor that the value has on the CPU of the stage's hosts, to the nearest hundredth.
 // hostCount counts the hosts with a reading. If it is 0, so is factor.
