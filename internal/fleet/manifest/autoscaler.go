@@ -50,7 +50,7 @@ func getResourceMetric(metric autoscalingv2.MetricSpec) autoscalingv2.ContainerR
 
 func (w *Workload) readAutoscaler(source object) error {
 	if w.Autoscaler != nil {
-		return fmt.Errorf("its target has another autoscaler, or %w", errDefinedTwice)
+		return fmt.Errorf("its target has another autoscaler, or %w", errDuplicateDefinition)
 	}
 	decoded, err := decodeSpec[struct {
 		autoscalingv2.HorizontalPodAutoscalerSpec

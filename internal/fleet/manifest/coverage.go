@@ -38,8 +38,8 @@ var (
 	// descriptiveLabelPattern matches the labels that describe a release or its owner. Any other may identify pods to a selector in another file.
 	descriptiveLabelPattern = regexp.MustCompile(`(?i)version|revision|commit|checksum|timestamp|deployed|restarted|costcenter|datadoghq|` +
 		`(^|[^a-z])(release|sha|hash|build|chart|date|time|owner|team|contact|cost|department|managed-by)([^a-z]|$)`)
-	// bookkeepingPattern matches the fields of a workload or an autoscaler that do not affect its pods, or that addContext and addResources judge.
-	bookkeepingPattern = regexp.MustCompile(`^(spec\.(revisionHistoryLimit|progressDeadlineSeconds|strategy\.type|\w+trategy\.rollingUpdate\.max\w+)|` +
+	// ignoredFieldPattern matches the fields of a workload or an autoscaler that do not affect its pods, or that addContext and addResources judge.
+	ignoredFieldPattern = regexp.MustCompile(`^(spec\.(revisionHistoryLimit|progressDeadlineSeconds|strategy\.type|\w+trategy\.rollingUpdate\.max\w+)|` +
 		`hpa\.targetCPUUtilizationPercentage)$`)
 	// containerFieldPattern's groups are the prefix of a container, its field, and the rest.
 	containerFieldPattern = regexp.MustCompile(`^(pod\.(?:containers|initContainers)\.[^.]+\.|)(resources|volumeMounts|\w+Probe)(?:_order$|\.|$)(.*)`)
@@ -133,7 +133,7 @@ func isCovered(before, after *Workload, key string, source fieldSource) bool {
 		group, _, _ := strings.Cut(formatScalar(newValue), "/")
 		return strings.HasPrefix(formatScalar(oldValue), group+"/") || group == after.source.group
 	case strings.HasPrefix(key, autoscalerPrefix):
-		return after.Autoscaler == nil || bookkeepingPattern.MatchString(key)
+		return after.Autoscaler == nil || ignoredFieldPattern.MatchString(key)
 	case !source.isWorkload() || isDirective:
 		return false
 	case key == "spec.replicas": // An apply resets a removed count to 1.
@@ -147,7 +147,7 @@ func isCovered(before, after *Workload, key string, source fieldSource) bool {
 		return isContainerFieldCovered(before, after, match[1], match[2], match[3])
 	}
 	// In a patch, an empty list replaces that of the base.
-	return bookkeepingPattern.MatchString(key) || isEmpty(oldValue) && isEmpty(newValue) && (after.hasSelector || newValue == nil)
+	return ignoredFieldPattern.MatchString(key) || isEmpty(oldValue) && isEmpty(newValue) && (after.hasSelector || newValue == nil)
 }
 
 // keepsGeneratedObjects is false if the field at path is a kustomization's list of ConfigMaps or Secrets, and loses one.

@@ -226,7 +226,7 @@ func (w *Workload) addOtherObject(other object, prefix string) error {
 		if reflect.DeepEqual(first.tree, other.tree) {
 			return nil
 		}
-		return other.wrapError(errDefinedTwice)
+		return other.wrapError(errDuplicateDefinition)
 	}
 	other.prefix = prefix
 	w.otherObjects[other.objectID] = other

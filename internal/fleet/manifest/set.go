@@ -122,7 +122,7 @@ func LoadWorkloads(root string) (Workloads, error) {
 		workload := workloads[id]
 		// Kubernetes requires a selector, so an object without one is a patch of the one without a namespace.
 		if base := workloads[WorkloadID{Name: id.Name}]; id.Namespace != "" && base != nil && base.hasPods && workload.hasPods && !workload.hasSelector {
-			err = cmp.Or(err, spec.Errorf(root, 0, "workload %q: %v", id.Name, errDefinedTwice))
+			err = cmp.Or(err, spec.Errorf(root, 0, "workload %q: %v", id.Name, errDuplicateDefinition))
 		}
 		workload.addContextSettings(selected)
 		if running := workload.findRunningID(id); workloads[running] == nil {

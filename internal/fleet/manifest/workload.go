@@ -23,8 +23,8 @@ const (
 )
 
 var (
-	workloadKinds   = []string{"Deployment", "StatefulSet", "DaemonSet"}
-	errDefinedTwice = errors.New("it is defined twice; pass the manifests as they are applied, after any patches")
+	workloadKinds          = []string{"Deployment", "StatefulSet", "DaemonSet"}
+	errDuplicateDefinition = errors.New("it is defined twice; pass the manifests as they are applied, after any patches")
 )
 
 // WorkloadID identifies an object that isWorkload accepts.
@@ -178,7 +178,7 @@ func selectCommonMainContainer(before, after *Workload) (string, error) {
 // readPods reads the workload's own object. mainName, unless empty, overrides its main container.
 func (w *Workload) readPods(source object, mainName string) error {
 	if w.hasPods {
-		return errDefinedTwice
+		return errDuplicateDefinition
 	}
 	decoded, err := decodeSpec[workloadSpec](source)
 	w.source, w.kind, w.Pod, w.MinReadySeconds = source, source.kind, decoded.Template.Spec, decoded.MinReadySeconds

@@ -61,9 +61,9 @@ type entry struct {
 	isIsolated bool
 	// obstacle says why the last attempt had no result.
 	obstacle string
-	// obstructedSources are those of the catch-up that has had the obstacle.
-	obstructedSources []plan.Source
-	pusher            pusherProgress
+	// blockedSources are those of the catch-up that has had the obstacle.
+	blockedSources []plan.Source
+	pusher         pusherProgress
 }
 
 type rehearsal struct {
@@ -292,7 +292,7 @@ func (g *Gate) countSuperseded(e *entry) (count int) {
 
 func (e *entry) setObstacle(obstacle string) {
 	if e.obstacle = obstacle; e.step.Kind == plan.StepCatchUp && obstacle != "" {
-		e.obstructedSources = e.step.Writes[0].Sources
+		e.blockedSources = e.step.Writes[0].Sources
 	}
 }
 

@@ -48,7 +48,7 @@ func (g *Gate) describeCatchUps(decision *plan.Decision, areChecksDue bool) bool
 		}
 	}
 	for _, e := range g.queue {
-		for _, source := range e.obstructedSources {
+		for _, source := range e.blockedSources {
 			statuses[source.Rollout] = plan.CatchUpStatus{WaitingFor: "the rehearsal of its catch-up: " + e.obstacle, Checks: statuses[source.Rollout].Checks}
 		}
 	}
