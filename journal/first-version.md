@@ -80,3 +80,20 @@ v0.1.0 and `a36f56c`, alternately, three times on the new seed 9901. The host wi
 | `--no-reuse`, s | 7.7, 3.1, 5.3 | 1.2, 0.8, 1.3 | 2.6x |
 | The same, core-seconds | 83, 60, 103 | 18, 15, 23 | 3.5x |
 | Sum of peak memory, GiB | 4.2, 4.1, 4.1 | 3.2, 2.9, 3.2 | 1.3x |
+
+## v0.1.0 against model version 7
+
+v0.1.0 and `64d5a571`, alternately, three times on the new seed 27181, on an idle machine. The fleet is `calm`: v0.1.0 has no `busy` profile and no load benchmark. Each answer had the expected result.
+The new rule needs at least four pairs of runs in each scenario, so a rehearsal that reuses nothing is **no cheaper than in the first version**.
+
+| Row | v0.1.0 | `64d5a571` | Gain of the medians |
+|---|---|---|---|
+| Safe change on a fresh snapshot, s | 5.0, 4.1, 4.1 | 2.1, 2.0, 1.8 | 2.1x |
+| The same, core-seconds | 44, 39, 40 | 43, 36, 36 | 1.1x |
+| Safe change, controls stored, s | 1.3, 1.2, 1.2 | 0.2, 0.2, 0.2 | 6x |
+| The same, core-seconds | 27.1, 26.9, 26.5 | 1.9, 2.2, 2.1 | 13x |
+| Harmful change, controls stored, s | 9.2, 10.1, 9.8 | 1.4, 1.5, 1.3 | 7x |
+| The same, core-seconds | 186, 198, 189 | 24, 20, 23 | 8x |
+| `--no-reuse`, s | 2.4, 2.4, 2.5 | 2.5, 2.1, 2.2 | 1.1x |
+| The same, core-seconds | 51, 51, 52 | 68, 60, 60 | **0.85x** |
+| Sum of peak memory, GiB | 4.2, 4.1, 4.1 | 8.9, 9.0, 9.1 | **0.46x** |
