@@ -90,8 +90,8 @@ var mutations = []mutation{
 		requireCase("host-that-missed-the-commit-gets-no-value-of-the-majority-from-the-revert"),
 	newMutation("superseding-starts-keep-outdated-old-values", "gate/queue.go", "case g.countSuperseded(e) < ", "case false && g.countSuperseded(e) < ").
 		requireCase("start-is-rehearsed-again-after-the-completion-of-what-it-supersedes"),
-	newMutation("narrow-rollouts-always-go-first", "gate/queue.go", " && !g.hasOvertaken[e.claim.Service]", "").requireCase("narrow-and-wide-rollouts-take-turns"),
-	newMutation("narrow-rollouts-never-go-first", "gate/queue.go", " && !g.hasOvertaken[e.claim.Service]", " && false").requireCase("narrow-and-wide-rollouts-take-turns"),
+	newMutation("narrow-rollouts-always-go-first", "gate/queue.go", " && !g.wasOutOfOrder[e.claim.Service]", "").requireCase("narrow-and-wide-rollouts-take-turns"),
+	newMutation("narrow-rollouts-never-go-first", "gate/queue.go", " && !g.wasOutOfOrder[e.claim.Service]", " && false").requireCase("narrow-and-wide-rollouts-take-turns"),
 	newMutation("budgets-go-to-the-newest-claim", "gate/queue.go", "g.queue = append(g.queue, &entry{claim: claim, queuedAt: g.clock})",
 		"g.queue = slices.Insert(g.queue, 0, &entry{claim: claim, queuedAt: g.clock})").requireCase("newer-rollouts-take-service-budget"),
 }

@@ -99,15 +99,15 @@ type Gate struct {
 
 	queue           []*entry
 	lastRehearsalID uint64
-	// hasOvertaken holds the services whose last turn was out of order.
-	hasOvertaken map[string]bool
+	// wasOutOfOrder holds the services whose last turn was out of order.
+	wasOutOfOrder map[string]bool
 	// isProposing is true until FinishProposal. proposed is the entry that the decision ends, if any, and proposesStage true if it starts its stage.
 	isProposing, proposesStage bool
 	proposed                   *entry
 }
 
 // New returns a gate that has yet to claim the leadership.
-func New(config Config) *Gate { return &Gate{config: config, hasOvertaken: map[string]bool{}} }
+func New(config Config) *Gate { return &Gate{config: config, wasOutOfOrder: map[string]bool{}} }
 
 // IsDeposed reports whether a later leader had taken over at the last Step. The gate then plans nothing.
 func (g *Gate) IsDeposed() bool { return g.isDeposed }

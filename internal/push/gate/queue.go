@@ -162,9 +162,9 @@ func (g *Gate) reserveSteps() {
 	}
 	getUsage := g.deferUsage()
 	for _, e := range g.queue {
-		if e.step == nil && e.claim.Status == plan.StatusForward && e.claim.Service != "" && !g.hasOvertaken[e.claim.Service] && !g.isDeferred(e) {
+		if e.step == nil && e.claim.Status == plan.StatusForward && e.claim.Service != "" && !g.wasOutOfOrder[e.claim.Service] && !g.isDeferred(e) {
 			if g.planStep(e, getUsage); e.step != nil && len(e.step.Writes) > 0 {
-				g.hasOvertaken[e.claim.Service] = true
+				g.wasOutOfOrder[e.claim.Service] = true
 			}
 		}
 	}
@@ -174,7 +174,7 @@ func (g *Gate) reserveSteps() {
 		}
 		if g.planStep(e, getUsage); e.step != nil {
 			for _, write := range e.step.Writes {
-				delete(g.hasOvertaken, write.Service)
+				delete(g.wasOutOfOrder, write.Service)
 			}
 		}
 	}
