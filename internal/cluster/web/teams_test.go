@@ -69,8 +69,17 @@ func TestTwoTeamsWorkSideBySide(t *testing.T) {
 	signIn("bob@example.com", "ads")
 	c.clickText("Halt rollout")
 	c.waitForText(".page-header .badge", "halted")
-	c.confirmAction("^Revert$")
-	c.waitForText("[role=alert]", "the owners of catalog are: shop")
+	c.waitForText(".page-header", "needs its owners: shop")
+	checkDecisionsAreDisabled := func(expectedLabels string) {
+		testsupport.WaitUntil(t, "the disabled buttons are "+expectedLabels, func() bool {
+			return c.MustEval(`() => [...document.querySelectorAll("main button:disabled")].map((button) => button.textContent).join(" ")`).Str() == expectedLabels
+		})
+	}
+	checkDecisionsAreDisabled("Revert Abort Resume")
+	rolloutURL := c.MustEval("() => location.hash").Str()
+	c.MustEval(`() => location.hash = "#/rollouts"`)
+	checkDecisionsAreDisabled("Resume")
+	c.MustEval("(url) => location.hash = url", rolloutURL)
 	signIn("ann@example.com", "shop")
 	c.confirmAction("^Revert$")
 	c.waitForText(".page-header .badge", "reverted")

@@ -1,6 +1,8 @@
 import { createContext } from "preact";
 import { useContext } from "preact/hooks";
 import type { Identity, Role } from "./api/cluster";
+import { encodeUrl } from "./api/request";
+import { useResource } from "./api/resource";
 
 const ROLES_BY_RANK: Role[] = ["viewer", "proposer", "operator"];
 
@@ -15,4 +17,13 @@ export function useHasRole(required: RequiredRole): boolean {
   const identity = useContext(IdentityContext);
   const leastRole = required !== "owner" ? required : identity?.teams ? "proposer" : "operator";
   return !identity || ROLES_BY_RANK.indexOf(identity.role) >= ROLES_BY_RANK.indexOf(leastRole);
+}
+
+/** Returns the teams that own a rollout if the user is a proposer of another team, and otherwise undefined. */
+export function useOtherOwners(rolloutId?: string): string[] | undefined {
+  const identity = useContext(IdentityContext);
+  const isNeeded = rolloutId && identity?.role === "proposer" && identity.teams;
+  const path = isNeeded ? encodeUrl`/v1/rollouts/${rolloutId}/ownership` : undefined;
+  const { data } = useResource<{ teams: string[]; is_owner: boolean }>(path, { intervalMilliseconds: 10_000 });
+  return data && !data.is_owner ? data.teams : undefined;
 }

@@ -2,12 +2,14 @@ import { type ComponentChildren, createContext } from "preact";
 import { useContext, useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { type ApiError, sendRequest } from "../api/request";
 import { refreshResources } from "../api/resource";
-import { IdentityContext, type RequiredRole, useHasRole } from "../identity";
+import { IdentityContext, type RequiredRole, useHasRole, useOtherOwners } from "../identity";
 import { Message, Notice } from "./feedback";
 
 interface Action<Document = any> {
   label: string;
   requiredRole: RequiredRole;
+  /** The rollout that the user must own. */
+  rolloutId?: string;
   path: string;
   body?: object;
   isPrimary?: boolean;
@@ -139,12 +141,13 @@ export function RoleHint({ requiredRole }: { requiredRole: RequiredRole }) {
 export function ActionButton<Document>(action: Action<Document>) {
   const { label, requiredRole, isPrimary } = action;
   const { sendingLabels, startAction } = useContext(ActionContext);
+  const [hasRole, otherOwners] = [useHasRole(requiredRole), useOtherOwners(action.rolloutId)];
   const isSending = sendingLabels.includes(label);
   return (
     <>
       <button
         class={isPrimary ? "primary" : undefined}
-        disabled={!useHasRole(requiredRole)}
+        disabled={!hasRole || otherOwners !== undefined}
         aria-disabled={isSending}
         onClick={() => isSending || startAction(action)}
       >
@@ -152,6 +155,7 @@ export function ActionButton<Document>(action: Action<Document>) {
         {isSending && "…"}
       </button>
       <RoleHint requiredRole={requiredRole} />
+      {otherOwners && <span class="secondary">needs its owners: {otherOwners.join(", ")}</span>}
     </>
   );
 }

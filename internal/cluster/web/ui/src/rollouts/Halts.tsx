@@ -29,6 +29,7 @@ function ResumeButton({ halt, rollouts }: { halt: Halt; rollouts: RolloutSummary
     <ActionButton
       label={halt.rollout ? "Resume" : "Resume all"}
       requiredRole={halt.rollout ? "owner" : "operator"}
+      rolloutId={halt.rollout}
       path={rollout?.halts.some(({ id }) => id === halt.id) ? getActionPath(rollout, "resume") : path}
       body={{ halts: [halt.id] }}
     >

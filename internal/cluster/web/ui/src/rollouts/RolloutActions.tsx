@@ -10,7 +10,7 @@ export function RolloutActions({ rollout }: { rollout: Rollout }) {
   return (
     <>
       {rollout.phase === "catch-up failed" && rollout.halts.length === 0 && (
-        <ActionButton label="Resume catch-up" requiredRole="owner" path={getActionPath(rollout, "resume")}>
+        <ActionButton label="Resume catch-up" requiredRole="owner" rolloutId={rollout.id} path={getActionPath(rollout, "resume")}>
           <p>This gives the rollout's values to further hosts, although the catch-up has failed.</p>
           <p>
             It waits for <Message text={rollout.waiting_for ?? ""} />
@@ -21,6 +21,7 @@ export function RolloutActions({ rollout }: { rollout: Rollout }) {
         <ActionButton
           label="Revert"
           requiredRole="owner"
+          rolloutId={rollout.id}
           path={getActionPath(rollout, "revert")}
           body={{ halts: rollout.halts.map(({ id }) => id) }}
         >
@@ -35,6 +36,7 @@ export function RolloutActions({ rollout }: { rollout: Rollout }) {
         <ActionButton
           label={isReversing ? "Abort rollback" : "Abort"}
           requiredRole="owner"
+          rolloutId={rollout.id}
           path={getActionPath(rollout, "abort")}
         >
           {isReversing ? (
