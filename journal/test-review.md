@@ -178,3 +178,14 @@ if action == "reverted" and r["reply"]["status"] == "aborted" and self.get_state
 
 `TestHangOfAControlIsNotAwaitedForEachChange` failed once in seven runs. The manual shortens the timeout after two changes have hung, but the test rehearsed one, and relied on the prewarming as the other.
 A rehearsal now pauses the prewarming, so that need not hang twice. The test rehearses two changes first; its limit of 19 s is unchanged.
+
+## The fault checker before 0.5.0
+
+A model that wrote none of the product made these changes. They have had no second reader.
+
+| Check | Change | Evidence |
+|---|---|---|
+| A rollback during a stage's rehearsal | Stricter. The window began at the previous stage's release. It now begins after each earlier halt, and at most 5 s without a server's fault before the mix was submitted. It cannot require a repeated rehearsal, because only a rollback's start causes one, and not its later stages. | Two cases of `TestOnlyARollbackAfterItsPlanning...` pass the old checker. |
+| `final-config` | Weaker in one case, in which it was wrong. After an empty disk and then an old one, an agent has its earlier disk ID and an empty file. That is drift, so the host need not catch up, but the rollout must name it. | Three violations of `4-short-log` were this, and each host was named. `TestOnlyAnOldDirectory...` has three similar histories that still fail. |
+
+The same model read the replacement of `TestAFittedVersionPassesOnTheHostsOfEachStage`, which has another fleet. It is stricter, because it needs a completion on real processes. The old fleet's version completes too, without a narrower envelope.

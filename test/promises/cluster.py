@@ -199,7 +199,10 @@ class Cluster:
         while True:
             start = time.time()
             for host in fleet.HOSTS:
-                text = read_text(self.get_config_path(host))
+                try:
+                    text = read_text(self.get_config_path(host))
+                except OSError as error:
+                    text = repr(error)
                 if texts.get(host) != text:
                     texts[host] = text
                     self.write_record("file", host=host, text=text, start=previous_start)

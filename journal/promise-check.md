@@ -1,0 +1,34 @@
+# The check of the promises before 0.5.0
+
+`test/faults` has no teams, incidents, queued starts, releases or pods, and its checker imports the product's types. `test/promises` has all of those, and was
+written from the manual by a model that wrote none of the product. All runs here shared 32 cores with other work, at load averages of 90 to 170.
+
+## Finds
+
+| Find | Cause | State |
+|---|---|---|
+| A rollout of pods was `reverted`, and all pods kept the new image | The controller took any end with all pods updated for a completion. It had been down during the revert. An abort followed by a revert did the same. | Fixed; the step `last-pod` of `TestStages` |
+| A revert was refused for "a rollout after the restored backup", without any restore | A host with an old image and data directory had drift in values that its agent had written. | Fixed; the past bug `old-disk-blocks-revert` |
+| A revert lost a host's own value | The host was edited while it was away, between a release and the next start. | Fixed; the past bug `late-edit-is-lost-at-revert` |
+
+The first checker missed the first find, because a later update completed. Reading the pods of a slow rollout showed it, and `template-after-update` now checks each update.
+
+A build without key locks, with permits that ignore halts, and with one pod too many failed nine checks in one run of 100 s, among them one for each of the three.
+
+## Wrong guesses
+
+- A proxy for each pair of processes gives each server another `--peers`, so no leadership transfer succeeded. Each target now has one proxy, which finds the source by the owner of the socket.
+- Conservative runs on several workers seemed to stall: `runs_completed` stayed at 2 for minutes. Their CPU time rose throughout, and two of four ended, after 120 and 137 s.
+  Each window needs a round trip through the proxies. The load now gives that engine one partition.
+- An apply with no rollout and the direction `reverse` seemed to be outside any stage. It is the rehearsed catch-up of values that a start has found on the hosts.
+
+## The first `scripts/check-faults` on the new push core
+
+Three runs failed, all with `--large-hosts 4000`.
+
+| Run | Violation | Trace |
+|---|---|---|
+| 3, 4-short-log | `halt-latency`: 7.3 s and 12.3 s, each for one halt | In both periods of 20 s, most requests timed out, servers without a fault lost their leader, and handshakes between processes without a fault took over 3 s. The load was about 150. No host applied under those halts. |
+| 3 | `progress`: one rehearsal of 4,000 hosts | It ran on four workers, gained CPU time throughout, and passed 51 s after the limit. |
+| 4 | `progress`: no rollout ended for 3 minutes | Each of three rollouts started six stages in that time, between halts and faults of all agents. |
+| 4-short-log | `final-config` | The checker was wrong: see [the review](test-review.md#the-fault-checker-before-050). |
