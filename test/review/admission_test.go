@@ -1,7 +1,9 @@
 package review
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -15,6 +17,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
 	"github.com/kobaltline/twin/test/testsupport/reviewtest"
@@ -250,5 +253,28 @@ func TestAnotherTeamCannotAdmitAReviewedEdit(t *testing.T) {
 		for _, isDryRun := range []bool{true, false} {
 			testsupport.AssertEqual(t, "admission by a token with "+test.flags, c.requestAdmission(before, after, isDryRun).Allowed, test.isAllowed)
 		}
+	}
+}
+
+// One request reaches a second review if the first one's rollout is refused after its admission. A retry after a new review does so without a race.
+func TestEachReviewOfOneRequestRecordsItsAdmission(t *testing.T) {
+	c := startWebhookCluster(t)
+	before, after := version{1, 1000}, version{2, 1000}
+	config := testsupport.RequireValue(client.LoadConfig(strings.TrimSpace(c.Run("echo $TWIN_CONFIG"))))
+	transport := &http.Transport{TLSClientConfig: testsupport.RequireValue(pki.NewTokenClientTLS([]byte(config.CACertificate)))}
+	t.Cleanup(transport.CloseIdleConnections)
+	body := testsupport.RequireValue(json.Marshal(api.ObjectAdmissionRequest{OldObject: before.formatJSON(c.service), NewObject: after.formatJSON(c.service)}))
+	for _, cpuCost := range []string{"1.2", "1.15"} {
+		c.Write("twin-review.yaml", "change: {envelope: {cpu_cost: "+cpuCost+"}}")
+		id := c.reviewVersions(0, before, after)
+		request := testsupport.RequireValue(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+config.Servers[0]+"/v1/kubernetes/admissions", bytes.NewReader(body)))
+		request.Header.Set("Authorization", "Bearer "+config.Token)
+		request.Header.Set(api.RequestIDHeader, "same-key")
+		response, err := transport.RoundTrip(request)
+		testsupport.RequireNoError(t, err)
+		var decision api.ObjectDecision
+		testsupport.RequireNoError(t, errors.Join(json.NewDecoder(response.Body).Decode(&decision), response.Body.Close()))
+		testsupport.AssertEqual(t, "decision", decision, api.ObjectDecision{Allowed: true, Rehearsal: id})
+		c.Run(`twin history --json | jq -e 'any(.events[]; .action == "admitted" and .rehearsal == "` + id + `")'`)
 	}
 }

@@ -49,7 +49,8 @@ func (s *Service) saveAdmission(ctx context.Context, requestID string, request a
 		Rehearsal: checked.review.ID, Actor: access.GetToken(ctx).Name, ApprovalKey: checked.details.ApprovalKey, ApprovalExpiry: time.Now().Add(admittedApprovalLifetime).UTC(),
 		Detail: fmt.Sprintf("%.1000s in namespace %.100s, by %.200s", edit, edit.Object.Namespace, cmp.Or(request.User, "an unknown user")),
 	}
-	return s.ledger.CallWithTimeout(ctx, func(ctx context.Context) error { return s.ledger.SaveAdmission(ctx, requestID, admission) })
+	stepID := ledger.FormatStepID(requestID, checked.review.ID) // One request can reach several reviews.
+	return s.ledger.CallWithTimeout(ctx, func(ctx context.Context) error { return s.ledger.SaveAdmission(ctx, stepID, admission) })
 }
 
 // checkAdmitter refuses a caller that owns none of services, unless it is an admitter, as the webhook is.
