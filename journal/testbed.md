@@ -97,3 +97,7 @@ Five failed, four of them at a cost of 8 to 19 points. The other four did not, s
 | An approval if the first pair shows no difference | It restores the count, because the score takes an approval as a pass. It also passes real collapses that the first pair lacks. |
 | Score an approval that the test requires as a block | 531 |
 | Keep the rule | Chosen. The count stays five below that of version 6. |
+
+At 4005ffa1 and after the last change of the cones, the four sets agree in 140, 131, 102 and 165 verdicts, so in 538, with 35 false blocks and 23 false passes. I did not trace the verdict that was lost since the count of 539.
+No further attempt was made. The rule's options above raise the count only by passing collapses. 16 of the false blocks shorten a timeout, so the model's tipping point for timeouts is the next thing to examine.
+A model that is fitted to those needs a new held-out set, which takes about 600 real runs of eight minutes on idle machines.
