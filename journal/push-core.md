@@ -95,7 +95,7 @@ go test ./test/pushsim -run '^$' -bench TwoHundred -benchtime 1x               #
 | Check | Result |
 |---|---|
 | Seeds from 200,000 and 300,000 that no rule was fitted to, of 60 operations each | 9,000, with no fault of the rules. Seed 201623 showed one of the checker, and 301939 one of the simulator; both are fixed. |
-| The 5,000 seeds before those | Three faults of the rules, so expect more. The goal of 20,000 clean seeds is open. |
+| The 5,000 seeds before those | Three faults of the rules, so expect more. |
 | Past bugs | The 43, and `revert-with-omission-meets-missed-revert`, which is open in the old code |
 | Removed rules | All 35 fail: 21 within 300 seeds, and 14 in a named case |
 
@@ -261,8 +261,19 @@ A seed costs 0.31 core-seconds. Its profile is flat: the ledger's commands 28%, 
 so a cheaper seed would test less, and I left it.
 
 About 43,500 unused seeds ran in batches, each on the rules of its time, over half of them with incidents. They showed 11 faults of the rules and 3 of the checker: one in 1,200 seeds at first, and one in 4,700 over the last 23,000.
-On the final rules, 3,000 further seeds from 840,000 and 10,140,000 passed. After the fix of the abort, 10,000 from each of 2,200,000 and 12,200,000 had two failures, [2204395](bugs/abort-keeps-value-of-image.md) and [12208411](bugs/edited-scalar-blocks-catch-up.md). So **20,000 clean seeds were not reached.**
-All 41 removed rules failed, 26 in a seed and 15 in a named case, before the last three fixes. 398 further stopped histories of the old code converted without an override.
+On the final rules, 3,000 further seeds from 840,000 and 10,140,000 passed. After the fix of the abort, 10,000 from each of 2,200,000 and 12,200,000 had two failures, [2204395](bugs/abort-keeps-value-of-image.md) and [12208411](bugs/edited-scalar-blocks-catch-up.md). Both were faults of the rules.
+
+| Later batch | Seeds | Result |
+|---|---|---|
+| From 3,100,000 and 13,100,000 | 1,500 | Six failures of a new check that wrongly judged live mixes |
+| From 3,200,000 and 13,200,000 | 4,700 | Clean; stopped for [a fix](bugs/mapping-value-loses-names.md) |
+| From 3,300,000 and 13,300,000 | 10,900 | Two faults of the checker, 3303284 and 3307696; stopped for [a fix](bugs/late-edit-is-lost-at-revert.md) |
+| From 3,400,000 and 13,400,000, with all fixes | **20,000** | **Clean**: 633,512 stages and 734,175 writes |
+
+Three further bugs of that time, those two and [an old disk's](bugs/old-disk-blocks-revert.md), were found by other means. The histories have no dotted or empty names, no old disk of a host,
+and no narrowing of an envelope, and the checker predicts no final value of an edited path. Clean seeds say nothing about those.
+
+All 42 removed rules fail, 26 within 1,000 seeds and 16 in a named case. The 41 older ones were run while the last three fixes were made. 398 further stopped histories of the old code converted without an override.
 
 | Seed or finder | Fault | Rule now |
 |---|---|---|
@@ -290,10 +301,27 @@ Changed checks, for review:
 | `test/pushsim`, scripted cases with `isUnchecked` | The checker's violation no longer fails them at their end. |
 | `test/faults`, `config-files` | The excuse for omitted hosts is gone. One run then had 139 violations of two documented kinds, which are now excused: 137 inert values, where the mix has the service's committed one, and 2 values that a rollback withdrew during the stage's rehearsal. |
 
+### The audit of the checker
+
+A reviewer (a model) that had written none of it removed each recent excuse, and read the history of its seed.
+
+| Excuse or field | Finding | Change |
+|---|---|---|
+| A rollback takes a halted stage's share (440077) | General, and in the manual | None |
+| An image with a stage's values counts as their write (10030815) | General. It only lets a moved host lose a value that twin had assigned to it. | None |
+| A released value is the host's own after a move (806615) | General: a release leaves every value to its host. | None |
+| An empty mapping gets its first member (826548) | Too wide, because it also excused the mapping's removal. Its timing was one case of a general rule. | The write must add a member. `judgeManagement` takes the managed paths of any time within a permit's lifetime, for captures, adoptions and releases. |
+| A failed write | Any error of a writable file was accepted, and ended the prediction of all of `db`. | A scalar of the file must be in the way, and only its path is excused. |
+| `Host.ReachedBy` | General, because nothing else tells a stage's value from an image's. But its rule was written twice, [and differently](bugs/abort-keeps-value-of-image.md). | One function |
+
+Two excuses became wider. A moved host may get a leftover's original under a permit from before its new service managed the path (3303284).
+A change that has not started has pushed no value, so a host may keep an equal one from its image (3307696).
+
+Of the old reconciler, only the frozen apply code and its record types remain.
+
 ## What is left
 
 - The original checker of `history/audit` fails on every seed, because a rollback withdraws other unfinished rollouts. [Its replacement](#the-audits-replacement) excuses only that.
-- The goal of 20,000 clean seeds: see [the later seeds](#later-seeds).
 
 ### The audit's replacement
 
