@@ -8,8 +8,8 @@ written from the manual by a model that wrote none of the product. All runs here
 | Find | Cause | State |
 |---|---|---|
 | A rollout of pods was `reverted`, and all pods kept the new image | The controller took any end with all pods updated for a completion. It had been down during the revert. An abort followed by a revert did the same. | Fixed; the step `last-pod` of `TestStages` |
-| A revert was refused for "a rollout after the restored backup", without any restore | A host with an old image and data directory had drift in values that its agent had written. | Fixed; the past bug `old-disk-blocks-revert` |
-| A revert lost a host's own value | The host was edited while it was away, between a release and the next start. | Fixed; the past bug `late-edit-is-lost-at-revert` |
+| A revert was refused for "a rollout after the restored backup", without any restore | A host with an old image and data directory had drift in values that its agent had written. | [Fixed](bugs/old-disk-blocks-revert.md) |
+| A revert lost a host's own value | The host was edited while it was away, between a release and the next start. | [Fixed](bugs/late-edit-is-lost-at-revert.md) |
 
 The first checker missed the first find, because a later update completed. Reading the pods of a slow rollout showed it, and `template-after-update` now checks each update.
 

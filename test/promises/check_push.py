@@ -23,7 +23,7 @@ def check_starts(record):
     unfinished, approvers = set(), collections.defaultdict(list)
     for event in record.history:
         action, rollout_id, at = event["action"], event.get("rollout"), event["at"]
-        if action == "approved":
+        if action in ("approved", "approved_in_part"):
             approvers[record.rehearsals[event["rehearsal"]]["change"]].append(event["actor"])
         elif action in END_ACTIONS:
             unfinished.discard(rollout_id)

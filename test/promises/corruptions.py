@@ -58,7 +58,7 @@ def start_pods_early(record):
 
 def remove_approvals(record):
     next(i for i, change in record.changes.items() if "accept" in change and record.rollouts[i]["stages"])
-    record.history = [event for event in record.history if event["action"] != "approved"]
+    record.history = [event for event in record.history if not event["action"].startswith("approved")]
 
 
 def keep_reverted_value(record):
