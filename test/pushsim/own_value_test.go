@@ -47,3 +47,16 @@ func TestRevertRestoresAScalarThatReplacedAMappingDuringTheRollout(t *testing.T)
 	f.revertRollouts("A")
 	f.requireFiles("db.host=old db.user=old", "h2", "db=own")
 }
+
+func TestNewHostLosesARevertedMemberOfAKeyThatDiffersOnEveryHost(t *testing.T) {
+	f := newFleet(t, "", 3)
+	f.pushValues("A", "db.pool=reverted", atOnce)
+	f.revertRollouts("A")
+	for _, a := range f.agents {
+		f.editHosts("db", a.Name, a.Name)
+	}
+	f.pushValues("B", "db=new", atOnce)
+	f.revertRollouts("B")
+	f.addWebHost("new", "db.pool=reverted")
+	f.requireFiles("", "h0", "db=h0", "h1", "db=h1", "h2", "db=h2")
+}
