@@ -60,6 +60,7 @@ func newChangeSchema() Schema {
 		"name": nameSchema, "author": nameSchema, "pull_request": nameSchema, "from_file": booleanSchema, "edits": newListSchema(newObjectSchema(edit, "services")),
 		"controllers": newControllersSchema(), "envelope": envelopeSchema, "previous": newMapSchema(settingsReference),
 		"service_envelopes": newMapSchema(envelopeSchema), "fitted": newListSchema(newEnumSchema(fittedNames...)),
+		"order": newMapSchema(newListSchema(Schema{"type": "string"})),
 		"accept": newListSchema(newObjectSchema(Schema{
 			"service": nameSchema, "check": newEnumSchema(acceptableChecks...), "up_to": ratioSchema, "scenarios": names,
 		}, "check", "up_to")),

@@ -20,6 +20,7 @@ func TestSchemasAgreeWithTheParsers(t *testing.T) {
 		isValid      bool
 	}{
 		{"change", cleanChange + "rollout: [{budget: 1}, {budget: 10%, bake: 1h30m}]", true},
+		{"change", `{services: [cart], set: {steps.check: 1}, order: {"": [steps], /steps: [parse, check]}}`, true},
 		{"policy", samplePolicy, true},
 		{"fleet", sampleFleet, true},
 		{"fleet", string(allMargins), true},
