@@ -4,15 +4,19 @@ import (
 	"io/fs"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
-var expectedFailure = regexp.MustCompile(`knownbug\.Expect\w*\(t, "([\w-]+)"`)
+var (
+	expectedFailure = regexp.MustCompile(`knownbug\.Expect\w*\(t, "([\w-]+)"`)
+	knownIssue      = regexp.MustCompile("\\(`([\\w-]+)`\\)")
+)
 
-func TestReadmeListsEachExpectedFailure(t *testing.T) {
+func TestKnownIssuesMatchExpectedFailures(t *testing.T) {
 	var names []string
 	testsupport.RequireNoError(t, filepath.WalkDir("../..", func(path string, entry fs.DirEntry, err error) error {
 		switch {
@@ -33,6 +37,13 @@ func TestReadmeListsEachExpectedFailure(t *testing.T) {
 	for _, name := range names {
 		if !strings.Contains(readme, "`"+name+"`") {
 			t.Errorf("the known issues in README.md lack %s", name)
+		}
+	}
+	_, section, _ := strings.Cut(readme, "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	for _, match := range knownIssue.FindAllStringSubmatch(section, -1) {
+		if !slices.Contains(names, match[1]) {
+			t.Errorf("the known issue %s in README.md has no expected failure", match[1])
 		}
 	}
 }
