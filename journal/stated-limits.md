@@ -9,7 +9,7 @@ This page says how those ended that have no file of their own in [bugs](bugs). I
 |---|---|
 | `saved` and `stats` vary; traces are not stored; the digest covers the first pair | Breaks no promise. The two fields describe an execution, not its result. `twin replay` recomputes the trace, and the other pairs' scores are part of the verdict. |
 | Another model version cannot replay a verdict; a replay needs the snapshot and memory | Breaks no promise. The version is part of the snapshot, so it is another input. The earlier release still replays it, and only an operator removes a snapshot. |
-| Controllers must be pure | No test can prove that of a program. The host name and `--no-reuse` are fixed (controller-may-depend-on-host-name, no-reuse-reuses-controller-decisions). The date is open (controller-may-depend-on-date). Libraries are not pinned: a change shows only in an audit or with `--no-reuse`. |
+| Controllers must be pure | No test can prove that of a program. The host name and `--no-reuse` are fixed (controller-may-depend-on-host-name, no-reuse-reuses-controller-decisions). The date is partly checked (controller-may-depend-on-date). Libraries are not pinned: a change shows only in an audit or with `--no-reuse`. |
 | A busy cluster runs no audits | Breaks no promise. Audits sample for a breach of determinism, which does not depend on them. `--no-reuse` runs one at any load. |
 | A secret gives a change another digest than with `--local` | Cannot be fixed together with the promise that no digest depends on a secret (equal-secrets-confirm-guess). The submitted change, with its reference, always gets the same verdict. |
 

@@ -2,7 +2,7 @@
 
 Found by a developer (a model), in the documents and the code.
 
-**A harmful value is not always reversed within two stages. Open.** Expected failure: `TestDoubledCPUOfOneServiceAmongThousandsIsReversed`.
+**A harmful value is not always reversed within two stages.** [A second sample](stage-misses-harm-to-one-of-many-services.md) later fixed the case of its expected failure. The rest is a stated limit of promise 3.
 
 Attempt: other values of `minSurprise`, in `test/stagesim` with generated traces, 2,000 hosts and seeds from 8000000. Wrong rollouts:
 
