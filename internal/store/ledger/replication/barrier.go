@@ -18,7 +18,7 @@ const (
 // recoveryBarrier is the state of the recovery barrier, which every start passes before Raft runs. Raft assumes
 // that a disk retains every synced write, and an old disk looks like a clean restart. So the replica
 // first collects the term and log position of enough peers to cover anything that it may have
-// acknowledged or voted for, and copies the most up-to-date log. See docs/reference/ledger.md.
+// acknowledged or voted for, and copies the most up-to-date log. See docs/internals/replication.md.
 type recoveryBarrier struct {
 	// replies holds, by peer, a probe reply that carried the current boot IDs.
 	replies []*header
