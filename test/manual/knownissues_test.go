@@ -22,7 +22,7 @@ func TestKnownIssuesMatchExpectedFailures(t *testing.T) {
 		switch {
 		case err != nil:
 			return err
-		case entry.Name() == "node_modules" || entry.Name() == ".git":
+		case entry.IsDir() && (entry.Name() == "node_modules" || entry.Name() == ".git"):
 			return fs.SkipDir
 		case entry.Name() == "run.sh" && strings.Contains(path, "knownbugs"):
 			names = append(names, filepath.Base(filepath.Dir(path)))
