@@ -19,6 +19,8 @@ import (
 
 const stageFailurePrefix = "the gate: on the mix that stage"
 
+var fixedRecordingEnd = time.Unix(1799566560, 0)
+
 // waitForEndOrStageFailure returns a rollout once it has ended, or the rehearsal of a stage has failed.
 func (c *testCluster) waitForEndOrStageFailure(id string) (current api.Rollout) {
 	c.waitUntil("the rollout has ended or failed a stage", func() bool {
@@ -44,12 +46,13 @@ func (c *testCluster) assertLastStagePassedWith(pushed api.Rollout, expected spe
 func TestAFittedVersionPassesOnTheHostsOfEachStage(t *testing.T) {
 	t.Parallel()
 	recording := testsupport.RequireValue(generator.GenerateSnapshot(t.Context(), generator.Options{
-		Profile: generator.ProfileBusy, HostCount: 400, ServiceCount: 30, CallCount: 120, Seed: 46002, End: time.Unix(1799566560, 0),
+		Profile: generator.ProfileBusy, HostCount: 400, ServiceCount: 30, CallCount: 120, Seed: 46002, End: fixedRecordingEnd,
 	}))
 	serviceIndex, _ := recording.FindService("ads-queue")
 	targets, directory := snapshot.Fleet{Zones: recording.Zones, Services: recording.Services[serviceIndex:][:1]}, t.TempDir()
 	testsupport.RequireNoError(t, targets.WriteHosts(directory))
 	c := &testCluster{T: t, Cluster: clustertest.Start(t, localcluster.Options{ServerCount: 1, WorkerCount: 1, RelayCount: 1, AgentFleetDirectory: directory, AgentCount: 1})}
+	c.Client.FailoverTimeout = testTimeout
 	rules := spec.NewDefaultPolicy()
 	rules.MinBake, rules.MaxSnapshotAge = 0, 100_000*spec.Hour
 	rules.Scenarios = testsupport.RequireValue(spec.SelectScenarios(scenario.ListBuiltIn(), []string{"zone-loss-1"}))
@@ -73,10 +76,16 @@ func TestAFittedVersionPassesOnTheHostsOfEachStage(t *testing.T) {
 // pushAcrossShorterGrace pushes a version that may start four times as slowly. During its first stage, a recording lowers the time after
 // which repair restarts a starting process.
 func pushAcrossShorterGrace(t *testing.T, startupGrace string) (*testCluster, api.Rollout) {
-	c := startCluster(t, localcluster.Options{})
+	t.Parallel()
+	// The verdicts are near their margins, and their random numbers depend on the recording's end.
+	c := &testCluster{
+		T: t, Cluster: clustertest.Start(t, localcluster.Options{ServerCount: 1, WorkerCount: 1, RelayCount: 1}),
+		agents: map[string]*localcluster.Process{}, recordingEnd: fixedRecordingEnd,
+	}
+	c.Client.FailoverTimeout = testTimeout
 	const configFormat = "services: {api: {reload: restart, startup_time: 10m, repair.startup_grace: %s, repair.probe_period: 1s, repair.max_unhealthy: 1}}"
 	c.storeRecording(fleetConfig + fmt.Sprintf(configFormat, "1h"))
-	c.runCommand("policy", "apply", c.writeFile("policy.yaml", "{min_bake: 0s, envelope: {startup_time: 4}, "+
+	c.runCommand("policy", "apply", c.writeFile("policy.yaml", "{min_bake: 0s, max_snapshot_age: 100000h, envelope: {startup_time: 4}, "+
 		"scenarios: [{name: restart, faults: [{kind: mass_restart, services: changed, fraction: 0.33, at: 30m}]}]}"))
 	for _, host := range listHosts("api") {
 		c.startAgent(host, "api", "--health-command", "true", "--command-timeout", "5m",
