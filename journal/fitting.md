@@ -126,6 +126,23 @@ bugs/fitted-envelope-fails-a-stage.md has the problem, and the attempts to fores
 | The approval | The narrower change also runs on the snapshot of the start, and may have no new risk there, as for an incident's bakes. | An approval of the running rollout, which would be a second kind of approval. |
 | The live limits | Each stage computes its own. | The cache by rollout, which would have enforced the wider envelope. |
 
+`scripts/bench-versions`, one run each, on three new `busy` fleets of 400 hosts with 30 versions:
+
+| Seed | 46001 | 46002 | 46003 |
+|---|---|---|---|
+| Stalled before (bcd62fb1) | 3 | 5 | 6 |
+| After (49fd238a): narrowed and completed; stopped for an approval | 0; 2 | 5; 0 | 5; 1 |
+
+So 14 of 88 started versions stalled, and now 3 stop, each with the envelope that would pass. The last of the 14 passed its stages without narrowing in the second run; I did not examine why.
+The emulation had promised none, with at least 1.07 left: it took hosts by name, and live stages choose others.
+A first search ignored the snapshot of the start. It chose 1.04 for `email-gateway` of seed 46001, which exceeds a margin on all hosts although 1.07 does not. The search now includes that snapshot; this service then gets 1.02, and still needs an approval.
+
+The reference's columns for 40,000 hosts, and seeds 840000 and 840001, are from before this change, which alters no rehearsal. Both tests of the testbed pass with it.
+Approvals on `busy` at 400 hosts are twice the target. All but one of the 19 are for services that bear at most 2% more CPU, so only a sharper live measurement or a wider margin would remove them.
+A flag for all services of a `calm` fleet completed on real processes. An inert key for all of a `busy` one fails with the stated bakes of a second, so its push was not measured.
+
+The test of an unmeasurable envelope first depended on the time of day: about one recording's end in thirty lets 1.15 pass. Its recordings now have a fixed end.
+
 The report of a failed stage said that the change fails even without an effect. That is true only of a fit, and the report now checks the envelope.
 
 `twin outcomes` keeps the exit code 0 at harm. Code 1 is a failed verdict or a refusal, the other commands that only report give 0, and the list would give 1 until 1,000 further rollouts had completed.
