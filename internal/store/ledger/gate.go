@@ -19,9 +19,13 @@ func (v *View) listRequiredScenarios(builtIn BuiltInScenarios) ([]ScenarioRefere
 	return required, nil
 }
 
-// formatScenarioNames lists the first names and counts the others.
-func formatScenarioNames(names []string) string {
-	const maxNameCount = 50
+// formatScenarioNames lists the first names and counts the others. Commands store refusals, so the
+// versions before version4 keep the limit of their releases.
+func (v *View) formatScenarioNames(names []string) string {
+	maxNameCount := 50
+	if v.HasVersion4() {
+		maxNameCount = 4
+	}
 	if len(names) > maxNameCount {
 		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxNameCount], ", "), len(names)-maxNameCount)
 	}
@@ -50,10 +54,10 @@ func (v *View) checkVerdicts(change, snapshotID string, scenarios []ScenarioRefe
 	}
 	switch {
 	case len(failed) > 0:
-		return newRefusal(ErrGateRefused, "the change fails on snapshot %.12s in: %s", snapshotID, formatScenarioNames(failed))
+		return newRefusal(ErrGateRefused, "the change fails on snapshot %.12s in: %s", snapshotID, v.formatScenarioNames(failed))
 	case len(missing) > 0:
 		return newRefusal(ErrGateRefused, "the change has no verdict for: %s; run `twin rehearse CHANGE_FILE --snapshot %.12s`",
-			formatScenarioNames(missing), snapshotID)
+			v.formatScenarioNames(missing), snapshotID)
 	case len(suspect) > 0:
 		return newRefusal(ErrGateRefused, "%d verdicts of the change rest on runs from before a determinism alarm; "+
 			"run `twin rehearse CHANGE_FILE --snapshot %.12s` to confirm them", len(suspect), snapshotID)
@@ -99,7 +103,11 @@ func (v *View) CheckRehearsal(id, change string, builtIn BuiltInScenarios) error
 		missing = append(missing, scenario.Name)
 	}
 	if len(missing) > 0 {
-		return newRefusal(ErrGateRefused, "rehearsal %s lacks required scenarios: %s", id, formatScenarioNames(missing))
+		remedy := ""
+		if v.HasVersion4() {
+			remedy = "; run `twin rehearse CHANGE_FILE` again, without selecting scenarios"
+		}
+		return newRefusal(ErrGateRefused, "rehearsal %s lacks required scenarios: %s%s", id, v.formatScenarioNames(missing), remedy)
 	}
 	return v.checkVerdicts(change, rehearsal.Snapshot, required)
 }
