@@ -24,6 +24,11 @@ func (tx *transaction) recordEvent(event Event) {
 	if event.Time.IsZero() {
 		event.Time = tx.now
 	}
+	tx.putEvent(event)
+}
+
+// putEvent stores event under its sequence number, and in the index of each rollout that it concerns.
+func (tx *transaction) putEvent(event Event) {
 	key := formatIndexKey(event.Sequence)
 	tx.putRecord(TableHistory, key, event)
 	if event.Rollout != "" {

@@ -50,11 +50,33 @@ func applyCompleteRestore(tx *transaction, suffix storage.ClusterIDSuffix) (none
 		if schema.IsRestoreHalt(halt.GetHalt()) && !strings.Contains(halt.ID, completedHaltSeparator) {
 			renewed := halt
 			renewed.ID, halt.IsCleared = fmt.Sprintf("%s%s%x", halt.ID, completedHaltSeparator, suffix[:4]), true
+			if halt.CreatedBy == restoreActor && tx.HasVersion4() {
+				renewed.CreatedAt = tx.now
+				tx.setRestoreTime(halt)
+			}
 			tx.putHalt(renewed)
 			tx.putHalt(halt)
 		}
 	}
 	return none, nil
+}
+
+// setRestoreTime gives tx.now to the event and the tokens that Restore added with halt. Restore gave them the
+// time of the backup, because all replicas must get the same state. FollowsRestore still needs that time in halt.
+func (tx *transaction) setRestoreTime(halt HaltRecord) {
+	for _, token := range tx.ListTokens() {
+		if token.Name == restoredOperatorName && token.CreatedAt.Equal(halt.CreatedAt) {
+			token.CreatedAt = tx.now
+			tx.putRecord(TableTokens, token.ID, token)
+		}
+	}
+	for event := range tx.ScanHistory("") {
+		if event.Kind == EventHalted && event.Halt == halt.ID {
+			event.Time = tx.now
+			tx.putEvent(event)
+			return
+		}
+	}
 }
 
 // addRenewedHalts returns ids, followed by the IDs under which applyCompleteRestore has renewed any of them.

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -67,4 +69,38 @@ func TestDirectoryOfAnEarlierRestoreIsRefused(t *testing.T) {
 	provisionalID, _, _ := strings.Cut(secondID, "_")
 	testsupport.RequireNoError(t, c.Servers[0].Ledger.ResumeRollouts(ledgertest.NewContext(t), "", ledger.Intervention{Halts: []string{provisionalID}}))
 	c.Read(0, func(view *ledger.View) { testsupport.AssertEqual(t, "halt count", len(view.ListHalts()), 0) })
+}
+
+func TestRestoreHasItsOwnTimeInsteadOfTheBackups(t *testing.T) {
+	c := ledgertest.Start(t, 1)
+	server := c.Servers[0]
+	testsupport.RequireNoError(t, server.Ledger.RequireVersion4(ledgertest.NewContext(t)))
+	backupTime := testsupport.RequireValue(server.Ledger.SaveHalt(ledgertest.NewContext(t), ledger.HaltRecord{ID: "earlier", CreatedBy: "ann"})).CreatedAt
+	var state bytes.Buffer
+	c.Read(0, func(view *ledger.View) { testsupport.RequireNoError(t, view.WriteState(&state)) })
+	c.StopServer(0)
+	testsupport.RequireNoError(t, os.RemoveAll(server.DataDirectory))
+	secret := ledger.NewTokenSecret()
+	testsupport.RequireNoError(t, ledger.Restore(server.DataDirectory, &state, secret))
+	c.StartServer(0)
+	testsupport.WaitUntil(t, "the restore is complete", func() (isComplete bool) {
+		c.Read(0, func(view *ledger.View) { isComplete = strings.Contains(view.ListHalts()[0].ID, "_") })
+		return isComplete
+	})
+
+	c.Read(0, func(view *ledger.View) {
+		events := slices.Collect(view.ScanHistory(""))
+		token, _ := view.AuthenticateToken(secret)
+		hasBackupTime := map[string]bool{}
+		for name, recorded := range map[string]time.Time{"event of the restore": events[0].Time, "earlier event": events[1].Time, "token": token.CreatedAt} {
+			hasBackupTime[name] = !recorded.After(backupTime)
+		}
+		for _, halt := range view.ListHalts() {
+			hasBackupTime["halt by "+halt.CreatedBy] = !halt.CreatedAt.After(backupTime)
+		}
+		testsupport.AssertEqual(t, "has the backup's time", hasBackupTime, map[string]bool{
+			"event of the restore": false, "token": false, "halt by the restore of a backup": false, "earlier event": true, "halt by ann": true,
+		})
+		testsupport.AssertEqual(t, "FollowsRestore", []bool{view.FollowsRestore(events[0]), view.FollowsRestore(events[1])}, []bool{true, false})
+	})
 }
