@@ -48,6 +48,21 @@ func TestOnlyAChangeWithoutFailuresAsksForAnApproval(t *testing.T) {
 	}
 }
 
+func TestFailedChangeShowsOneReasonForEachUnverifiedKey(t *testing.T) {
+	keys := []verdict.UnverifiedKey{
+		{Service: "db", Key: "cpu_cost", Reason: "first"}, {Service: "db", Key: "cpu_cost", Reason: "second"}, {Service: "db", Key: "reload", Reason: "third"},
+	}
+	for _, result := range []verdict.Result{verdict.Fail, verdict.Pass} {
+		text := string(RenderText(api.Rehearsal{
+			Assessment: verdict.Assessment{Evidence: verdict.EvidenceUnverified, Unverified: keys},
+			Verdicts:   []api.Verdict{{Verdict: verdict.Verdict{Result: result}}},
+		}))
+		if !strings.Contains(text, "cpu_cost: first") || !strings.Contains(text, "reload: third") || strings.Contains(text, "cpu_cost: second") != (result == verdict.Pass) {
+			t.Errorf("the report of the result %s is:\n%s", result, text)
+		}
+	}
+}
+
 func TestUnverifiedKeyAtTheLimitOfAVerdictSaysThatServicesMayBeMissing(t *testing.T) {
 	keys := []verdict.UnverifiedKey{{Service: "a", Key: "few", Reason: "guessed"}}
 	for service := range strings.SplitSeq("abcdefghij", "") {

@@ -51,8 +51,11 @@ func listSections(rehearsal api.Rehearsal, failures []api.Verdict) []api.Summary
 	addSection(api.SectionFailure, "Also failed", formatNames(otherFailures))
 	sections = append(sections, listRemedies(rehearsal)...)
 	evidence := describeEvidence(rehearsal)
-	if len(failures) > 0 { // No approval opens the gate of a failed change.
-		evidence = slices.DeleteFunc(evidence, func(line string) bool { return line == approvalNotice })
+	if len(failures) > 0 { // No approval opens the gate of a failed change, so one reason for each key is enough.
+		rehearsal.Unverified = slices.CompactFunc(slices.Clone(rehearsal.Unverified), func(a, b verdict.UnverifiedKey) bool {
+			return a.Service == b.Service && a.Key == b.Key
+		})
+		evidence = slices.DeleteFunc(describeEvidence(rehearsal), func(line string) bool { return line == approvalNotice })
 	}
 	addSection(api.SectionEvidence, "Evidence: "+string(rehearsal.Evidence), evidence...)
 	addSection(api.SectionEvidence, "Fitted by twin", describeFit(rehearsal)...)
