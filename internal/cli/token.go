@@ -60,11 +60,14 @@ func newTokenCommand() *cobra.Command {
 func writeTokens(output io.Writer, list api.TokenList) {
 	fmt.Fprintln(output, "ID\tNAME\tROLE\tCREATED\tEXPIRES\tTEAMS\tORIGIN")
 	for _, token := range list.Tokens {
-		expiry := "never"
+		creation, expiry := "-", "never"
+		if !token.CreatedAt.IsZero() { // The token of `twin init` has no time.
+			creation = token.CreatedAt.Format(time.RFC3339)
+		}
 		if !token.ExpiresAt.IsZero() {
 			expiry = token.ExpiresAt.Format(time.RFC3339)
 		}
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", token.ID, token.Name, token.Role, token.CreatedAt.Format(time.RFC3339), expiry,
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", token.ID, token.Name, token.Role, creation, expiry,
 			cmp.Or(strings.Join(token.Teams, ","), "-"), cmp.Or(token.Issuer, token.CreatedBy, "-"))
 	}
 }

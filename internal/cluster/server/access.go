@@ -65,7 +65,7 @@ func requireCertificate(role pki.Role, next http.Handler) http.Handler {
 func (s *Server) authorizeToken(r *http.Request, required routeAccess) (ledger.Token, error) {
 	secret := readCredential(r)
 	if secret == "" {
-		return ledger.Token{}, api.Errorf(api.CodeUnauthenticated, "the request has no bearer token")
+		return ledger.Token{}, api.Errorf(api.CodeUnauthenticated, "the request has no bearer token; the CLI takes it from TWIN_TOKEN or client.yaml")
 	}
 	token, rules, err := s.authenticateSecret(r.Context(), secret, required)
 	if err != nil {

@@ -189,8 +189,8 @@ func (s *server) fetchRates(ctx context.Context, flag, expression string, fleet 
 	}
 	_, isOfPreset := s.splitLabels[expression] // A preset's query is right even if all calls are idle.
 	if !isOfPreset && !slices.ContainsFunc(rates, func(rate serviceRate) bool { return rate.services[0] != externalService }) {
-		return nil, spec.Errorf("", 0, "none of the %d series of %s has a positive rate and names services of the fleet in labels %q",
-			len(vector), flag, serviceLabels)
+		return nil, spec.Errorf("", 0, "none of the %d series of %s has a positive rate and names services of the fleet in labels %q; "+
+			"if they have other labels, pass --caller-label and --callee-label", len(vector), flag, serviceLabels)
 	}
 	if !isOfPreset || expression == s.options.CallsQuery { // The query for recent calls has no further names.
 		s.warnAboutNames("names in "+flag+" that are not services of the fleet, treated as external", unknownNames)
