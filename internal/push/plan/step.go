@@ -131,7 +131,7 @@ func (s *State) PlanStep(claim Claim, getUsage func() *Usage, mayInclude func(se
 		step.Kind = StepRevert
 	case s.hasCandidate(rollout):
 		step.Kind, step.Writes = StepStage, s.selectStageHosts(rollout, getUsage())
-	case s.isDeployed(rollout) && s.listAwaitedHosts(rollout).Count == 0:
+	case s.isDeployed(rollout) && s.listAwaitedHosts(rollout).Count+s.listHostsInRollback(rollout).Count == 0:
 		step.Kind = StepCommit
 	}
 	if step.Kind == "" || step.isStage() && len(step.Writes) == 0 {
@@ -233,6 +233,30 @@ func (s *State) listAwaitedHosts(rollout *rolloutState) HostSet {
 		for _, host := range s.getSummary(s.services[target.Service]).reconnecting {
 			if !host.IsController && rollout.requiresHost(host.Host) && !s.getView(host).holdsRollout(rollout) {
 				hosts.AddHost(host.Name, "")
+			}
+		}
+	}
+	return hosts
+}
+
+// listHostsInRollback returns the hosts that will get a stage of a forward rollout once another one's running rollback has restored them.
+// A completion before that would skip their stages, and turn their rollbacks into catch-ups.
+func (s *State) listHostsInRollback(rollout *rolloutState) (hosts HostSet) {
+	for _, target := range rollout.targets {
+		service := s.services[target.Service]
+		if !slices.ContainsFunc(service.locks, func(l lock) bool { return l.rollout.Status == StatusReversing }) {
+			continue
+		}
+		for _, host := range s.getSummary(service).connected {
+			view := s.getView(host)
+			if view.isCurrent || !view.isWritable || !rollout.requiresHost(host.Host) || view.holdsRollout(rollout) {
+				continue
+			}
+			for _, change := range view.observed.ListChanges(s.computeTarget(view, view.desired, nil)) {
+				if reversing := view.findReversingRollout(change); reversing != nil {
+					hosts.AddHost(host.Name, "it still has a value of rollout "+reversing.ID)
+					break
+				}
 			}
 		}
 	}

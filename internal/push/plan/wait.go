@@ -96,7 +96,9 @@ func (s *State) DescribeObstacle(rolloutID string, usage *Usage) string {
 			}
 		}
 	}
-	switch awaited := s.listAwaitedHosts(rollout); {
+	switch awaited, inRollback := s.listAwaitedHosts(rollout), s.listHostsInRollback(rollout); {
+	case inRollback.Count > 0:
+		return fmt.Sprintf("the rollback of %v", inRollback)
 	case awaited.Count > 0:
 		return fmt.Sprintf("the agent on %v", awaited)
 	case broken.Count > 0:
