@@ -10,8 +10,11 @@ written from the manual by a model that wrote none of the product. All runs here
 | A rollout of pods was `reverted`, and all pods kept the new image | The controller took any end with all pods updated for a completion. It had been down during the revert. An abort followed by a revert did the same. | Fixed; the step `last-pod` of `TestStages` |
 | A revert was refused for "a rollout after the restored backup", without any restore | A host with an old image and data directory had drift in values that its agent had written. | [Fixed](bugs/old-disk-blocks-revert.md) |
 | A revert lost a host's own value | The host was edited while it was away, between a release and the next start. | [Fixed](bugs/late-edit-is-lost-at-revert.md) |
+| A rollout completed after its canary, with 1 of 12 hosts, and a revert then ended with 9 hosts on its value | The hosts that awaited the rollback of another key counted as behind. | Fixed in 8a95581d. It also failed `TestEveryForwardStage...` in `scripts/check-faults`. |
+| Harm was found after 645 s, where the manual said 15 minutes | The first and the last of three means can be short. | The manual says so. |
 
-The first checker missed the first find, because a later update completed. Reading the pods of a slow rollout showed it, and `template-after-update` now checks each update.
+The first checker missed two of these. A later update hid the first, and reading the pods of a slow rollout showed it. The early completion showed in the trace of another
+violation, which was the checker's own error. `template-after-update` and `completion-has-hosts` now check both.
 
 A build without key locks, with permits that ignore halts, and with one pod too many failed nine checks in one run of 100 s, among them one for each of the three.
 

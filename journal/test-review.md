@@ -187,5 +187,6 @@ A model that wrote none of the product made these changes. They have had no seco
 |---|---|---|
 | A rollback during a stage's rehearsal | Stricter. The window began at the previous stage's release. It now begins after each earlier halt, and at most 5 s without a server's fault before the mix was submitted. It cannot require a repeated rehearsal, because only a rollback's start causes one, and not its later stages. | Two cases of `TestOnlyARollbackAfterItsPlanning...` pass the old checker. |
 | `final-config` | Weaker in one case, in which it was wrong. After an empty disk and then an old one, an agent has its earlier disk ID and an empty file. That is drift, so the host need not catch up, but the rollout must name it. | Three violations of `4-short-log` were this, and each host was named. `TestOnlyAnOldDirectory...` has three similar histories that still fail. |
+| `TestEveryForwardStage...` | Weaker in one case: it excuses a value that a reverse stage withdrew after the step became due, and after its last halt. The manual does not rehearse the mixes during a rollback. | Seed 13 had such a stage 0.1 s before the forward one. |
 
 The same model read the replacement of `TestAFittedVersionPassesOnTheHostsOfEachStage`, which has another fleet. It is stricter, because it needs a completion on real processes. The old fleet's version completes too, without a narrower envelope.

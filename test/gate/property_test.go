@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/push/rollout"
@@ -57,6 +59,7 @@ type stageRecord struct {
 	api.RolloutStage
 	key, value                string
 	isUnconfirmedAfterRestore bool
+	dueAt                     time.Time
 	// change is the digest of the pushed change. isLost is true if a restore removed the stage.
 	change string
 	isLost bool
@@ -203,7 +206,7 @@ func (r *randomRun) recordStages() {
 				r.recordVariants(pushed)
 				r.stages[stage.StartedAt.UnixNano()] = stageRecord{
 					RolloutStage: stage, key: pushed.Edits[0].Key, value: string(*pushed.Edits[0].New), candidate: r.readCandidate(pushed, stage.Snapshot),
-					change: pushed.Change,
+					change: pushed.Change, dueAt: r.findDueTime(pushed, stage),
 				}
 			}
 		}
@@ -284,6 +287,8 @@ func (r *randomRun) checkRehearsedMixes() {
 					r.counts["values equal to the rehearsed ones"]++
 				case !isListed && r.isAwaitingStage(host, key, rehearsed, changedAt, stage.StartedAt):
 					r.counts["values of hosts that awaited a permit"]++
+				case !isListed && r.wasWithdrawnDuringRehearsal(stage, host, key, rehearsed):
+					r.counts["values that a rollback withdrew during a stage's rehearsal"]++
 				case !isListed && r.isAwaitingRevertOfLostStage(host, key, rehearsed, changedAt, stage.StartedAt) && r.coversHeldValue(stage, host, key, expected):
 					r.counts["values of hosts that awaited the revert of a lost stage"]++
 				default:
@@ -314,6 +319,32 @@ func (r *randomRun) isAwaitingStage(host, key, rehearsed string, changedAt, now 
 		}
 	}
 	return false
+}
+
+// wasWithdrawnDuringRehearsal reports whether a reverse stage took the rehearsed value from host after the gate can have planned stage.
+// A rollback waits for no rehearsal.
+func (r *randomRun) wasWithdrawnDuringRehearsal(stage stageRecord, host, key, rehearsed string) bool {
+	for _, reverse := range r.stages {
+		isConcurrent := reverse.StartedAt.After(stage.dueAt) && reverse.StartedAt.Before(stage.StartedAt)
+		if isConcurrent && reverse.Direction == api.DirectionReverse && reverse.key == key && reverse.value == rehearsed && slices.Contains(reverse.Hosts, host) {
+			return true
+		}
+	}
+	return false
+}
+
+// findDueTime returns the end of the previous stage, or of the last halt before stage if that is later.
+func (r *randomRun) findDueTime(pushed api.Rollout, stage api.RolloutStage) time.Time {
+	times := []time.Time{pushed.StartedAt}
+	if stage.Index > 0 {
+		times = append(times, pushed.Stages[stage.Index-1].StartedAt, pushed.Stages[stage.Index-1].ReleasedAt)
+	}
+	for _, event := range testsupport.RequireValue(client.Call[api.History](r.Context(), r.Client, http.MethodGet, "/v1/history?rollout="+pushed.ID, nil)).Events {
+		if event.Action == "resumed" && event.Time.Before(stage.StartedAt) {
+			times = append(times, event.Time)
+		}
+	}
+	return slices.MaxFunc(times, time.Time.Compare)
 }
 
 // isAwaitingRevertOfLostStage is isAwaitingStage for a host whose forward stage a restore removed. It gets the revert only in a catch-up.

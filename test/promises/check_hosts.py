@@ -18,16 +18,26 @@ def list_held_values(record, host, key, start, end):
     return {record.get_config(host, start).get(key)} | {v["config"].get(key) for v in record.versions[host] if v["config"] and start < v["time"] <= end}
 
 
+def list_defaults(record, service, key, at):
+    """Returns the most common values at the first start after a release. One can be the default, which a reimaged host gets."""
+    counts = collections.Counter(record.get_config(host, at).get(key) for host, member in record.hosts.items() if member["service"] == service)
+    return {value for value, count in counts.items() if count == max(counts.values())}
+
+
 def list_allowed_values(record, host, key, at):
     """Replays the history backwards, up to the completion or the release that decides the key."""
-    allowed, service = set(), record.hosts[host]["service"]
+    allowed, service, first_start = set(), record.hosts[host]["service"], None
     for event in reversed(record.history):
         rollout_id = event.get("rollout")
         if event["at"] > at:
             continue
         if event["action"] == "released" and event["detail"] == f"{service}: {key}":
+            allowed |= list_defaults(record, service, key, first_start) if first_start else set()
             return allowed | list_held_values(record, host, key, event["at"], event["at"] + WRITE_DELAY_SECONDS) | list_own_values(record, host, key, at)
-        if event["action"] != "started" or rollout_id not in record.changes or key not in record.list_edits(rollout_id) or host not in record.list_targets(rollout_id):
+        if event["action"] != "started" or rollout_id not in record.changes or key not in record.list_edits(rollout_id) or service not in record.list_services(rollout_id):
+            continue
+        first_start = event["at"]
+        if host not in record.list_targets(rollout_id):
             continue
         value = record.list_edits(rollout_id)[key]
         actions = [e["action"] for e in record.events[rollout_id] if e["at"] <= at and e["action"] in ("started", "completed", "aborted", "reverted", "revert_finished")]
@@ -82,6 +92,18 @@ def check_writes(record):
         yield "3 value-within-budget", len(hosts) <= max(record.list_budgets(source)), f"stage {index} of {rollout_id} gave the value of {source} to {sorted(hosts)}"
 
 
+def check_completion(record, rollout_id):
+    """A completion needs a stage for each host that has had no fault since 90 s before the start, and so is not behind."""
+    start, end = record.find_event_time(rollout_id, "started"), record.find_event_time(rollout_id, "completed")
+    if end == math.inf or all(record.list_faults(relay, start - 15, end) for relay in ("relay-0", "relay-1")):
+        return
+    listed = {host for stage in record.rollouts[rollout_id]["stages"] if stage["at"] < end for host in stage["hosts"]}
+    for host in record.list_targets(rollout_id):
+        has_values = all(record.get_config(host, end).get(key) == value for key, value in record.list_edits(rollout_id).items())
+        if not record.list_faults(host, start - 90, end):
+            yield "3 completion-has-hosts", host in listed or has_values, f"rollout {rollout_id} completed at {format_time(end)} without a stage for {host}"
+
+
 def check_ends(record):
     for rollout in record.settled["rollouts"]:
         has_ended = rollout["status"] in ("complete", "reverted", "aborted") and not rollout.get("catching_up")
@@ -89,6 +111,8 @@ def check_ends(record):
     for rollout_id in record.changes:
         if "crashing" in str(record.list_edits(rollout_id)):
             yield "3 harm-never-completes", record.find_event_time(rollout_id, "completed") == math.inf, f"rollout {rollout_id} completed, although each reload failed"
+    for rollout_id in record.changes:
+        yield from check_completion(record, rollout_id)
     config = record.settled["config"]
     yield "no-host-behind", not config.get("behind"), f"{config.get('behind')}"
     drifted = {(entry["host"], difference["key"]) for entry in config.get("drift") or [] for difference in entry.get("keys") or []}

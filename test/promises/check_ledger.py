@@ -99,11 +99,11 @@ def check_reads(record):
 
 
 def check_outcomes(record):
-    """Only the service idle has harm in its recordings. An outcome needs 15 recorded minutes."""
+    """Only the service idle has harm in its recordings. An outcome needs three means, of which the middle one has five minutes."""
     for read in record.list_requests("GET", "/v1/outcomes"):
         for outcome in read["reply"]["outcomes"] or []:
             rollout_id, age = outcome["rollout"], read["time"] - parse_time(outcome["completed_at"])
-            expected = {"pending"} if age < 15 * 60 else {"pending", "harmed" if record.list_services(rollout_id) == ["idle"] else "no_harm"}
+            expected = {"pending"} if age < 5 * 60 else {"pending", "harmed" if record.list_services(rollout_id) == ["idle"] else "no_harm"}
             is_completed = record.find_event_time(rollout_id, "completed") <= read["time"]
             yield "outcome-status", is_completed and outcome["status"] in expected, f"rollout {rollout_id} is {outcome['status']} after {age:.0f} s"
     for rollout_id, rollout in record.rollouts.items():
