@@ -4,5 +4,7 @@ Found by an independent tester (a model), with a real Prometheus. A value ended 
 
 - Cause: the covered share of the requests was relative to the current series, which no longer had that port.
 - Fix: a host is missing if the series of half of its baseline's requests have ended, and it has no new series. A new one stands for a changed label.
+- Later, by another tester: any new series excused the end, even an idle port's with a changed label, and requests that moved to an existing series counted as lost, which reversed a harmless rollout.
+  New series now need a twentieth of the ended requests, and remaining ones with over half of the baseline's suffice.
 - Remains: a query that adds a host's ports into one series hides their end.
 - Test: `TestHostWhoseBusiestSeriesHasEndedIsMissing`

@@ -24,21 +24,27 @@ type hostRate struct {
 	weights map[uint64]float64
 }
 
-// hasLostSeries reports whether the series of half of the requests of baseline have ended, and no new one has replaced them.
+// maxReplacementRatio is the largest factor by which new series may have fewer requests than the ended ones that they replace.
+// It admits the daily variation of traffic, and excludes an idle port whose labels have changed.
+const maxReplacementRatio = 20
+
+// hasLostSeries reports whether the series of half of the requests of baseline have ended, and neither the remaining nor new ones have those requests.
 func (r hostRate) hasLostSeries(baseline hostRate) bool {
-	for signature := range r.weights {
-		if _, existed := baseline.weights[signature]; !existed {
-			return false
-		}
-	}
-	var endedWeight, totalWeight float64
+	var baselineWeight, endedWeight, remainingWeight, newWeight float64
 	for signature, weight := range baseline.weights {
 		if _, exists := r.weights[signature]; !exists {
 			endedWeight += weight
 		}
-		totalWeight += weight
+		baselineWeight += weight
 	}
-	return endedWeight > 0 && 2*endedWeight >= totalWeight
+	for signature, weight := range r.weights {
+		if _, existed := baseline.weights[signature]; existed {
+			remainingWeight += weight
+		} else {
+			newWeight += weight
+		}
+	}
+	return 2*endedWeight >= baselineWeight && 2*remainingWeight <= baselineWeight && maxReplacementRatio*newWeight < endedWeight
 }
 
 // indexWeights returns hostRate.weights.

@@ -86,6 +86,7 @@ func TestHostWhoseBusiestSeriesHasEndedIsMissing(t *testing.T) {
 	}{
 		{"requests", "a:2=0", "a:2=1", true}, {"", "a:2=0", "", true},
 		{"requests", "a:1=0", "a:1=9", false}, {"requests", "a:2=0 a:3=0", "a:2=1 a:3=9", false},
+		{"requests", "a:2=0", "a:2=90", false}, {"requests", "a:2=0 a:3=0", "a:2=1 a:3=0", true},
 	} {
 		result := readFixedValues(t, test.requestsQuery, map[string]string{
 			"errors@1": "a:1=0 a:2=0", "requests@1": "a:1=99 a:2=1", "errors@6": test.errorsAfter, "requests@6": test.requestsAfter,
