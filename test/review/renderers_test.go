@@ -98,6 +98,10 @@ func TestObjectsThatDependOnTheClusterAreReviewed(t *testing.T) {
 	r.Commit()
 	r.Replace("charts/web/templates/route.yaml", "1ms", "2ms")
 	reviewEdit(r, 1, "virtualservice.web.spec.http")
+	r.Write("charts/web/templates/openshift.yaml", `{{ if .Capabilities.APIVersions.Has "route.openshift.io/v1" }}{{ required "a route needs a host" .Values.host }}{{ end }}`)
+	r.Commit()
+	r.Replace("charts/web/templates/route.yaml", "2ms", "3ms")
+	reviewEdit(r, 1, "virtualservice.web.spec.http")
 }
 
 func TestChartThatDoesNotRenderGivesTheRenderersMessage(t *testing.T) {

@@ -48,20 +48,26 @@ func (t *tree) listConditionFlags(chart string) (flags []string) {
 	return slices.Compact(flags)
 }
 
+// renderConditions renders a chart with as many of flags as it accepts. It may refuse an upgrade without a cluster, or an API for which
+// its values are incomplete, and that must not hide the objects of the other conditions. The result is empty if it accepts none.
+func (t *tree) renderConditions(ctx context.Context, chart source, flags []string) (objects string) {
+	if len(flags) > 1 {
+		if objects, err := t.renderChart(ctx, chart, flags...); err == nil {
+			return objects
+		}
+	}
+	var accepted []string
+	for _, flag := range flags {
+		if rendered, err := t.renderChart(ctx, chart, append(accepted, flag)...); err == nil {
+			objects, accepted = rendered, append(accepted, flag)
+		}
+	}
+	return objects
+}
+
 // addConditionalObjects returns objects, followed by those that the chart has only if its conditions hold.
-// A chart may refuse to render an upgrade without a cluster, so that condition is dropped after an error.
 func (t *tree) addConditionalObjects(ctx context.Context, chart source, objects string) (string, error) {
-	flags := t.listConditionFlags(chart.Path)
-	if len(flags) == 0 {
-		return objects, nil
-	}
-	conditional, err := t.renderChart(ctx, chart, flags...)
-	if err != nil && slices.Contains(flags, upgradeFlag) {
-		conditional, err = t.renderChart(ctx, chart, slices.DeleteFunc(flags, func(flag string) bool { return flag == upgradeFlag })...)
-	}
-	if err != nil { // No cluster with all those APIs can have the chart.
-		return objects, ctx.Err()
-	}
+	conditional := t.renderConditions(ctx, chart, t.listConditionFlags(chart.Path))
 	isRendered := map[objectIdentity]bool{}
 	for line := range strings.Lines(objects) {
 		isRendered[readIdentity(line)] = true
@@ -73,7 +79,7 @@ func (t *tree) addConditionalObjects(ctx context.Context, chart source, objects 
 			output.WriteString(line)
 		}
 	}
-	return output.String(), nil
+	return output.String(), ctx.Err()
 }
 
 // objectIdentity omits the API version, which a condition may select.
