@@ -17,11 +17,20 @@ import (
 
 const deploymentKeyPrefix = "apps/Deployment/"
 
+// isHook reports whether Helm or Argo CD updates the object of request by a deletion and a creation. Neither prunes such an object.
+func isHook(request *admissionv1.AdmissionRequest) bool {
+	annotations := readOldMetadata(request).Annotations
+	return annotations["helm.sh/hook"] != "" || annotations["argocd.argoproj.io/hook"] != ""
+}
+
 // judgeReferencedObject keeps the Secrets that pods require, and with isStaged the ConfigMaps and Secrets of both templates of an update.
 // A review that renames one covers the old one's deletion, but a reversal needs it. No Secret is sent to twin.
 func (c *controller) judgeReferencedObject(ctx context.Context, request *admissionv1.AdmissionRequest, isStaged bool) (decision api.ObjectDecision, err error) {
 	target := manifest.PodReference{Kind: request.Kind.Kind, Name: request.Name}
 	isDeletion, isSecret := request.Operation == admissionv1.Delete, target.Kind == manifest.SecretKind
+	if isSecret && isHook(request) {
+		return api.ObjectDecision{Allowed: true}, nil
+	}
 	if isDeletion && (isStaged || isSecret) { // An update's record precedes its template, so this order misses no Deployment whose update begins.
 		if name, err := c.findRequiringWorkload(ctx, request.Namespace, target); name != "" || err != nil {
 			return api.ObjectDecision{Reason: fmt.Sprintf("the pods of %s need this %s; delete it once they no longer refer to it", name, target.Kind)}, err

@@ -39,8 +39,8 @@ func (c *controller) newWebhookHandler() http.Handler {
 	}
 	for mode, respond := range modes {
 		router.Handle("POST /"+mode, serveAdmission(func(ctx context.Context, request *admissionv1.AdmissionRequest) *admissionv1.AdmissionResponse {
-			if request.Name == "" {
-				request.Name = readName(request.OldObject.Raw)
+			if request.Name == "" { // The deletion of a collection sends each object in a request without a name.
+				request.Name = readOldMetadata(request).Name
 			}
 			logger := slog.With("operation", request.Operation, "resource", request.Resource.Resource, "namespace", request.Namespace,
 				"name", request.Name, "user", request.UserInfo.Username)
@@ -101,11 +101,11 @@ func (c *controller) judgeStagedEdit(ctx context.Context, request *admissionv1.A
 	})
 }
 
-// readName returns the name of an object in JSON. The deletion of a collection sends each object in a request without a name.
-func readName(raw []byte) string {
+// readOldMetadata returns the metadata of the object before the request.
+func readOldMetadata(request *admissionv1.AdmissionRequest) metav1.ObjectMeta {
 	var object metav1.PartialObjectMetadata
-	_ = json.Unmarshal(raw, &object) // A creation has no old object.
-	return object.Name
+	_ = json.Unmarshal(request.OldObject.Raw, &object) // A creation has no old object.
+	return object.ObjectMeta
 }
 
 func isDryRun(request *admissionv1.AdmissionRequest) bool {

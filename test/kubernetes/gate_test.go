@@ -168,6 +168,7 @@ func checkRequiredSecretIsKept(t *testing.T, i *installation) {
 	}
 	i.Expect(1, "kubectl delete --raw '/api/v1/namespaces/shop/secrets?fieldSelector=metadata.name=key'", "need this Secret")
 	i.Run(inShop + "delete secret optional unused; " + inShop + `patch secret key --patch '{"stringData": {"a": "2"}}'`)
+	i.Run(inShop + "annotate secret whole helm.sh/hook=pre-upgrade; " + inShop + "delete secret whole; " + inShop + "create secret generic whole")
 	i.Run(inShop + asOnCall + "delete deployment reader; " + inShop + "delete secret pull mounted projected whole key")
 }
 
