@@ -97,6 +97,8 @@ type RehearsalSummary struct {
 	PullRequest string `json:"pull_request,omitempty"`
 	// NeedsApproval is true for a pass whose change has an unverified key or an `accept`, whether or not it has been approved.
 	NeedsApproval bool `json:"needs_approval,omitempty"`
+	// Approved is true with NeedsApproval while the change has an unexpired approval or an unfinished rollout.
+	Approved bool `json:"approved,omitempty"`
 	// HasManifests is true for a review of Kubernetes objects, which is applied instead of started.
 	HasManifests bool `json:"has_manifests,omitempty"`
 	// Error says why the status is StatusIncomplete.
@@ -110,7 +112,7 @@ func (s *RehearsalSummary) DescribeStatus() string {
 		return "failed elsewhere"
 	case s.Status == StatusPass && s.Partial:
 		return "partial pass"
-	case s.NeedsApproval:
+	case s.NeedsApproval && !s.Approved:
 		return "needs approval"
 	}
 	return string(s.Status)

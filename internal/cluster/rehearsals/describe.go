@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"sync"
+	"time"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/api/spec"
@@ -12,6 +14,7 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/replica"
 	"github.com/kobaltline/twin/internal/cluster/scenarioset"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -35,6 +38,7 @@ func (s *Service) DescribeRehearsal(ctx context.Context, id string) (document re
 		document, err = record.BuildDocument(view, fleet, policy.Required, progress)
 		return err
 	})
+	document.Approved = document.NeedsApproval && s.findApprovedChanges()[document.Change]
 	return document, err
 }
 
@@ -55,7 +59,35 @@ func (s *Service) SummarizeRehearsals(ctx context.Context, selectRecords func(*l
 		}
 		return nil
 	})
+	s.markApproved(list.Rehearsals)
 	return list, err
+}
+
+// markApproved sets Approved in each of summaries.
+func (s *Service) markApproved(summaries []api.RehearsalSummary) {
+	getApprovedChanges := sync.OnceValue(s.findApprovedChanges)
+	for index, summary := range summaries {
+		summaries[index].Approved = summary.NeedsApproval && getApprovedChanges()[summary.Change]
+	}
+}
+
+// findApprovedChanges returns the digests of the changes with an unexpired approval or an unfinished rollout, whose start has consumed one.
+// It is empty if the records of the live push cannot be read, because verdicts must stay readable without them.
+func (s *Service) findApprovedChanges() map[string]bool {
+	isApproved := map[string]bool{}
+	_ = s.push.ReadLocal(func(view *ledger.View, mirror *records.Mirror) error {
+		for approval := range view.ScanApprovals() {
+			if time.Now().Before(approval.ExpiresAt) {
+				rehearsal, _ := view.GetRehearsal(approval.Rehearsal)
+				isApproved[rehearsal.Change] = true
+			}
+		}
+		for _, open := range mirror.State.ListRollouts() {
+			isApproved[records.DecodeDetails(open).ChangeDigest] = true
+		}
+		return nil
+	})
+	return isApproved
 }
 
 // summarizeRecord locks the scheduler only for an unfinished rehearsal.

@@ -93,5 +93,6 @@ func (s *Service) SearchRehearsals(ctx context.Context, search Search) (api.Rehe
 		}
 		return nil
 	})
+	s.markApproved(list.Rehearsals)
 	return list, err
 }

@@ -100,6 +100,31 @@ func TestRehearsalOfAnActiveRolloutLinksToIt(t *testing.T) {
 	c.checkAppearance("rehearsal-rolling-out")
 }
 
+func TestChangeNeedsNoApprovalWhileItHasOneOrIsRollingOut(t *testing.T) {
+	fleetDirectory := generateSmallFleet(t)
+	c := startConsole(t, fleetDirectory, localcluster.Options{ServerCount: 1, WorkerCount: 1, AgentFleetDirectory: fleetDirectory})
+	c.applyPolicy("{max_snapshot_age: 87600h, scenarios: [{name: calm, change: staged}]}")
+	c.writeFleetFile("changes/accepted.yaml", "{services: [catalog], set: {worker_threads: 18}, rollout: [{budget: 1, bake: 30m}], "+
+		"accept: [{service: catalog, check: cost, up_to: 1000}]}")
+	id := c.rehearseSample("accepted", 0).ID
+	checkStatus := func(expected string) {
+		c.openPage("")
+		c.waitForText("td .badge", expected)
+		c.openPage("rehearsals/" + id)
+		c.waitForText(".page-header .badge", expected)
+		listed := clustertest.RunJSON[api.RehearsalList](t, c.cluster, 0, "rehearsal", "list").Rehearsals
+		own := listed[slices.IndexFunc(listed, func(summary api.RehearsalSummary) bool { return summary.ID == id })]
+		testsupport.AssertEqual(t, "listed status", own.DescribeStatus(), expected)
+	}
+	checkStatus("needs approval")
+	clustertest.RunJSON[any](t, c.cluster, 0, "approve", id, "--reason", "reviewed")
+	checkStatus("pass")
+	rolloutID := clustertest.RunJSON[api.Rollout](t, c.cluster, 0, "rollout", "start", id).ID
+	checkStatus("pass")
+	clustertest.RunJSON[any](t, c.cluster, 0, "rollout", "abort", rolloutID)
+	checkStatus("needs approval")
+}
+
 func TestPartialPassShowsTheSavedFailuresOfItsChange(t *testing.T) {
 	c := startConsole(t, generateSmallFleet(t), localcluster.Options{ServerCount: 1})
 	var passing string

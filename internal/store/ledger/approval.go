@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"iter"
 
 	"github.com/kobaltline/twin/internal/store/ledger/schema"
 )
@@ -31,4 +32,9 @@ func applyApprove(tx *transaction, input approveInput) (Approval, error) {
 // GetApproval returns the approval under key that no start has consumed. It may have expired.
 func (v *View) GetApproval(key string) (Approval, bool) {
 	return getRecord[Approval](v, tableApprovals, key)
+}
+
+// ScanApprovals yields the result of GetApproval for every key.
+func (v *View) ScanApprovals() iter.Seq[Approval] {
+	return scanRecords[Approval](v, tableApprovals, "")
 }

@@ -17,6 +17,7 @@ export interface RehearsalSummary {
   partial?: boolean;
   failed_elsewhere?: boolean;
   needs_approval?: boolean;
+  approved?: boolean;
   pending_count?: number;
   elapsed_seconds: number;
   cpu_seconds: number;
@@ -177,7 +178,7 @@ export interface Ablation {
 export function getDisplayStatus(rehearsal: RehearsalSummary): string {
   if (rehearsal.failed_elsewhere) return "failed elsewhere";
   if (rehearsal.status === "pass" && rehearsal.partial) return "partial pass";
-  return rehearsal.needs_approval ? "needs approval" : rehearsal.status;
+  return rehearsal.needs_approval && !rehearsal.approved ? "needs approval" : rehearsal.status;
 }
 
 export function hasEnded(rehearsal: RehearsalSummary): boolean {
