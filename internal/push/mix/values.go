@@ -213,7 +213,9 @@ func (s *service) addUnpushedValue(selected assignments, key string) {
 	if original, isKnown := s.Record.Originals[path]; isKnown && !original.IsUnknown {
 		stated := s.getStatedValue(key)
 		if stated == "" || s.isPushedValue(key, stated) || isEcho(key, original, stated) {
-			value = original.Value.Decode()
+			if value = original.Value.Decode(); original.IsAdopted {
+				value = ""
+			}
 		}
 	}
 	if value == spec.RedactedValue || s.isUnreadable(key, value) {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/push/revision"
 )
 
@@ -19,6 +20,8 @@ type Original struct {
 	Value revision.Value `json:"value,omitempty"`
 	// IsUnknown is true for a secret, and for a value that an earlier release did not record.
 	IsUnknown bool `json:"unknown,omitempty"`
+	// IsAdopted is true if Value is an adopted one of an application key, which only the files with that key have.
+	IsAdopted bool `json:"adopted,omitempty"`
 	// Reverted holds the latest values that reverts have withdrawn, and that fleet.yaml may still state.
 	Reverted []revision.Value `json:"reverted,omitempty"`
 }
@@ -47,6 +50,7 @@ func (service *Service) addOriginals(edits []Edit) {
 		isCaptured := isKnown && original.Value == "" && service.Committed.SelectConfig(revision.Scope{}).GetValue(edit.Path) == revision.Value(edit.Old)
 		if !isKnown || !service.isPushed(edit.Path) && !isCaptured {
 			original.Value, original.IsUnknown = revision.Value(edit.Old), edit.IsSecret
+			original.IsAdopted = service.Adopted.Covers(edit.Path) && !spec.IsBuiltInKey(cmp.Or(edit.Key, string(edit.Path)))
 		}
 		if original.Key = ""; edit.Key != string(edit.Path) {
 			original.Key = edit.Key
