@@ -11,6 +11,7 @@ written from the manual by a model that wrote none of the product. All runs here
 | A revert was refused for "a rollout after the restored backup", without any restore | A host with an old image and data directory had drift in values that its agent had written. | [Fixed](bugs/old-disk-blocks-revert.md) |
 | A revert lost a host's own value | The host was edited while it was away, between a release and the next start. | [Fixed](bugs/late-edit-is-lost-at-revert.md) |
 | A rollout completed after its canary, with 1 of 12 hosts, and a revert then ended with 9 hosts on its value | The hosts that awaited the rollback of another key counted as behind. | Fixed in 8a95581d. It also failed `TestEveryForwardStage...` in `scripts/check-faults`. |
+| After a restore, a stage was rehearsed with an adopted key on a host that lacked it | See [the bug](bugs/host-without-adopted-key-is-rehearsed-with-it.md). | Fixed in 77037816. `scripts/check-faults` found it. |
 | Harm was found after 645 s, where the manual said 15 minutes | The first and the last of three means can be short. | The manual says so. |
 
 The first checker missed two of these. A later update hid the first, and reading the pods of a slow rollout showed it. The early completion showed in the trace of another

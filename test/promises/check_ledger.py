@@ -71,7 +71,7 @@ def check_replies(record):
             yield "2 retry-same-reply", is_same, f"{request['key']} of {request['path']} got 200, and then {status} {error}"
         elif request["key"] and status == 200:
             first_replies[request["key"]] = request["reply"]
-    counts = collections.Counter(rollout["change_name"] for i, rollout in record.rollouts.items() if i in record.changes and rollout["phase"] != "refused")
+    counts = collections.Counter(record.changes[e["rollout"]]["name"] for e in record.history if e["action"] == "started" and e["rollout"] in record.changes)
     for name, count in counts.items():
         keys = {r["key"] for r in record.list_possible_requests("POST", "/v1/rollouts$") if record.rehearsals[r["body"]["rehearsal"]]["change_name"] == name}
         yield "2 start-acts-once", count <= len(keys), f"{len(keys)} keys started {name} {count} times"
