@@ -12,7 +12,8 @@ A one-core worker holds a few logs of 50 to 180 MiB, and one machine has the mem
 3. On 500, after the fixes that question 2 led to: when does the same burst end, and what do the same narrow changes wait without slow workers?
 4. On 500, with the release's rule: do the fleet-wide changes and the fitted versions end, and when? Their waits are chains of rounds on hundreds of idle cores, which one machine cannot supply.
    1,000 machines take 220 core-hours to start, which leaves too little of the 400 for the four loads.
-5. On 16 workers of 8 cores: what is the p99 of 15 bursts while a worker or the leader fails? On the same machines, with four more: how long does a halt of 40,000 agents take with the new push core, under delay and loss?
+5. On 16 workers of 8 cores: what is the p99 of 15 bursts while a worker or the leader fails?
+6. On 24 machines with 88 cores, which are half as many: how long does a halt of 40,000 agents take with the new push core, under delay and loss?
 
 ## What each cluster showed
 
