@@ -113,3 +113,15 @@ a worker needs about 13 s to load that snapshot, and a run 7 to 15 s. Three chan
 - While over 200 cores idle, replicates 1 to 3 start beside a full first candidate, in the scenarios that disturb all services.
 - Among equal workers, the one that decoded the snapshot fastest gets a task. That time correlates with a machine's run times (0.43) as well as its earlier runs do (0.44).
 - A run restarts on several machines only if it is far longer. Of 26 that had, the 4 that ended took 25 to 96 s. The leader does not know of such a run, and may give its peers other tasks.
+
+## Model version 7 on 128 cores
+
+[Performance](../docs/internals/performance.md#bursts-on-128-cores) has the results, which are from af13a6f0. The p99 of 9.1 s is worse than the 6.4 s of 0.3.0, which compared fewer pairs, on other machines.
+
+- The 15 faults were, in turn: a worker killed, the leader killed, a worker paused, the leader paused. Each lasted until after its burst. The workers were taken in order, not by their load.
+- Three bursts with seed 6101 and no fault had longest waits of up to 10.5 s, so the faults are not the cause. A burst's CPU time is 5 to 8 s on all cores, and the target needs less work.
+- In the fifth burst, the cores computed for 63% of the time, and waited for other workers or their holders for 31%. They lost 4% to their hosts over the whole run.
+- 14 of the 240 changes of at most 2% in CPU cost were blocked. They were not labelled.
+- A worker's memory peaked at 11,440 of 16,384 MiB after 18 recordings, against 640 MiB a core after one. The caches take shares of the limit, which is probably the cause; a lower `--memory-mib` was not measured.
+
+The measurement took 28 core-hours.

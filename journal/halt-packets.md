@@ -94,3 +94,25 @@ A real agent has two connections, so the product is unchanged for it. The first 
 
 At full size, on 24 machines, 102 halts at 25 ms and 1% loss took a median of 0.54 s and at most 0.82 s. With 12,000 restarting they took 3.9, 3.5
 and 3.7 s, and at 75 ms and 5% loss 4.5, 4.4 and 4.4 s, against 5.2 and 5.8 s before. All 108 halts reached all 40,000 hosts.
+
+## Model version 7 and the new push core
+
+On 24 other machines, at 92d096df, 102 halts at 25 ms and 1% loss took a median of 0.47 s and at most 0.76 s, and each reached all 40,000 hosts.
+With 12,000 restarting they took 6.9, 6.7 and 6.1 s. At 75 ms and 5% loss one took 10.3 s. In two, 617 and 199 hosts of one machine had no record when the benchmark resumed after its 15 s.
+
+The restarting machines lost 27 to 44% of their CPU time to their hosts. To separate that from the code, six machines started 4,000 agents each as a halt was sent, at 75 ms and 5% loss,
+alternately with 0.3.0 and 92d096df, four times each. Each release had its own servers and relays on the same machines. Seconds until a machine's last record:
+
+| Machine | 0.3.0 | 92d096df | Stolen core-seconds in the first 8 s |
+|---|---|---|---|
+| 1 | 15.4, incomplete, 7.1, 9.7 | Incomplete twice, 5.9, 7.0 | 7 to 19 |
+| 2 | 4.1, 4.6, 3.8, 4.0 | 7.5, 4.1, 10.6, 5.7 | 1 to 7 |
+| 3 | 5.2, incomplete twice, 6.5 | 6.8, incomplete, 16.1, 7.3 | 2 to 19 |
+| 4 | 7.7, 7.5, 9.0, 8.0 | 16.1, 7.5, 8.4, 9.6 | 2 to 7 |
+| 5 | 3.6, 4.3, 4.7, 4.7 | 3.6, 12.9, 6.4, 7.7 | 0 to 9 |
+| 6 | 4.7, 3.9, 3.8, 3.9 | 3.9, 4.7, 4.2, 4.0 | 2 to 5 |
+| Within 5 s | 12 of 24 | 6 of 24 | |
+
+So both miss the target on such machines, and the current agents are slower. On the three fastest, they used about a fifth more CPU time in those 8 s.
+My guess, which is not tested, is the [fallback link](relay-failover.md): on a saturated CPU a heartbeat's answer is late, and that host then dials every other relay with the urgent slots.
+A real agent shares neither its CPU nor its slots, so I did not tune the slots for the benchmark. The measurement took 24 core-hours.

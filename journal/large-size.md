@@ -1,7 +1,7 @@
 # The large size on separate machines
 
 470,000 instances of 28,000 services on 40,000 shared machines, `busy`. docs/internals/performance.md has the results. Every figure is one run, on one-core virtual machines of
-4 GiB whose core also runs their network tunnel. A request for 1,000 machines was refused, so **the largest cluster had 500**. The four clusters took 372 core-hours.
+4 GiB whose core also runs their network tunnel. A request for 1,000 machines was refused, so **the largest cluster had 500**. The first four clusters took 372 core-hours, and the fifth 227.
 
 ## Questions that one machine cannot answer
 
@@ -24,7 +24,8 @@ The clusters, the loads and other commits differ between rows, so no row is the 
 | 110; 79ecc74b | 31 to over 240 s, half of them opaque | One core prewarmed four replicates for 100 s, and executed their cones in turn. It lacked the run without faults. Each cone executed all pools, for up to 2.8 s. | c70505dd, 206552a9, 87b973d4 |
 | 316; 1f9318a8 with the express level | Median 21 s, longest 44 s, with 87% of the cores idle | A cone with a shared boundary made its worker drop that log's key. Tasks went to holders that still computed the log. An outage's verdict executed all its boundaries itself, for up to 82 s. | de26e139 |
 | 496; de26e139 | Median 8.7 s, p95 24 s | Exact pairs that spread. A group, or a move to peers, took 30 to 70 s where one core takes 15. Three holders executed a wide change's cones in turn. | bfc50131; the move was then deleted |
-| 496; bfc50131 | Median 13 s, p95 33 s | Its machines needed a fifth more CPU time for the same controls. The cones of a wide change that execute on the verdict's own worker were still serial. | Those are requested too; not measured |
+| 496; bfc50131 | Median 13 s, p95 33 s | Its machines needed a fifth more CPU time for the same controls. The cones of a wide change that execute on the verdict's own worker were still serial. | 3e46dfb0: those are requested too |
+| 496; 0c0406ca | Medians 6.6 and 8.8 s, p95 15 and 24 s | [The fifth cluster](#the-fifth-cluster) | |
 
 The first cluster also showed that every worker reconnected its link for revocations every five seconds, because a heartbeat was read as a document.
 
@@ -41,7 +42,7 @@ which cut a burst's full candidates of replicates 1 to 3 from 1,113 to 331, and 
 
 ## Where the time goes
 
-The last cluster, from `twin bench load`. The burst's limit is its CPU time divided by the cores, or its longest chain of runs if that is longer.
+The fourth cluster, from `twin bench load`. The burst's limit is its CPU time divided by the cores, or its longest chain of runs if that is longer.
 
 | Phase | Took | Limit | Half of the workers; 90%; the last | Until the 90% |
 |---|---|---|---|---|
@@ -57,6 +58,46 @@ The last cluster, from `twin bench load`. The burst's limit is its CPU time divi
 - Warming keeps 200 cores free for rehearsals, and ends at `--max-warming` before the optional copies do.
 - The leader used 0.5 to 0.7 cores, of which an unknown part served the benchmark's five status requests a second. The servers peaked at 1,900 to 3,500 MiB with `GOGC=200`, and the workers at 3,300.
 
+## The timeouts
+
+The third and fourth clusters left fleet-wide changes and versions unanswered at the benchmark's timeouts:
+
+| Measure | Target | de26e139 | bfc50131 | Load |
+|---|---|---|---|---|
+| A change to one service on an idle cluster | | 8.0 s | 8.2, 7.9 s | `--mode burst --changes 1`, with every share 0 |
+| 40 such changes while a tenth fail: median; p95 | p95 10 s | 8.7; **24 s** | | `--changes 40 --window 40s --seed 23` |
+| 40 others without a fault | | | 13; **33 s** | `--seed 24` |
+| Those with two workers in ten at a fifth of their speed | 30% longer | 7.5; 31 s | | |
+| A burst of 20 while a tenth fail: its two fleet-wide changes | 30 s | **Over 170 s** | **Over 190 s** | `--mode burst --bursts 1 --seed 25` |
+| Its other 18: median; longest | 30 s | 16; **36 s** | 21; **37 s** | |
+| 28,000 changes a day for 130 s, across a new recording: refusals; most unfinished | None; no growth | 0; 16 | | `--rate 0.324 --opaque-share 0.75 --slide-every 70s --seed 22` |
+| Their median wait; those without an answer after 150 s | | 19 s; **3 of 43** | | |
+| Warming of a whole recording; of the next window | | 60 s, its limit; 27 s | 60 s | |
+| Peak memory of a worker | 3,600 MiB | 3,300 MiB | 3,300 MiB | |
+
+No task was lost or stuck in their logs. I repeated the last scenario, `aged-hosts` with 1.6% more CPU, in one process: it ends after 1,280 core-seconds and five rounds.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| Its 28 cones have 5,172 services, cost a third of an exact pair each, execute on three holders, and are then replaced by exact pairs | 130 s on the cluster. Their profile is that of a full run. | 3e46dfb0, and the rule of 92d096df, which clears on at most eight cones |
+| A run with faults on all changed services had 142 KB compressed, and a message lists 2 MiB of requests | In `changed-restart`, five pairs executed at a time, and the last 20 took 57 s on an idle cluster | The lists are delta-encoded: 247 bytes |
+| Each candidate of a fit waits for its slowest verdict | Four or five candidates in 150 s | None |
+
+I did not make the placement prefer fast machines. A worker's time to decode the snapshot has a correlation of only 0.1 to 0.5 with its runs' times, and the fastest fifth by it gains 8 to 15%.
+
+## The fifth cluster
+
+It had the recording and the changes of the fourth, and all three fixes, so no fix was measured by itself. Its cores lost 5% of their time to their hosts. docs/internals/performance.md has the results.
+
+- All 206 changes ended. The burst's fleet-wide ones took 83 and 164 s, and 8,500 and 12,400 core-seconds. Both fail. `aged-hosts` was last again, 51 s after the other 49 verdicts.
+- The burst's cores computed for 28% of the time, waited for other workers for 45%, and idled beside queued tasks for 22%.
+- The longest waits of the daily load are fits. The version that took 323 s had seven candidates, three of them in all scenarios; its first verdict in `slow-provisioning-surge` alone took 130 s.
+  The fleet-wide change that took 343 s was rehearsed twice, because its stages were fitted.
+- Every 5 s of the 200, these many changes were unfinished: 4 to 13 in the first minute, 7 to 14 in the second, and 11 to 20 in the last 80 s. The last ended 230 s later.
+
+The three examples of examples/machines fail the built-in scenarios and their fixes pass, with equal verdicts on the sequential engine, and on three partitions of the conservative and the optimistic one.
+A narrow and a fleet-wide change on 2,400 instances of 200 machines also have equal verdicts in five scenarios on those engines, across three workers.
+
 ## Budget for 1,000 machines
 
 | Work of a day | Core-seconds | Counted as |
@@ -71,10 +112,11 @@ That is 14% of the cores, so throughput is no limit. More machines would prewarm
 
 - A p95 of 10 s needs an exact run in a surge of under 7 s. It takes 11 to 18 s on one core, and eight machines were slower on this network.
 - A burst of 30 s needs two rounds for a fleet-wide change, instead of up to five.
-- A version that fails its default envelope repeats those rounds for each step of its fitting. Two of 30 had no answer after 150 s.
+- A version that fails its default envelope repeats those rounds for each step of its fitting. That took up to 323 s. Candidates could execute in parallel on the idle cores.
 - A cone whose requests differ still executes all pools, which takes 0.4 to 1 s.
 - A control's result has 20 to 85 MB, and its transfer takes 0.7 s in the median.
 
 ## Changed tests
 
 `TestOnlyARunWithMuchTimeLeftIsSpread` got later sample times, and was then deleted with the move to peers. `CheckPools` now rounds the charges itself.
+`TestLargeRunIsCompressed` became `TestEncodedRunKeepsItsSelectors` and `TestFaultsOnAllServicesOfALargeFleetFitInOneMessage`, which fails without the delta encoding.
