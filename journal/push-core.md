@@ -268,12 +268,16 @@ On the final rules, 3,000 further seeds from 840,000 and 10,140,000 passed. Afte
 | From 3,100,000 and 13,100,000 | 1,500 | Six failures of a new check that wrongly judged live mixes |
 | From 3,200,000 and 13,200,000 | 4,700 | Clean; stopped for [a fix](bugs/mapping-value-loses-names.md) |
 | From 3,300,000 and 13,300,000 | 10,900 | Two faults of the checker, 3303284 and 3307696; stopped for [a fix](bugs/late-edit-is-lost-at-revert.md) |
-| From 3,400,000 and 13,400,000, with all fixes | **20,000** | **Clean**: 633,512 stages and 734,175 writes |
+| From 3,400,000 and 13,400,000 | **20,000** | **Clean**: 633,512 stages and 734,175 writes |
+| From 3,500,000 and 13,500,000 | 3,200 | [One fault of the rules](bugs/host-specific-parent-keeps-reverted-value.md) |
+| From 3,600,000 and 13,600,000 | 12,100 | Clean; stopped for [a fix](bugs/completion-overtakes-rollback.md) |
+| From 3,700,000 and 13,700,000, with all fixes but [one of the mixes](bugs/host-without-adopted-key-is-rehearsed-with-it.md) | 15,800 | Clean; stopped for lack of time |
 
-Three further bugs of that time, those two and [an old disk's](bugs/old-disk-blocks-revert.md), were found by other means. The histories have no dotted or empty names, no old disk of a host,
-and no narrowing of an envelope, and the checker predicts no final value of an edited path. Clean seeds say nothing about those.
+So one batch of 20,000 was clean, but none on the final rules. Five bugs of that time, among them [an old disk's](bugs/old-disk-blocks-revert.md), were found by other means.
+The histories have no dotted or empty names, no old disk of a host, no narrowing of an envelope and no derived snapshots.
+The checker predicts no final value of an edited path, and does not judge whether a rollout ends too early. Clean seeds say nothing about those.
 
-All 42 removed rules fail, 26 within 1,000 seeds and 16 in a named case. The 41 older ones were run while the last three fixes were made. 398 further stopped histories of the old code converted without an override.
+All 42 removed rules fail, 26 within 1,000 seeds and 16 in a named case. They were run before the batch from 3,500,000. 398 further stopped histories of the old code converted without an override.
 
 | Seed or finder | Fault | Rule now |
 |---|---|---|
