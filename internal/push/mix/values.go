@@ -108,20 +108,7 @@ func (b *builder) newService(name string, config plan.ServiceConfig) *service {
 	return s
 }
 
-// getGivenValue returns the value that fleet.yaml, with its import, states for a key.
-func (s *service) getGivenValue(key string) spec.Value {
-	for _, settings := range slices.Backward(s.listGivenLayers()) {
-		if value, isGiven := settings[key]; isGiven {
-			return value
-		}
-	}
-	return ""
-}
-
-func (s *service) listGivenLayers() []spec.Settings {
-	fleet := &s.fleet.Config
-	return []spec.Settings{fleet.ImportedDefaults, fleet.Defaults, fleet.Imported[s.name], fleet.Services[s.name]}
-}
+func (s *service) getGivenValue(key string) spec.Value { return s.recording.GetGivenValue(s.name, key) }
 
 func areEqual(key string, a, b spec.Value) bool {
 	return a == b || a != "" && b != "" && spec.EqualValues(key, a, b)
@@ -154,7 +141,7 @@ func (s *service) resolveConfig(config revision.Config) assignments {
 		_, isAssigned := resolved[key]
 		if len(original.Reverted) > 0 && !isAssigned && !resolved.removesParent(key) && spec.IsPlatformKey(key) == (s.name == "") &&
 			config.GetValue(path) == "" && isEcho(key, original, s.getGivenValue(key)) {
-			resolved[key] = original.Value.Decode()
+			resolved[key] = original.GetUnpushedValue()
 		}
 	}
 	for _, leaf := range s.Record.AdoptedImports {
@@ -213,9 +200,7 @@ func (s *service) addUnpushedValue(selected assignments, key string) {
 	if original, isKnown := s.Record.Originals[path]; isKnown && !original.IsUnknown {
 		stated := s.getStatedValue(key)
 		if stated == "" || s.isPushedValue(key, stated) || isEcho(key, original, stated) {
-			if value = original.Value.Decode(); original.IsAdopted {
-				value = ""
-			}
+			value = original.GetUnpushedValue()
 		}
 	}
 	if value == spec.RedactedValue || s.isUnreadable(key, value) {
@@ -224,9 +209,10 @@ func (s *service) addUnpushedValue(selected assignments, key string) {
 	if selected[key] = value; value != "" {
 		return
 	}
-	members := mergeSettings(s.listGivenLayers()...)
+	fleet := &s.fleet.Config
+	members := mergeSettings(fleet.ImportedDefaults, fleet.Defaults, fleet.Imported[s.name], fleet.Services[s.name])
 	for member, original := range s.Record.Originals {
-		members[string(member)] = cmp.Or(members[string(member)], original.Value.Decode())
+		members[string(member)] = cmp.Or(members[string(member)], original.GetUnpushedValue())
 	}
 	for member, memberValue := range members {
 		if member != key && path.Contains(revision.Path(member)) && memberValue != "" && memberValue != spec.RedactedValue {

@@ -20,10 +20,19 @@ type Original struct {
 	Value revision.Value `json:"value,omitempty"`
 	// IsUnknown is true for a secret, and for a value that an earlier release did not record.
 	IsUnknown bool `json:"unknown,omitempty"`
-	// IsAdopted is true if Value is an adopted one of an application key, which only the files with that key have.
-	IsAdopted bool `json:"adopted,omitempty"`
+	// IsAdopted is true if Value is an adopted one, which only the files with that key have. Given is then the value of fleet.yaml at that time.
+	IsAdopted bool           `json:"adopted,omitempty"`
+	Given     revision.Value `json:"given,omitempty"`
 	// Reverted holds the latest values that reverts have withdrawn, and that fleet.yaml may still state.
 	Reverted []revision.Value `json:"reverted,omitempty"`
+}
+
+// GetUnpushedValue returns the value that rehearsals assumed for a host whose file lacks the key.
+func (original Original) GetUnpushedValue() spec.Value {
+	if original.IsAdopted {
+		return original.Given.Decode()
+	}
+	return original.Value.Decode()
 }
 
 // isPushed reports whether a rollout or an adoption has decided path for some host.
@@ -42,7 +51,7 @@ func (service *Service) editOriginals() map[revision.Path]Original {
 }
 
 // addOriginals precedes the first write of edits.
-func (service *Service) addOriginals(edits []Edit) {
+func (service *Service) addOriginals(edits []Edit, recording *Recording) {
 	originals := service.editOriginals()
 	for _, edit := range edits {
 		original, isKnown := originals[edit.Path]
@@ -50,7 +59,10 @@ func (service *Service) addOriginals(edits []Edit) {
 		isCaptured := isKnown && original.Value == "" && service.Committed.SelectConfig(revision.Scope{}).GetValue(edit.Path) == revision.Value(edit.Old)
 		if !isKnown || !service.isPushed(edit.Path) && !isCaptured {
 			original.Value, original.IsUnknown = revision.Value(edit.Old), edit.IsSecret
-			original.IsAdopted = service.Adopted.Covers(edit.Path) && !spec.IsBuiltInKey(cmp.Or(edit.Key, string(edit.Path)))
+			key, shared := cmp.Or(edit.Key, string(edit.Path)), service.Committed.SelectConfig(revision.Scope{Zone: edit.Zone}).GetValue(edit.Path)
+			if original.IsAdopted = service.Adopted.Covers(edit.Path) && shared != "" && revision.EqualValues(key, shared, original.Value); original.IsAdopted {
+				original.Given = revision.NewValue(recording.GetGivenValue(service.Name, key))
+			}
 		}
 		if original.Key = ""; edit.Key != string(edit.Path) {
 			original.Key = edit.Key

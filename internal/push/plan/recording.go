@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
@@ -22,6 +23,11 @@ type Recording struct {
 
 	// modelledPaths and secretPaths index the declarations of Fleet.
 	modelledPaths, secretPaths revision.Paths
+}
+
+// GetGivenValue returns the value that fleet.yaml, with its import, states for a key of service.
+func (r *Recording) GetGivenValue(service, key string) spec.Value {
+	return cmp.Or(r.Fleet.Services[service][key], r.Fleet.Imported[service][key], r.Fleet.Defaults[key], r.Fleet.ImportedDefaults[key])
 }
 
 // RecordedService is what a recording says of one service.
