@@ -98,6 +98,17 @@ The pair with the highest load shows harm, and 32 pairs then have means of 3 to 
 I tried an approval instead of a failure if the first pair shows no difference. That restores the sum of `final`, `retest` and `held-out`, from 373 to the former 381, because the testbed counts an approval as a pass.
 But a service that a change takes to 95% utilization then no longer fails, which TestACandidateJustShortOfSaturationGetsFurtherPairs requires. A missed collapse is worse than a block near a tipping point, so I dropped it.
 
+## The final measurement
+
+docs/internals/accuracy.md has the counts, from 92d096df; the last reference-size fleet and `--thorough` ran after 941dac54. The groups `rule`, `verdicts` and `incidents` pass all 58 cases with `SEED=94713`.
+
+- The benchmark does not report exact pairs. I counted them with a build that subtracts `cone_pairs`.
+- The one harmless change that fails is a fleet-wide `repair.failure_threshold`; the oracle's worst mean is 1.7 ± 2.6. The thorough run has another, `max_backends: 6`, which fails `unlisted_hosts` by design.
+- The one blocked common-sense change that the oracle calls harmless raises an overloaded service to 136 replicas. Exact pairs fail it too, also with other random numbers. I did not find why the oracle sees no harm.
+- The change that passes as ten steps multiplies every `max_retries` by 0.355. The benchmark does not record whether a step needed an approval, and I did not trace it.
+- At the reference size, chance approvals are the open problem: 3 of 9 passes of harmless or common-sense fleet-wide changes. An approval needs only a mean above 1 after 32 pairs, which does not depend on the number of subjects.
+  Requiring more would turn rare collapses into plain passes, so the rule stays (chance-requires-approval).
+
 ## Replaced tests
 
 | Test | Now |
