@@ -90,6 +90,7 @@ I did not make the placement prefer fast machines. A worker's time to decode the
 It had the recording and the changes of the fourth, and all three fixes, so no fix was measured by itself. Its cores lost 5% of their time to their hosts. docs/internals/performance.md has the results.
 
 - All 206 changes ended. The burst's fleet-wide ones took 83 and 164 s, and 8,500 and 12,400 core-seconds. Both fail. `aged-hosts` was last again, 51 s after the other 49 verdicts.
+  The slower one's verdict in `changed-restart`, whose requests were delta-encoded, equals that of the sequential engine.
 - The burst's cores computed for 28% of the time, waited for other workers for 45%, and idled beside queued tasks for 22%.
 - The longest waits of the daily load are fits. The version that took 323 s had seven candidates, three of them in all scenarios; its first verdict in `slow-provisioning-surge` alone took 130 s.
   The fleet-wide change that took 343 s was rehearsed twice, because its stages were fitted.
