@@ -5,3 +5,5 @@
 - Cause: an agent repeats that error until another write succeeds.
 - Fix: the ledger drops it once the host reports all desired values.
 - Test: `TestWriteErrorEndsOnceTheHostHasNothingToWrite`.
+- Later: the redesign of the push core removed that rule and its test. The error now [ends with its cause](write-error-outlasts-its-cause.md), or with the host's next write.
+  So `twin status` still lists a host whose scalar is in the way of a reverted member. That blocks no start and no other write.

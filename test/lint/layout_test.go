@@ -72,6 +72,10 @@ func checkImport(layers []string, filePath, packageName, importPath string) stri
 		return "only tests import test"
 	case importedLayer >= 0 && importedLayer < findLayer(layers, filePath):
 		return "that is a higher layer of " + architecturePage
+	case isWithin(filePath, "internal/rehearsal") && (isWithin(imported, "internal/store") || isWithin(imported, "internal/rpc")):
+		return "a verdict depends on no store and no link"
+	case isWithin(filePath, "internal/rehearsal") && !isWithin(filePath, "internal/rehearsal/engine") && isWithin(imported, "internal/distributed"):
+		return "only the engine chooses where a run executes"
 	case isWithin(imported, "internal/cluster/server") && !isWithin(filePath, "internal/cli"):
 		return "only the CLI imports the server"
 	}
@@ -125,6 +129,9 @@ func TestEachPlantedImportIsDetected(t *testing.T) {
 		"internal/store/ledger/planted.go":      modulePrefix + "internal/push/plan",
 		"internal/store/ledger/planted_test.go": modulePrefix + "internal/push/plan",
 		"internal/rehearsal/engine/planted.go":  modulePrefix + "internal/cluster/scheduler",
+		"internal/rehearsal/planted.go":         modulePrefix + "internal/store/blobstore",
+		"internal/rehearsal/verdict/planted.go": modulePrefix + "internal/distributed",
+		"internal/rehearsal/report/planted.go":  modulePrefix + "internal/rpc/pki",
 		"internal/model/planted_windows.go":     modulePrefix + "internal/push/plan",
 		"internal/cluster/worker/planted.go":    modulePrefix + "internal/cluster/server",
 		"internal/cli/planted.go":               modulePrefix + "test/testsupport",
