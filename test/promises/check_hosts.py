@@ -6,6 +6,8 @@ from record import PERMIT_SECONDS, TOLERANCE_SECONDS, format_time, parse_config
 
 # A write may follow its permit's grant by this time.
 WRITE_DELAY_SECONDS = PERMIT_SECONDS + TOLERANCE_SECONDS
+# After these faults, twin can take a host for a reimaged one.
+REIMAGE_ACTIONS = ("reimage", "old-image", "old-disk", "empty-disk")
 
 
 def list_own_values(record, host, key, at):
@@ -32,7 +34,8 @@ def list_allowed_values(record, host, key, at):
         if event["at"] > at:
             continue
         if event["action"] == "released" and event["detail"] == f"{service}: {key}":
-            allowed |= list_defaults(record, service, key, first_start) if first_start else set()
+            was_reimaged = any(fault["action"] in REIMAGE_ACTIONS for fault in record.list_faults(host, 0, at))
+            allowed |= list_defaults(record, service, key, first_start) if first_start and was_reimaged else set()
             return allowed | list_held_values(record, host, key, event["at"], event["at"] + WRITE_DELAY_SECONDS) | list_own_values(record, host, key, at)
         if event["action"] != "started" or rollout_id not in record.changes or key not in record.list_edits(rollout_id) or service not in record.list_services(rollout_id):
             continue
