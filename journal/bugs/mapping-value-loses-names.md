@@ -8,5 +8,5 @@
   I first took a change's mapping value for the trigger, but `set` has one key per member and refuses empty names.
 - Fix: `findAddressablePath` makes the enclosing managed mapping the key of such a leaf. The agent keeps the spelling and the comments of that mapping's unchanged members (`keepEqualMembers`).
 - Rejected: the mapping as the key of every dotted name. A host with another spelling than the majority would lose its own at a revert.
-- Limit: A rollback relies on the agent's saved spelling of a dotted name that twin has removed. If the agent's data was erased since, the name returns nested.
+- Limit: A rollback relies on the agent's saved spelling of a dotted name that twin has removed. If the agent's data was erased since, the name [returns nested](erased-agent-data-nests-dotted-name.md).
 - Test: `TestMappingValueGivesHostsItsNamesAndItsRevertRestoresTheFile`. Eight of its nine cases fail on the old code. `test/gate` has one with real processes. The random histories have no such names.

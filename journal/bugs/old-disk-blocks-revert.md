@@ -6,4 +6,5 @@
 - Cause: Drift in a key that the agent has written itself counted as the value of a lost rollout. It also arises when the host, and not the ledger, has lost time.
 - Fix: `checkLostValues` applies only to a ledger that has lost commands. The host's values stay ordinary drift.
 - Limit: After any restore the two cannot be told apart, so the refusal returns until the drift is corrected or adopted.
-- Test: `TestHostWithAnOldDiskBlocksNoRevertWithoutARestore`, which fails on the old code.
+  That is the safe side, because a lost rollout may depend on the reverted one. Promise 3 states it.
+- Tests: `TestHostWithAnOldDiskBlocksNoRevertWithoutARestore`, which fails on the old code, and `TestHostWithAnOldDiskBlocksARevertAfterARestoreUntilItsDriftEnds`.

@@ -91,8 +91,8 @@ func TestRulesOfLostWrites(t *testing.T) {
 	})
 }
 
-func TestHostWithAnOldDiskBlocksNoRevertWithoutARestore(t *testing.T) {
-	f := newFleet(t, "mode=old", 3)
+// returnToOldDisk pushes two values of mode, and gives h0 the file and the agent's data from between them.
+func (f fleet) returnToOldDisk() {
 	f.pushValues("A", "mode=first", atOnce)
 	a := f.findAgent("h0")
 	oldState := proto.CloneOf(a.stored)
@@ -102,9 +102,33 @@ func TestHostWithAnOldDiskBlocksNoRevertWithoutARestore(t *testing.T) {
 	a.restart()
 	f.advanceTime(5)
 	f.requireDriftedHosts("h0")
+}
+
+func TestHostWithAnOldDiskBlocksNoRevertWithoutARestore(t *testing.T) {
+	f := newFleet(t, "mode=old", 3)
+	f.returnToOldDisk()
 	f.pushValues("C", "size=new", atOnce)
 	f.revertRollouts("C")
 	f.requireFiles("mode=second", "h0", "mode=first")
+}
+
+func TestHostWithAnOldDiskBlocksARevertAfterARestoreUntilItsDriftEnds(t *testing.T) {
+	for value, endDrift := range map[string]func(f fleet){
+		"second": func(f fleet) { f.editHosts("mode", "second", "h0") },
+		"first":  func(f fleet) { testsupport.RequireNoError(f.t, f.adoptDrift("web")) },
+	} {
+		f := newFleet(t, "mode=old", 3)
+		f.createBackup()
+		f.restoreBackup()
+		f.advanceTime(2 * pollInterval)
+		f.resumeRollout("")
+		f.returnToOldDisk()
+		f.pushValues("C", "size=new", atOnce)
+		f.requireRefusedRevert("C")
+		endDrift(f)
+		f.revertRollouts("C")
+		f.requireFiles("mode=second", "h0", "mode="+value)
+	}
 }
 
 func TestRevertGivesASecretWithinAValueOnlyToAVerifiedHost(t *testing.T) {
