@@ -319,7 +319,7 @@ A reviewer (a model) that had written none of it removed each recent excuse, and
 | `Host.ReachedBy` | General, because nothing else tells a stage's value from an image's. But its rule was written twice, [and differently](bugs/abort-keeps-value-of-image.md). | One function |
 
 Two excuses became wider. A moved host may get a leftover's original under a permit from before its new service managed the path (3303284).
-A change that has not started has pushed no value, so a host may keep an equal one from its image (3307696).
+A change that has not started has pushed no value, so a host may keep an equal one from its image (3307696). Both have had [a second review](test-review.md#four-loosened-checks).
 
 Of the old reconciler, only the frozen apply code and its record types remain.
 

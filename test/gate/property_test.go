@@ -287,6 +287,8 @@ func (r *randomRun) checkRehearsedMixes() {
 					r.counts["values equal to the rehearsed ones"]++
 				case !isListed && r.isAwaitingStage(host, key, rehearsed, changedAt, stage.StartedAt):
 					r.counts["values of hosts that awaited a permit"]++
+				case !isListed && r.isAwaitingWithdrawal(host, key, rehearsed, stage.StartedAt):
+					r.counts["values of hosts that awaited another rollout's rollback"]++
 				case !isListed && r.wasWithdrawnDuringRehearsal(stage, host, key, rehearsed):
 					r.counts["values that a rollback withdrew during a stage's rehearsal"]++
 				case !isListed && r.isAwaitingRevertOfLostStage(host, key, rehearsed, changedAt, stage.StartedAt) && r.coversHeldValue(stage, host, key, expected):
@@ -321,16 +323,33 @@ func (r *randomRun) isAwaitingStage(host, key, rehearsed string, changedAt, now 
 	return false
 }
 
-// wasWithdrawnDuringRehearsal reports whether a reverse stage took the rehearsed value from host after the gate can have planned stage.
-// A rollback waits for no rehearsal.
-func (r *randomRun) wasWithdrawnDuringRehearsal(stage stageRecord, host, key, rehearsed string) bool {
-	for _, reverse := range r.stages {
-		isConcurrent := reverse.StartedAt.After(stage.dueAt) && reverse.StartedAt.Before(stage.StartedAt)
-		if isConcurrent && reverse.Direction == api.DirectionReverse && reverse.key == key && reverse.value == rehearsed && slices.Contains(reverse.Hosts, host) {
+// isAwaitingWithdrawal reports whether host had loaded nothing since the start of its reverse stage, and then loaded the rehearsed value.
+func (r *randomRun) isAwaitingWithdrawal(host, key, rehearsed string, now time.Time) bool {
+	reloads := r.readReloads(host)
+	for startedAt, stage := range r.stages {
+		next := slices.IndexFunc(reloads, func(loaded reload) bool { return loaded.UnixNano > startedAt })
+		isPending := stage.StartedAt.Before(now) && next >= 0 && reloads[next].UnixNano > now.UnixNano()
+		if isPending && stage.Direction == api.DirectionReverse && slices.Contains(stage.Hosts, host) && string(reloads[next].Config[key]) == rehearsed {
 			return true
 		}
 	}
 	return false
+}
+
+// wasWithdrawnDuringRehearsal reports whether a reverse stage replaced the rehearsed value on host after the gate can have planned stage.
+// A rollback waits for no rehearsal, and also withdraws the keys of other running rollouts.
+func (r *randomRun) wasWithdrawnDuringRehearsal(stage stageRecord, host, key, rehearsed string) bool {
+	held, changedAt := r.findValueAt(host, key, stage.StartedAt)
+	records := slices.DeleteFunc(slices.Collect(maps.Values(r.stages)), func(other stageRecord) bool {
+		return !slices.Contains(other.Hosts, host) || !other.StartedAt.After(stage.dueAt) || !other.StartedAt.Before(changedAt)
+	})
+	isPushedSince := slices.ContainsFunc(records, func(other stageRecord) bool {
+		return other.Direction == api.DirectionForward && other.key == key && other.value == held
+	})
+	return !isPushedSince && slices.ContainsFunc(records, func(other stageRecord) bool {
+		replaced, _ := r.findValueAt(host, key, other.StartedAt)
+		return other.Direction == api.DirectionReverse && (replaced == rehearsed || other.key == key && other.value == rehearsed)
+	})
 }
 
 // findDueTime returns the end of the previous stage, or of the last halt before stage if that is later.

@@ -215,13 +215,15 @@ func TestVerdictOfAChangeThatTheGateBuiltIsCompared(t *testing.T) {
 
 func TestOnlyAnOldDirectoryMakesAnEmptiedFileDrift(t *testing.T) {
 	for name, alterHistory := range map[string]func(*fixture){
-		"drift":           func(*fixture) {},
-		"no old disk":     func(f *fixture) { f.Faults[1].Kind = "empty-disk" },
-		"old disk before": func(f *fixture) { f.Faults[1].StartTime, f.Faults[1].EndTime = convertSeconds(15), convertSeconds(16) },
-		"not named":       func(f *fixture) { f.rollout.HostProblems = nil },
+		"drift":                       func(*fixture) {},
+		"no old disk":                 func(f *fixture) { f.Faults[1].Kind = "empty-disk" },
+		"old disk before":             func(f *fixture) { f.Faults[1].StartTime, f.Faults[1].EndTime = convertSeconds(15), convertSeconds(16) },
+		"not named":                   func(f *fixture) { f.rollout.HostProblems = nil },
+		"named as behind":             func(f *fixture) { f.rollout.HostProblems[0].Problem = api.HostBehind },
+		"overdue before the old disk": func(f *fixture) { f.Faults[1].StartTime, f.Faults[1].EndTime = convertSeconds(60), convertSeconds(61) },
 	} {
 		f := newFixture(t)
-		f.rollout.Status, f.rollout.HostProblems = api.RolloutComplete, []api.HostProblem{{Host: f.hosts[0]}}
+		f.rollout.Status, f.rollout.HostProblems = api.RolloutComplete, []api.HostProblem{{Host: f.hosts[0], Problem: api.HostConfigError}}
 		f.addFileVersion(11, f.hosts[0], "new")
 		f.addFileVersion(40, f.hosts[0], "")
 		f.Faults = []history.Fault{

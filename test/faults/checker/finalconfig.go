@@ -116,11 +116,12 @@ func (c *checker) findRolloutOfValue(service string, value spec.Value) api.Rollo
 // findCatchUpDefect says why a host may not contradict a rollout for that long, or returns "".
 func (c *checker) findCatchUpDefect(pushed api.Rollout, host, service string, contradiction interval) string {
 	faults, lifetime := c.listPathFaults(host), interval{pushed.StartedAt, contradiction.start}
-	delay := measureUncovered(contradiction, append(faults, c.listHaltIntervals(service)...))
-	switch driftTime := c.findDriftTime(host, contradiction); {
-	case !driftTime.IsZero():
+	obstacles, driftTime := append(faults, c.listHaltIntervals(service)...), c.findDriftTime(host, contradiction)
+	delay, driftPeriod := measureUncovered(contradiction, obstacles), interval{driftTime.Add(catchUpDeadline), contradiction.end}
+	switch {
+	case !driftTime.IsZero() && measureUncovered(interval{contradiction.start, driftTime}, obstacles) <= catchUpDeadline && !c.isLastNamedAsBehind(pushed, host, driftPeriod):
 		c.report.Counts["emptied files that are drift"]++
-		return c.findOmission(pushed, host, interval{driftTime.Add(catchUpDeadline), contradiction.end})
+		return c.findOmission(pushed, host, driftPeriod)
 	case contradiction.end.Equal(endOfTime):
 		return "it never caught up"
 	case measureUncovered(lifetime, c.listDisconnections(host)) == measureUncovered(lifetime, nil):
@@ -153,12 +154,30 @@ func (c *checker) findDriftTime(host string, contradiction interval) time.Time {
 	return time.Time{}
 }
 
+// listEndedReads returns the replies within period that show the end of a rollout.
+func (c *checker) listEndedReads(pushed api.Rollout, period interval) (reads []reply[api.Rollout]) {
+	for _, read := range c.rolloutReads {
+		if read.document.ID == pushed.ID && read.document.Status == pushed.Status && read.CallTime.After(period.start) && read.ReturnTime.Before(period.end) {
+			reads = append(reads, read)
+		}
+	}
+	return reads
+}
+
+// isLastNamedAsBehind reports whether the last reply within period says that host is to catch up, and so has no drift.
+func (c *checker) isLastNamedAsBehind(pushed api.Rollout, host string, period interval) bool {
+	reads := c.listEndedReads(pushed, period)
+	if len(reads) == 0 {
+		return false
+	}
+	last := slices.MaxFunc(reads, func(a, b reply[api.Rollout]) int { return a.CallTime.Compare(b.CallTime) })
+	return slices.ContainsFunc(last.document.HostProblems, func(problem api.HostProblem) bool { return problem.Host == host && problem.Problem == api.HostBehind })
+}
+
 // findOmission describes a reply within period that shows the end of a rollout without naming host, or returns "".
 func (c *checker) findOmission(pushed api.Rollout, host string, period interval) string {
-	for _, read := range c.rolloutReads {
-		document := read.document
-		isDuring := document.ID == pushed.ID && document.Status == pushed.Status && read.CallTime.After(period.start) && read.ReturnTime.Before(period.end)
-		if isDuring && !slices.ContainsFunc(document.HostProblems, func(problem api.HostProblem) bool { return problem.Host == host }) {
+	for _, read := range c.listEndedReads(pushed, period) {
+		if !slices.ContainsFunc(read.document.HostProblems, func(problem api.HostProblem) bool { return problem.Host == host }) {
 			return fmt.Sprintf("a reply does not name it: %v", read.Exchange)
 		}
 	}

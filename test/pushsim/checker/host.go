@@ -14,7 +14,8 @@ type Host struct {
 	// UnverifiedSince is negative while the host's service is verified. HealthySince is negative while it is unhealthy or cut off.
 	UnverifiedSince, HealthySince int
 
-	file, firstFile Document
+	// fileAtMove is the file with which the host last changed its service.
+	file, firstFile, fileAtMove Document
 	// isNew is true while the host may take the committed config outside a stage.
 	isNew bool
 	// hasLostData is true once the agent may have forgotten a write.
@@ -60,7 +61,7 @@ func (c *Checker) RecordNewIdentity(host *Host) {
 
 // MoveHost gives a host another service, or the empty one if it leaves the fleet.
 func (c *Checker) MoveHost(host *Host, service string) {
-	host.memberships[host.Service] = c.Now
+	host.memberships[host.Service], host.fileAtMove = c.Now, maps.Clone(host.file)
 	// A value that its service has released is the host's own, also if the next service has pushed the same one.
 	for leaf := range host.written {
 		if isCovered(leaf, c.released[host.Service]) && !isCovered(leaf, c.managed[host.Service]) {

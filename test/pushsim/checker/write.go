@@ -141,10 +141,11 @@ func (c *Checker) judgeManagement(service, leaf string) (mayBeManaged, mayBeUnma
 	return mayBeManaged, mayBeUnmanaged
 }
 
-// restoresLeftover reports whether the write of file to a host that has moved replaces a value that twin has written by an earlier one, or removes it.
+// restoresLeftover reports whether the write of file to a host that has moved replaces a value that twin wrote before that move by an earlier one, or removes it.
 func (h *Host) restoresLeftover(leaf string, file Document) bool {
 	isRestored := file[leaf] == "" || h.wasReplaced[pathValue{leaf: leaf, value: file[leaf]}]
-	return len(h.memberships) > 0 && file[leaf] != h.file[leaf] && isRestored && h.wasWritten[pathValue{leaf: leaf, value: h.file[leaf]}]
+	isFromBeforeMove := len(h.memberships) > 0 && h.file[leaf] == h.fileAtMove[leaf]
+	return isFromBeforeMove && file[leaf] != h.file[leaf] && isRestored && h.wasWritten[pathValue{leaf: leaf, value: h.file[leaf]}]
 }
 
 func (c *Checker) checkSecrets(host *Host, changed []string, file Document) {
