@@ -272,6 +272,7 @@ On the final rules, 3,000 further seeds from 840,000 and 10,140,000 passed. Afte
 | From 3,500,000 and 13,500,000 | 3,200 | [One fault of the rules](bugs/host-specific-parent-keeps-reverted-value.md) |
 | From 3,600,000 and 13,600,000 | 12,100 | Clean; stopped for [a fix](bugs/completion-overtakes-rollback.md) |
 | From 3,700,000 and 13,700,000, with all fixes but [one of the mixes](bugs/host-without-adopted-key-is-rehearsed-with-it.md) | 15,800 | Clean; stopped for lack of time |
+| From 3,900,000 and 3,910,000 | 4,000 | [Two faults of the checker](test-review.md#four-loosened-checks) |
 
 So one batch of 20,000 was clean, but none on the final rules. Five bugs of that time, among them [an old disk's](bugs/old-disk-blocks-revert.md), were found by other means.
 The histories have no dotted or empty names, no old disk of a host, no narrowing of an envelope and no derived snapshots.

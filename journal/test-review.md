@@ -55,3 +55,24 @@ Four further excuses are wider, and have another reviewer: those of the simulato
 | `isHook`, by this reviewer | Secrets that Helm or Argo CD replace by a deletion |
 
 No flag was added.
+
+## Four loosened checks
+
+A reviewer (a model) that had written neither them nor the rules that they judge compared these excuses with the promises. None hides a fault of the product.
+
+| Excuse | Why the promise allows it | Change |
+|---|---|---|
+| `test/pushsim`, 3303284: a moved host gets a leftover's original just after its new service manages the path | A permit is valid for 3 s. | Narrower. It covered any value that twin had written on a host that had ever moved. The value must now be from before the last move. |
+| `test/pushsim`, 3307696: a change that has not started has pushed nothing | The value is the image's own. The excuse covers only a value that the host keeps or gets back, so a write for such a change still fails. | None |
+| `final-config`: an emptied file with an old data directory | If the ledger never saw the empty disk, that is an edit, which twin names and does not undo. | Narrower. It also excused a catch-up that was overdue before the old disk, and a host that twin names as `behind` for ever. Two new cases pass the earlier checker. The history of `4-short-log` was not kept, so it was not checked again. |
+| `TestEveryForwardStage...`: a rollback during a stage's rehearsal | A rollback waits for no verdict, and could as well have followed the stage. Promise 3 now says so. | Narrower: the host's value must date from that reverse stage, and not from a forward one. Wider: it covers the keys of other running rollouts, which a rollback withdraws too. |
+
+The wider part closes two failures by chance. Two scripted runs on real processes showed them, and passed after the change: one withholds the worker during a rollback, and one pauses the agents of a reverse stage.
+They depend on bakes in real time, so they are not in the repository. The default seeds then passed 8 times, and 24 further seeds once.
+
+The reviewer's own widenings have had no second reader: that part, and two in `test/pushsim`, where 2 of 4,000 unused seeds failed.
+
+| Seed | Fault of the checker | Excuse |
+|---|---|---|
+| 3910889 | A restore made a reverted rollout run again, and its stage overwrote an edit of its own key. The checker still took it for ended. | After a restore, a rollout owns its paths while one of its stages lists the host. |
+| 3912181 | A halt delayed two rollbacks until after their reverts' ends. The value that they restored then counted against its own rollout's budget, unlike during the revert. | It does not count in a reverse stage that replaces a reverted value. The policy's limits still count it. |

@@ -120,7 +120,9 @@ func (c *Checker) checkReplacedValues(w Write, changed []string) {
 		}
 		editedAt, isEdited := host.editTimes[leaf]
 		ownsLeaf := func(change *changeState) bool {
-			return isRelated(leaf, change.paths[host.Service]) && (change.isRunning() || change.endedAt >= editedAt-2*permitLifetime)
+			// A restore makes a rollout run again that has ended since the backup.
+			isRunningAgain := c.hasRestored && slices.ContainsFunc(c.listStages(host), func(s stage) bool { return s.Rollout == change.ID })
+			return isRelated(leaf, change.paths[host.Service]) && (change.isRunning() || isRunningAgain || change.endedAt >= editedAt-2*permitLifetime)
 		}
 		if isEdited && !slices.ContainsFunc(slices.Collect(maps.Values(c.changes)), ownsLeaf) {
 			c.Failf("drift: the edit of %s on %s was overwritten without a rollout of that path", leaf, host.Name)
@@ -207,7 +209,11 @@ func (c *Checker) checkBudgets(record *write, changed []string) {
 	// The budget of a revert applies to the earlier values that it restores.
 	for _, change := range c.changes {
 		isRestoring := change.reversedAt > 0 && (change.isRunning() || c.Now-change.endedAt < c.options.MaxStageAge)
-		if isRestoring && slices.ContainsFunc(changed, func(leaf string) bool { return isRelated(leaf, change.paths[record.service]) }) {
+		isRestored := func(leaf string) bool {
+			isLateRollback := record.isRollback && change.reversedAt > 0 && c.hosts[record.host].file[leaf] == change.ID
+			return isLateRollback || isRestoring && isRelated(leaf, change.paths[record.service])
+		}
+		if slices.ContainsFunc(changed, isRestored) {
 			record.delivered = nil
 		}
 	}
