@@ -96,6 +96,27 @@ difference from the second table is not only [the screening](wide-changes.md#acc
 
 With seed 31415, the last workers had 0.97 to 1.07 times the median work, and waited for others.
 
+## 4. Release 0.5.0 (ef4bfd79 and 8f42eb4f)
+
+Wide cones now [clear fewer subjects](wide-changes.md), and [forks are gone](forks.md#removed). docs/internals/performance.md has the comparison with 0.4.0. No seed was tuned on.
+
+| | Seed 27183 | 27184 | 27185 |
+|---|---|---|---|
+| The burst took, in s | 23.5, 21.4, 21.6 | 31.2, 30.1, 28.2 | 35.0, 31.6, 32.1 |
+| CPU limit | 21.3, 19.6, 19.6 | 29.1, 27.6, 25.8 | 32.8, 29.1, 30.0 |
+| Hardware's limit, as a fifteenth of that; with the arrivals | 1.3; 5 | 1.8; 5 | 2.0; 5 |
+| Core-seconds of the workers | 725, 671, 671 | 972, 930, 872 | 1,095, 979, 1,007 |
+| Half, 90% and all workers had finished (third run) | 21.4, 21.4, 21.4 | 28.1, 28.1, 28.1 | 32.0, 32.0, 32.0 |
+| Median wait | 1.7, 1.0, 1.1 | 3.1, 3.4, 3.4 | 5.7, 3.6, 4.7 |
+| The slowest 1% | 19.1, 17.7, 17.2 | 27.2, 26.1, 24.2 | 34.2, 30.8, 31.3 |
+| Computing | 85 to 87% | 86 to 88% | 89 to 90% |
+| Garbage collection; kernel; sending | 2%; 1 to 3%; 0.4% | 2%; 2 to 4%; 0.4% | 2%; 1%; 0.4% |
+| Idle while tasks were queued; while none was | 8 to 9%; 1% | 7 to 9%; under 1% | 6 to 8%; under 1% |
+
+The stricter cones have a price. With debug logs and seed 27184, 4005ffa1 took 995, 888 and 803 core-seconds, and ef4bfd79 alternately 1,132, 1,095 and 1,097. The full runs rose from about 1,400 to 1,800,
+of which 1,240 belong to the two fleet-wide changes. Full runs that repeat another worker's are about 3% of the CPU time, so no scheduling can recover that.
+The earlier ratio of 0.26 to 0.4.0 was that of one favourable seed on a contended host, and of a rule that lost approvals.
+
 ## What stands in the way
 
 - **The longest wait is within 1.3 times the CPU limit,** and that is 15 times the hardware's. So the cost of [a run](step-roofline.md) and the count of exact pairs decide it. No schedule gains over a fifth.
