@@ -35,4 +35,4 @@ Three runs failed, all with `--large-hosts 4000`.
 | 3, 4-short-log | `halt-latency`: 7.3 s and 12.3 s, each for one halt | In both periods of 20 s, most requests timed out, servers without a fault lost their leader, and handshakes between processes without a fault took over 3 s. The load was about 150. No host applied under those halts. |
 | 3 | `progress`: one rehearsal of 4,000 hosts | It ran on four workers, gained CPU time throughout, and passed 51 s after the limit. |
 | 4 | `progress`: no rollout ended for 3 minutes | Each of three rollouts started six stages in that time, between halts and faults of all agents. |
-| 4-short-log | `final-config` | The checker was wrong: see [the review](test-review.md#the-fault-checker-before-050). |
+| 4-short-log | `final-config` | The checker was wrong: see [the review](test-review-earlier.md#the-fault-checker-before-050). |

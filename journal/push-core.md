@@ -330,7 +330,7 @@ Of the old reconciler, only the frozen apply code and its record types remain.
 
 ### The audit's replacement
 
-[The review](test-review.md#the-audit-of-a-loaded-cluster) has a narrower version. Two additions to its `check.py`. The first is in `list_allowed_values`, whose early return also gets the condition `and not is_withdrawn`:
+[The review](test-review-earlier.md#the-audit-of-a-loaded-cluster) has a narrower version. Two additions to its `check.py`. The first is in `list_allowed_values`, whose early return also gets the condition `and not is_withdrawn`:
 
 ```python
 is_withdrawn = last_apply and any(a["host"] == host and a["direction"] == "reverse" and a["rollout"] not in ("", rollout_id) and last_apply["at"] < a["at"] <= at and self.get_state(rollout_id, a["at"] - PERMIT_SECONDS)[0] in (None, "started") for a in self.applies)
