@@ -5,5 +5,9 @@
   twin reads both spellings as one path, so the host is neither behind nor drifted.
 - Cause: The write names the leaf by its dotted path, and relies on the spelling that the agent has saved.
 - Considered, not built: making the mapping the key after a new disk ID. That works only if twin manages the mapping, which it does not after the removal of one member.
-  The whole fix sends `Leaf.DottedNames` in the permit. It changes the protocol and the agent's writer, which was too late for the final checks of 0.5.0.
+- Wrong guess: sending `Leaf.DottedNames` in the permit. A trace of this test shows that it is 0, because the agent has reported only the leaf, whose JSON text has no names.
+- Tried in the simulator's agent: refusing a rollback that has no saved spelling and must create the key's parent. The wrong name no longer appears.
+  But the rule also refuses to restore an ordinary `db.pool.max` whose removal had emptied `pool`, which works without it, and that revert's stages did not end.
+  A refused rollback of a nested key is the more common harm, so the rule was dropped.
+- A whole fix has the agent report each key's names, the ledger store them per host, and the permit return them. That changes both messages and the agent's writer, and was not built.
 - Test: `TestRollbackRestoresADottedNameAfterTheAgentsDataWasErased` of `test/pushsim`, an expected failure.

@@ -1,9 +1,14 @@
-# erased-agent-data-restores-pushed-value (open)
+# erased-agent-data-restores-pushed-value (open in one case)
 
 - Found by: the push core's developer (a model).
-- Symptom: A host has `mode: old`, and gets `first` from a rollout. Its agent's data directory is erased, it gets `second`, and it moves to another service. It then has `first`.
-  Without the second rollout it loses the key.
-- Cause: `Host.LeftoverOriginals` comes from the agent, whose oldest saved value is the one that it has replaced since the erasure.
-- Considered, not built: taking the original from the ledger. A completion drops the hosts' overrides, and planning reads no ended rollout, so each host's record would have to keep them.
-  Removing a value that a rollout has had would give the host no value instead of its own, and `Service.PushedDigests` covers only keys without a default.
-- Test: `TestMovedHostGetsItsOwnValueBackAfterTheAgentsDataWasErased` of `test/pushsim`, an expected failure.
+- Symptom: A host has `mode: old`, and gets `first` from a rollout. Its agent's data directory is erased, it gets `second`, and it moves to another service. It then had `first`.
+  Without the second rollout it lost the key.
+- Cause: `Host.LeftoverOriginals` came from the agent, whose oldest saved value is the one that it has replaced since the erasure.
+- Fix: The host's record keeps the reported originals in `Writes`. A new data directory with the same values makes them `ErasedWrites`, which take precedence
+  where the agent's oldest value is the one that twin had written. It costs one more `Change` per written leaf in each record. Without an erasure, no write changes.
+- Still open: The data is erased between a key's first write and its report. The move then removes the key.
+- Tried for that case: taking the original from the unconfirmed permit. It passed 500 unused seeds, but failed seed 10030815, where a new image has the permitted value.
+  The host then got the values of its previous disk. The ledger cannot tell those two histories apart.
+- Not built: Removing a value that a rollout has had would give the host no value instead of its own.
+- Tests: `TestMovedHostGetsItsOwnValueBackAfterTheAgentsDataWasErased` of `test/pushsim`. The case "first write" of
+  `TestMovedHostGetsItsOwnValueBackAfterAnErasureBeforeTheReportOfAWrite` is the expected failure.

@@ -27,17 +27,62 @@ func TestRollbackRestoresADottedNameAfterTheAgentsDataWasErased(t *testing.T) {
 }
 
 func TestMovedHostGetsItsOwnValueBackAfterTheAgentsDataWasErased(t *testing.T) {
-	f := newFleet(t, "mode=old", 3)
-	f.pushValues("A", "mode=first", atOnce)
-	a := f.findAgent("h0")
-	a.eraseDataDirectory()
-	f.advanceTime(2 * pollInterval)
-	f.pushValues("B", "mode=second", atOnce)
-	a.moveToService("api")
-	f.advanceTime(4 * pollInterval)
-	value := a.readValues([]string{"mode"})["mode"]
-	if value != `"first"` {
-		testsupport.AssertEqual(t, "mode", value, `"old"`)
+	for name, test := range map[string]struct {
+		own string
+		// An empty step erases the data directory, and any other is a rollout.
+		steps []string
+	}{
+		"rollout after it":    {"mode=old", []string{"mode=first", "", "mode=second"}},
+		"no further rollout":  {"mode=old", []string{"mode=first", ""}},
+		"two earlier values":  {"mode=old", []string{"mode=first", "mode=second", ""}},
+		"two erasures":        {"mode=old", []string{"mode=first", "", "mode=second", "", "mode=third"}},
+		"no own value":        {"", []string{"mode=first", "", "mode=second"}},
+		"scalar for a parent": {"db.pool=old", []string{"db.pool=first", "", "db=second"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, test.own, 3)
+			a, keys := f.findAgent("h0"), []string{"mode", "db"}
+			expected := a.readValues(keys)
+			for index, step := range test.steps {
+				if step == "" {
+					a.eraseDataDirectory()
+					f.advanceTime(2 * pollInterval)
+				} else {
+					f.pushValues(string(rune('A'+index)), step, atOnce)
+				}
+			}
+			a.moveToService("api")
+			f.advanceTime(4 * pollInterval)
+			testsupport.AssertEqual(t, "values", a.readValues(keys), expected)
+		})
 	}
-	knownbug.Expect(t, "erased-agent-data-restores-pushed-value", value == `"first"`, "the moved host has the value of rollout A")
+}
+
+func TestMovedHostGetsItsOwnValueBackAfterAnErasureBeforeTheReportOfAWrite(t *testing.T) {
+	readValueAfterMove := func(t *testing.T, isFirstWrite bool) string {
+		f := newFleet(t, "mode=old", 3)
+		if !isFirstWrite {
+			f.pushValues("A", "mode=first", atOnce)
+		}
+		a := f.findAgent("h0")
+		a.beforeApply = func() { a.setConnected(false) }
+		f.startValues("B", "mode=second", atOnce)
+		f.waitForHolders("mode=second", 3)
+		a.beforeApply = nil
+		a.eraseDataDirectory()
+		a.setConnected(true)
+		f.waitUntilIdle()
+		f.advanceTime(2 * pollInterval)
+		a.moveToService("api")
+		f.advanceTime(4 * pollInterval)
+		return a.readValues([]string{"mode"})["mode"]
+	}
+	t.Run("later write", func(t *testing.T) { testsupport.AssertEqual(t, "mode", readValueAfterMove(t, false), `"old"`) })
+	t.Run("first write", func(t *testing.T) {
+		value := readValueAfterMove(t, true)
+		if value != "" {
+			testsupport.AssertEqual(t, "mode", value, `"old"`)
+		}
+		knownbug.Expect(t, "erased-agent-data-restores-pushed-value", value == "", "the moved host has lost the key")
+	})
 }

@@ -1,0 +1,20 @@
+package pushsim
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
+)
+
+func TestWriteErrorEndsWithTheRevertOfItsRollout(t *testing.T) {
+	f := newFleet(t, "", 3)
+	f.editHosts("db", "scalar", "h2")
+	f.startValues("A", "db.pool=new", atOnce)
+	describeError := func() string { return f.getState().DescribeHostError(f.getState().GetHost("h2")) }
+	f.waitUntil("h2 reports its write error", func() bool { return describeError() != "" })
+	f.revertRollouts("A")
+	f.advanceTime(4 * pollInterval)
+	f.requireFiles("", "h2", "db=scalar")
+	knownbug.Expect(t, "write-error-outlasts-revert", strings.Contains(describeError(), "is not a mapping"), "h2 has nothing to write, and keeps its write error")
+}
