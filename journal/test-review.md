@@ -76,3 +76,17 @@ The reviewer's own widenings have had no second reader: that part, and two in `t
 |---|---|---|
 | 3910889 | A restore made a reverted rollout run again, and its stage overwrote an edit of its own key. The checker still took it for ended. | After a restore, a rollout owns its paths while one of its stages lists the host. |
 | 3912181 | A halt delayed two rollbacks until after their reverts' ends. The value that they restored then counted against its own rollout's budget, unlike during the revert. | It does not count in a reverse stage that replaces a reverted value. The policy's limits still count it. |
+
+## The second reader of those changes
+
+A reviewer (a model) that wrote none of a545717e, 8fb1db28 and aa30a960 compared them with the promises and the product. None hides a fault of the product.
+
+| Change | Evidence | What it cannot detect |
+|---|---|---|
+| `isAwaitingWithdrawal` | Read only. A live mix assumes the writes of open stages, and a rollback writes the whole committed config. The mixes on the way were already excluded in 0.4.0. | It does not require that the reverse stage is still open, and neither does `isAwaitingStage`. `getLiveValues` assumes no write of a stage that bakes or has ended. |
+| `wasWithdrawnDuringRehearsal`, for other rollouts' keys | Read only. The stage has its verdicts, and the same files result if the rollback follows it. A host in both gets no unrehearsed config: its rollback raises `Generation`, and `replanWrite` then refuses the forward write. | A host in both is excused in its other keys. The simulator's `checkRehearsed` judges each whole file. |
+| Seed 3910889 | It fails with the earlier checker. The backup at 35 s has r23 running, the restore is at 227 s, the edit at 390 s, and r23's forward stage at 561 s. So the edit was made during a rollout of its key, and the check that the ledger has saved it still applies. | After a restore, a catch-up that overwrites an edit of a rollout's path within `MaxStageAge` of that rollout's stage. |
+| Seed 3912181 | It fails with the earlier checker. The three hosts are in three stages of one host each: two rollbacks and one catch-up. A rollback has the budget of the rollout that it withdraws, and none is below 1. | After its revert's end, the checker holds a rollback only to the policy's limits. It did not compare one with the withdrawn rollout's budget before either. |
+| `TestHostWithoutAKeyHasItsOriginalValueUnlessThatWasAdopted`, replaced | Its successor fails if `GetUnpushedValue` always returns `Given`, and if it always returns `Value`. Those are the old test's two cases. | None found |
+
+That reviewer replaced the expected failure in `TestMovedHostGetsItsOwnValueBackAfterTheAgentsDataWasErased` by an assertion, with five further cases, and changed no checker.
