@@ -34,7 +34,10 @@ func (c *Checker) CheckWrite(w Write) {
 	host := w.Host
 	changed, stages := listDifferences(host.file, w.File), c.listStages(host)
 	isExempt := host.isNew || host.IsController
-	if !isExempt && len(stages) == 0 {
+	// A moved host loses its previous service's values, even if its new one gives it no config.
+	completesMove := host.UnverifiedSince >= 0 && len(changed) > 0 &&
+		!slices.ContainsFunc(changed, func(leaf string) bool { return !host.restoresLeftover(leaf, w.File) })
+	if !isExempt && !completesMove && len(stages) == 0 {
 		c.Failf("budget: no stage lists %s", host.Name)
 	}
 	c.checkRehearsed(host, changed, w.File, stages)
