@@ -36,3 +36,10 @@ Three runs failed, all with `--large-hosts 4000`.
 | 3 | `progress`: one rehearsal of 4,000 hosts | It ran on four workers, gained CPU time throughout, and passed 51 s after the limit. |
 | 4 | `progress`: no rollout ended for 3 minutes | Each of three rollouts started six stages in that time, between halts and faults of all agents. |
 | 4-short-log | `final-config` | The checker was wrong: see [the review](test-review-earlier.md#the-fault-checker-before-050). |
+
+## After the fixes
+
+On 4f887cc0, seed 52 had 108 faults, 7,076 requests, 108 rollouts, 39 narrowed envelopes and 44 halts, and no violation. All 16 planted violations were detected.
+
+The earlier audit, with [its replacement](test-review-earlier.md#the-audit-of-a-loaded-cluster) and seed 1, failed one of 150 `final-file` assertions. A host's edit of a key was no longer drift after an approved change to that key
+in another zone. The start had saved the edit as the host's override, which `twin config show` listed. Nothing was written or lost, and that is the documented rule of a start, which the checker predates. The manual's row on approvals now says so too.

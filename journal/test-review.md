@@ -90,3 +90,9 @@ A reviewer (a model) that wrote none of a545717e, 8fb1db28 and aa30a960 compared
 | `TestHostWithoutAKeyHasItsOriginalValueUnlessThatWasAdopted`, replaced | Its successor fails if `GetUnpushedValue` always returns `Given`, and if it always returns `Value`. Those are the old test's two cases. | None found |
 
 That reviewer replaced the expected failure in `TestMovedHostGetsItsOwnValueBackAfterTheAgentsDataWasErased` by an assertion, with five further cases, and changed no checker.
+
+## A moved host that is unverified
+
+Seed 14104574 failed with "no stage lists new-96". The host had moved to a service that gave it no config, and the write only withdrew its previous service's value, as the manual says.
+The first correction kept such a host new while the product listed any leftover. A second reader found that too wide, because it trusted the product and disabled four checks.
+The checker now has that reader's version: it accepts only an unverified host's write in which every leaf restores a leftover.
