@@ -116,3 +116,26 @@ alternately with 0.3.0 and 92d096df, four times each. Each release had its own s
 So both miss the target on such machines, and the current agents are slower. On the three fastest, they used about a fifth more CPU time in those 8 s.
 My guess, which is not tested, is the [fallback link](relay-failover.md): on a saturated CPU a heartbeat's answer is late, and that host then dials every other relay with the urgent slots.
 A real agent shares neither its CPU nor its slots, so I did not tune the slots for the benchmark. The measurement took 24 core-hours.
+
+## Restarts on a saturated CPU
+
+`twin bench halt --services 300 --calls 3000 --hosts-per-connection 1 --agent-processes 1 --conditions quiet,reconnecting --trials 1` ran with the restarted process on two cores (`taskset`).
+The variants of 8fb1db28 ran side by side with 0.4.0, three times, each on its own cores and in its own network namespace. Dials are the kernel's `ActiveOpens` in the 10 s after the restart; two for each host are necessary.
+
+| 1,400 hosts, idle machine | Seconds until the last record | Dials | The agents' core-seconds |
+|---|---|---|---|
+| 0.4.0 | 2.2, 2.3, 2.0 | 2,806 to 2,810 | 6.1, 6.1, 6.2 |
+| Unchanged | 2.3, 2.1, 2.4 | 2,806 to 2,808 | 6.1, 6.0, 6.2 |
+| No fallback link | 2.3, 2.0, 2.1 | 2,806 | 6.0, 6.0, 6.3 |
+| Change 1, below | 2.4, 2.1, 2.4 | 2,806 to 2,807 | 6.1, 5.6, 6.2 |
+
+So nothing has regressed while every host connects within the 2.5 s after which the search for a fallback link begins.
+
+Another machine lost almost half of its CPU time to its host. With 2,000 hosts, 0.4.0 reached the restart within the limit of 30 s in all three runs, and its halts took 6.5, 5.3 and 6.9 s.
+The unchanged code never did, nor did any variant or 0.4.0 with 3,000 hosts. These changes were tried there, cumulatively:
+
+1. The search's delay counts from the first dial's slot, and a link that opens ends the search. No run reached the restart.
+2. A host without any link searches with the background slots. No run reached it.
+3. The heartbeat's goroutine yields before it judges an answer as late. One run reached it, and took 7.1 s with 9,282 dials, against 5.3 s and 6,416 of 0.4.0.
+
+None was kept, so [the bug](bugs/slow-restart-dials-every-relay.md) is open. Real agents have not been measured on a saturated CPU.

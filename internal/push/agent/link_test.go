@@ -14,6 +14,7 @@ import (
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/rpc/pushlink"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/transporttest"
 )
 
@@ -128,6 +129,25 @@ func TestHostThatConnectsWhileItWaitsForASlotLeavesItToOthers(t *testing.T) {
 		slotCounts := []int{len(dialers.urgent.slots), len(dialers.background.slots)}
 		testsupport.AssertEqual(t, "urgent and background slots in use", slotCounts, []int{urgentSlotCount - 1, 1})
 	})
+}
+
+func TestSearchEndsWhenARegularLinkOpens(t *testing.T) {
+	isSearching := false
+	synctest.Test(t, func(t *testing.T) {
+		group, dialers := newHostGroup(&Agent{}, nil), newDialerPair(nil)
+		var hasEnded atomic.Bool
+		go func() {
+			group.searchRelay(t.Context(), dialers)
+			hasEnded.Store(true)
+		}()
+		synctest.Wait()
+		testsupport.AssertEqual(t, "the search has ended without a link", hasEnded.Load(), false)
+		group.openStreams(0, "first", &countingLink{})
+		group.recordIsolation(0, twinv1.Isolation_ISOLATION_NONE)
+		synctest.Wait()
+		isSearching = !hasEnded.Load()
+	})
+	knownbug.Expect(t, "slow-restart-dials-every-relay", isSearching, "the search continues after a regular link has answered")
 }
 
 func TestClearedHaltIsHeldAgainAfterARestoreMayHaveBeenMissed(t *testing.T) {
