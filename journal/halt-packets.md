@@ -122,14 +122,18 @@ A real agent shares neither its CPU nor its slots, so I did not tune the slots f
 `twin bench halt --services 300 --calls 3000 --hosts-per-connection 1 --agent-processes 1 --conditions quiet,reconnecting --trials 1` ran with the restarted process on two cores (`taskset`).
 The variants of 8fb1db28 ran side by side with 0.4.0, three times, each on its own cores and in its own network namespace. Dials are the kernel's `ActiveOpens` in the 10 s after the restart; two for each host are necessary.
 
-| 1,400 hosts, idle machine | Seconds until the last record | Dials | The agents' core-seconds |
-|---|---|---|---|
-| 0.4.0 | 2.2, 2.3, 2.0 | 2,806 to 2,810 | 6.1, 6.1, 6.2 |
-| Unchanged | 2.3, 2.1, 2.4 | 2,806 to 2,808 | 6.1, 6.0, 6.2 |
-| No fallback link | 2.3, 2.0, 2.1 | 2,806 | 6.0, 6.0, 6.3 |
-| Change 1, below | 2.4, 2.1, 2.4 | 2,806 to 2,807 | 6.1, 5.6, 6.2 |
+| Hosts | Code | Seconds until the last record | Dials | The agents' core-seconds |
+|---|---|---|---|---|
+| 1,400 | 0.4.0 | 2.2, 2.3, 2.0 | 2,806 to 2,810 | 6.1, 6.1, 6.2 |
+| | Unchanged | 2.3, 2.1, 2.4 | 2,806 to 2,808 | 6.1, 6.0, 6.2 |
+| | No fallback link | 2.3, 2.0, 2.1 | 2,806 | 6.0, 6.0, 6.3 |
+| | Change 1, below | 2.4, 2.1, 2.4 | 2,806 to 2,807 | 6.1, 5.6, 6.2 |
+| 2,300 | 0.4.0 | 3.1, 3.3, 3.4 | 4,607, 4,611, 4,638 | 7.7, 8.4, 8.4 |
+| | Unchanged | 2.7, 3.3, 3.5 | 4,606, 4,811, 4,923 | 7.9, 8.2, 8.3 |
+| | No fallback link | 2.6, 3.2, 3.3 | 4,606, 4,608, 4,609 | 7.6, 8.1, 8.4 |
+| | Change 1 | 2.9, 3.5, 3.4 | 4,622, 4,937, 4,984 | 7.6, 8.3, 8.3 |
 
-So nothing has regressed while every host connects within the 2.5 s after which the search for a fallback link begins.
+Those machines were idle. Nothing has regressed while every host connects within about 3 s. Beyond that, the fallback link adds dials.
 
 Another machine lost almost half of its CPU time to its host. With 2,000 hosts, 0.4.0 reached the restart within the limit of 30 s in all three runs, and its halts took 6.5, 5.3 and 6.9 s.
 The unchanged code never did, nor did any variant or 0.4.0 with 3,000 hosts. These changes were tried there, cumulatively:
