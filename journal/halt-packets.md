@@ -114,7 +114,7 @@ alternately with 0.3.0 and 92d096df, four times each. Each release had its own s
 | Within 5 s | 12 of 24 | 6 of 24 | |
 
 So both miss the target on such machines, and the current agents are slower. On the three fastest, they used about a fifth more CPU time in those 8 s.
-My guess, which is not tested, is the [fallback link](relay-failover.md): on a saturated CPU a heartbeat's answer is late, and that host then dials every other relay with the urgent slots.
+My guess, which [a later measurement](#restarts-on-a-saturated-cpu) confirmed in part, was the [fallback link](relay-failover.md): on a saturated CPU a heartbeat's answer is late, and that host then dials every other relay with the urgent slots.
 A real agent shares neither its CPU nor its slots, so I did not tune the slots for the benchmark. The measurement took 24 core-hours.
 
 ## Restarts on a saturated CPU
@@ -132,8 +132,12 @@ The variants of 8fb1db28 ran side by side with 0.4.0, three times, each on its o
 | | Unchanged | 2.7, 3.3, 3.5 | 4,606, 4,811, 4,923 | 7.9, 8.2, 8.3 |
 | | No fallback link | 2.6, 3.2, 3.3 | 4,606, 4,608, 4,609 | 7.6, 8.1, 8.4 |
 | | Change 1 | 2.9, 3.5, 3.4 | 4,622, 4,937, 4,984 | 7.6, 8.3, 8.3 |
+| 3,400 | 0.4.0 | 4.7, 5.2, 5.0 | 7,042, 8,070, 7,603 | 11.0, 11.9, 11.3 |
+| | Unchanged | **7.6, 6.9, 7.2** | 17,288, 16,704, 15,691 | 16.8, 14.8, 14.9 |
+| | No fallback link | 4.7, 5.4, 5.1 | 7,204, 7,955, 7,585 | 11.0, 12.1, 11.2 |
+| | Change 1 | 3.9, 6.0, 6.2 | 7,144, 11,879, 13,185 | 10.5, 13.1, 13.0 |
 
-Those machines were idle. Nothing has regressed while every host connects within about 3 s. Beyond that, the fallback link adds dials.
+Those machines were idle. Nothing has regressed while every host connects within about 3 s. Beyond that, the fallback link doubles the dials, and accounts for the whole regression.
 
 Another machine lost almost half of its CPU time to its host. With 2,000 hosts, 0.4.0 reached the restart within the limit of 30 s in all three runs, and its halts took 6.5, 5.3 and 6.9 s.
 The unchanged code never did, nor did any variant or 0.4.0 with 3,000 hosts. These changes were tried there, cumulatively:
@@ -142,4 +146,4 @@ The unchanged code never did, nor did any variant or 0.4.0 with 3,000 hosts. The
 2. A host without any link searches with the background slots. No run reached it.
 3. The heartbeat's goroutine yields before it judges an answer as late. One run reached it, and took 7.1 s with 9,282 dials, against 5.3 s and 6,416 of 0.4.0.
 
-None was kept, so [the bug](bugs/slow-restart-dials-every-relay.md) is open. Real agents have not been measured on a saturated CPU.
+Change 1 removes about half of the regression on an idle machine, but the failover tests have not run with it. None was kept, so [the bug](bugs/slow-restart-dials-every-relay.md) is open. Real agents have not been measured on a saturated CPU.
