@@ -115,12 +115,12 @@ func (g *hostGroup) maintainLinks(ctx context.Context, dialers dialerPair) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { g.sendHeartbeats(ctx) })
-	running.Go(func() { g.maintainFallbackLink(ctx, dialers) })
 	for index, addresses := range splitRelays(g.agent.config.Relays) {
-		// The delay of the second link counts from the first dial, not from the wait for its slot.
+		// The delays of the second link and of the fallback link count from the first dial, not from the wait for its slot.
 		var releaseSlot func()
 		if index == 0 {
 			releaseSlot = dialers.urgent.acquireSlot(ctx)
+			running.Go(func() { g.maintainFallbackLink(ctx, dialers) })
 		} else {
 			releaseSlot = g.acquireSecondSlot(ctx, dialers)
 		}
@@ -210,6 +210,7 @@ func (g *hostGroup) openStreams(linkIndex int, address string, conn relayLink) {
 	wasCutOff := !g.hasLink()
 	g.links[linkIndex] = linkState{conn: conn, address: address}
 	g.mutex.Unlock()
+	wakeup.Send(g.isolationMeasured)
 	g.agent.connectionCount.Add(1)
 	g.resetClearedHalts() // The other link's relay may be cut off.
 	if wasCutOff || linkIndex == fallbackIndex {
