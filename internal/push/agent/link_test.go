@@ -14,7 +14,6 @@ import (
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/rpc/pushlink"
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/transporttest"
 )
 
@@ -147,7 +146,7 @@ func TestSearchEndsWhenARegularLinkOpens(t *testing.T) {
 		synctest.Wait()
 		isSearching = !hasEnded.Load()
 	})
-	knownbug.Expect(t, "slow-restart-dials-every-relay", isSearching, "the search continues after a regular link has answered")
+	testsupport.AssertEqual(t, "the search continues after a regular link has answered", isSearching, false)
 }
 
 func TestClearedHaltIsHeldAgainAfterARestoreMayHaveBeenMissed(t *testing.T) {
