@@ -43,3 +43,10 @@ On 4f887cc0, seed 52 had 108 faults, 7,076 requests, 108 rollouts, 39 narrowed e
 
 The earlier audit, with [its replacement](test-review-earlier.md#the-audit-of-a-loaded-cluster) and seed 1, failed one of 150 `final-file` assertions. A host's edit of a key was no longer drift after an approved change to that key
 in another zone. The start had saved the edit as the host's override, which `twin config show` listed. Nothing was written or lost, and that is the documented rule of a start, which the checker predates. The manual's row on approvals now says so too.
+
+`scripts/check-faults` on 8fb1db28 had 7,008 faults in 14 runs, and **exited with 1**. Twelve runs were clean, among them those of 4,000 hosts that had missed the halt's bound under load. Its tests of the gate and of the upgrade from 0.4.0 passed.
+
+| Seed | Violation | State |
+|---|---|---|
+| 5 | Three stages were rehearsed without a value that a host held | [An open bug](bugs/abort-omits-unreported-write.md) |
+| 6 | A stand-in host caught up after an empty disk, and its event named no rollout | Not diagnosed. A permit names none for a value that no rollout has delivered, which the checker may not expect. |

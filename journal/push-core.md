@@ -273,8 +273,11 @@ On the final rules, 3,000 further seeds from 840,000 and 10,140,000 passed. Afte
 | From 3,600,000 and 13,600,000 | 12,100 | Clean; stopped for [a fix](bugs/completion-overtakes-rollback.md) |
 | From 3,700,000 and 13,700,000, with all fixes but [one of the mixes](bugs/host-without-adopted-key-is-rehearsed-with-it.md) | 15,800 | Clean; stopped for lack of time |
 | From 3,900,000 and 3,910,000 | 4,000 | [Two faults of the checker](test-review.md#four-loosened-checks) |
+| From 4,100,000 and 14,100,000 | 20,000 | [One fault of the checker](test-review.md#a-moved-host-that-is-unverified) |
+| From 4,200,000 and 14,200,000 | Part of a batch | Stopped for a narrower correction of the checker |
+| From 4,300,000 and 14,300,000, on the final rules | **20,000** | **Clean** |
 
-So one batch of 20,000 was clean, but none on the final rules. Five bugs of that time, among them [an old disk's](bugs/old-disk-blocks-revert.md), were found by other means.
+The removed rules were last tried before the final five fixes. Five bugs of that time, among them [an old disk's](bugs/old-disk-blocks-revert.md), were found by other means.
 The histories have no dotted or empty names, no old disk of a host, no narrowing of an envelope and no derived snapshots.
 The checker predicts no final value of an edited path, and does not judge whether a rollout ends too early. Clean seeds say nothing about those.
 

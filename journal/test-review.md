@@ -96,3 +96,8 @@ That reviewer replaced the expected failure in `TestMovedHostGetsItsOwnValueBack
 Seed 14104574 failed with "no stage lists new-96". The host had moved to a service that gave it no config, and the write only withdrew its previous service's value, as the manual says.
 The first correction kept such a host new while the product listed any leftover. A second reader found that too wide, because it trusted the product and disabled four checks.
 The checker now has that reader's version: it accepts only an unverified host's write in which every leaf restores a leftover.
+
+## Assignments after an alarm
+
+`TestNoReuseComparesWithSavedVerdict` failed under load. Its fake worker evaluates a task again until the result is acknowledged, so the assertion could see the three assignments from before the alarm.
+It now judges only those of the change that is submitted afterwards.

@@ -142,7 +142,8 @@ func TestNoReuseComparesWithSavedVerdict(t *testing.T) {
 	c.waitForStatus(c.submitRehearsal(newRequest(30)), api.StatusIncomplete)
 
 	worker.setEvaluate(func(assignment *twinv1.Assignment) *twinv1.TaskResult {
-		if assignment.GetAlarmUnixNano() == 0 {
+		// The worker repeats the results that raised the alarm until they are acknowledged.
+		if assignment.GetTask().GetChangeDigest() != result.Change && assignment.GetAlarmUnixNano() == 0 {
 			t.Error("an assignment after the alarm allows the reuse of earlier runs")
 		}
 		return reportPass(assignment)
