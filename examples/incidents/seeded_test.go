@@ -64,6 +64,11 @@ func TestTheBackoffOfGoogleCloud2025PassesOnAnotherRecording(t *testing.T) {
 		checkError(t, err)
 		outcome, err := rehearsal.Executor{}.Evaluate(t.Context(), current.drawRecording(t, 18), current.loadChange(t, "fix.yaml"), &scenarios[0])
 		checkError(t, err)
+		for _, violation := range outcome.Verdict.Violations {
+			if violation.Check != "error_spike" {
+				t.Fatalf("the fix violates %s; expected only error_spike", violation.Check)
+			}
+		}
 		knownbug.Expect(t, "backoff-fix-fails-on-some-recordings", outcome.Verdict.Result == verdict.Fail, "the fix violates error_spike")
 	})
 }

@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"github.com/kobaltline/twin/internal/fleet/snapshot"
 )
 
 const (
@@ -33,6 +31,8 @@ type Baseline struct {
 	// cpuPerRequest is the mean of loads. recentFactor is at least 1, and is by how much all of the last ones exceed it.
 	cpuPerRequest, recentFactor     float64
 	meanRequestRate, maxRequestRate float64
+	// maxCallerRates holds the highest request rate of each caller. It is nil if the callers do not bound the demand.
+	maxCallerRates map[string]float64
 	// hasMetrics is true if the error rates are known.
 	hasMetrics                   bool
 	meanErrorRate, highErrorRate float64
@@ -42,8 +42,8 @@ type Baseline struct {
 }
 
 // ReadBaseline returns that of the samples before a time and outside gaps, or nil if those are too few.
-func ReadBaseline(fleet *snapshot.Fleet, service string, before time.Time, gaps []Span, predecessors []Predecessor) *Baseline {
-	intervals := readIntervals(fleet, service, Span{End: before}, gaps)
+func ReadBaseline(recording *Recording, service string, before time.Time, gaps []Span, predecessors []Predecessor) *Baseline {
+	intervals := readIntervals(recording.Fleet, service, Span{End: before}, gaps)
 	// A measurement is better than the predictions for the predecessors.
 	if latest := selectIntervals(intervals, func(i *interval) bool {
 		return !slices.ContainsFunc(predecessors, func(p Predecessor) bool { return p.CompletedAt.After(i.Start) })
@@ -57,6 +57,7 @@ func ReadBaseline(fleet *snapshot.Fleet, service string, before time.Time, gaps 
 	baseline := &Baseline{
 		hostCount: math.Round(last.hostCount), hostCapacity: cmp.Or(divide(last.capacity, last.hostCount), 1), recentFactor: 1,
 		failureCount: sumIntervals(intervals, countFailures), hostHours: sumIntervals(intervals, getHostHours),
+		maxCallerRates: recording.readCallerRates(service, Span{intervals[0].Start, last.End}),
 	}
 	if measured := selectIntervals(intervals, hasMetrics); isEvidence(measured) {
 		baseline.addErrorRates(measured)

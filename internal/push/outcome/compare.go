@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/fleet/snapshot"
 )
 
 // Prediction is what twin expects of one service after a rollout.
@@ -30,10 +29,16 @@ type comparedInterval struct {
 }
 
 // Compare returns false unless the recording has enough samples within span and outside gaps.
-func (p *Prediction) Compare(fleet *snapshot.Fleet, span Span, gaps []Span) (result Result, isCompared bool) {
-	intervals := readIntervals(fleet, p.Service, span, gaps)
+func (p *Prediction) Compare(recording *Recording, span Span, gaps []Span) (result Result, isCompared bool) {
+	intervals := readIntervals(recording.Fleet, p.Service, span, gaps)
 	if p.Baseline == nil || !isEvidence(intervals) {
 		return result, false
+	}
+	for index := range intervals {
+		// The requests that the service itself has failed are no demand, because the callers have sent them again.
+		if i := &intervals[index]; i.requestRate > maxDemandFactor*p.Baseline.maxRequestRate && p.hasStableCallers(recording, i.Span) {
+			i.requestRate = max(p.Baseline.maxRequestRate, i.requestRate*(1-max(0, i.errorRate-i.calleeErrorRate)))
+		}
 	}
 	compared := p.predictIntervals(intervals)
 	result.Service, result.hostHours = p.Service, sumIntervals(intervals, getHostHours)

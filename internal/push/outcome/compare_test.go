@@ -9,6 +9,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
@@ -16,7 +17,9 @@ import (
 type level struct {
 	cpu, requestRate, errorRate, calleeErrorRate float64
 	hostCount                                    int
-	failures                                     []snapshot.Failure
+	// callerRequestRate is that of web, which sends callerShare of api's demand.
+	callerRequestRate, callerShare float64
+	failures                       []snapshot.Failure
 }
 
 var (
@@ -31,11 +34,16 @@ func (l level) buildFleet(t *testing.T, end time.Time) *snapshot.Fleet {
 		}
 		return points
 	}
+	calls := []snapshottest.Call{{Caller: "api", Callee: "db", Share: 1}}
+	if l.callerShare > 0 {
+		calls = append(calls, snapshottest.Call{Caller: "web", Callee: "api", Share: l.callerShare})
+	}
 	return &snapshottest.New(t, snapshottest.Fleet{
-		End: end, ConfigYAML: "defaults: {autoscaler.enabled: false, replicas: 10}", Calls: []snapshottest.Call{{Caller: "api", Callee: "db", Share: 1}},
+		End: end, ConfigYAML: "defaults: {autoscaler.enabled: false, replicas: 10}", Calls: calls,
 		Services: []snapshottest.Service{
 			{Name: "api", HostCount: max(l.hostCount, 10), CPU: l.cpu, Metrics: listPoints(l.requestRate, l.errorRate), Failures: l.failures},
 			{Name: "db", HostCount: 3, CPU: 0.3, Metrics: listPoints(100, l.calleeErrorRate)},
+			{Name: "web", HostCount: 3, CPU: 0.3, Metrics: listPoints(l.callerRequestRate, 0)},
 		},
 	}).Fleet
 }
@@ -47,8 +55,8 @@ func compareLevels(t *testing.T, changeText string, before, after level, predece
 		Fleet: fleet, Inferred: spec.Inferred{TargetCPU: spec.One / 2, MinHosts: 1, MaxHosts: 40, Replicas: 10},
 		Change: fleet.Config.StartFit(&change, envelope), Service: "api", Tolerance: envelope,
 	}
-	prediction := Prediction{Service: "api", Baseline: ReadBaseline(fleet, "api", testStart, nil, predecessors), Effect: testsupport.RequireValue(ComputeEffect(input))}
-	result, isCompared := prediction.Compare(after.buildFleet(t, testStart.Add(7*time.Hour)), Span{testStart, testStart.Add(observationTime)}, nil)
+	prediction := Prediction{Service: "api", Baseline: ReadBaseline(NewRecording(fleet), "api", testStart, nil, predecessors), Effect: testsupport.RequireValue(ComputeEffect(input))}
+	result, isCompared := prediction.Compare(NewRecording(after.buildFleet(t, testStart.Add(7*time.Hour))), Span{testStart, testStart.Add(observationTime)}, nil)
 	testsupport.AssertEqual(t, "isCompared", isCompared, true)
 	return result
 }
@@ -97,6 +105,27 @@ func TestHarmIsWhatNothingElseExplains(t *testing.T) {
 		}
 		testsupport.AssertEqual(t, name, checks, c.expected)
 	}
+}
+
+// listSaturationHarms returns the harms of a saturated api that gets three times its requests, and fails four fifths of them.
+func listSaturationHarms(t *testing.T, callerShare, callerRequestRate, calleeErrorRate float64) (checks []string) {
+	before := level{cpu: 0.4, requestRate: 100, callerRequestRate: 50, callerShare: callerShare}
+	after := level{cpu: 1, requestRate: 300, errorRate: 0.8, calleeErrorRate: calleeErrorRate, callerRequestRate: callerRequestRate, callerShare: callerShare}
+	for _, harm := range compareLevels(t, "set: {version: v2}", before, after).Harms {
+		checks = append(checks, harm.Check)
+	}
+	return checks
+}
+
+func TestRetriesOfStableCallersAreNoDemand(t *testing.T) {
+	testsupport.AssertEqual(t, "stable caller", listSaturationHarms(t, 1, 50, 0), []string{"cpu_cost", "error_rate"})
+	testsupport.AssertEqual(t, "surge of the caller", listSaturationHarms(t, 1, 150, 0), nil)
+	testsupport.AssertEqual(t, "retries of a callee's errors", listSaturationHarms(t, 1, 50, 0.8), nil)
+	testsupport.AssertEqual(t, "half of the demand from outside", listSaturationHarms(t, 0.5, 50, 0), nil)
+}
+
+func TestRetriesOfOutsideClientsAreNoDemand(t *testing.T) {
+	knownbug.Expect(t, "retries-pass-as-demand", len(listSaturationHarms(t, 0, 0, 0)) == 0, "a version that saturates an entry point, whose clients retry, has no harm")
 }
 
 func TestPredictionsFollowTheRehearsedConfig(t *testing.T) {

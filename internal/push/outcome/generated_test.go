@@ -86,10 +86,11 @@ func compareGeneratedFleets(t *testing.T, keepsCalls bool, edit func(*rand.Rand,
 				after.Calls = nil // The errors of a workload do not reach its callers.
 			}
 			change := before.Config.StartFit(spec.NewChange(spec.ServiceSet{Group: spec.GroupAll}, spec.Edit{Set: spec.Settings{"version": "2"}}), spec.NewDefaultPolicy().Envelope)
+			earlier, later := NewRecording(before), NewRecording(after)
 			for _, name := range before.ServiceNames() {
 				effect := testsupport.RequireValue(ComputeEffect(EffectInput{Fleet: before, Inferred: inferred[name], Change: change, Service: name}))
-				prediction := Prediction{Service: name, Baseline: ReadBaseline(before, name, start, nil, nil), Effect: effect}
-				if result, isCompared := prediction.Compare(after, Span{start, start.Add(observationTime)}, nil); isCompared {
+				prediction := Prediction{Service: name, Baseline: ReadBaseline(earlier, name, start, nil, nil), Effect: effect}
+				if result, isCompared := prediction.Compare(later, Span{start, start.Add(observationTime)}, nil); isCompared {
 					counts.comparedCount, counts.harmedCount = counts.comparedCount+1, counts.harmedCount+min(1, len(result.Harms))
 					precision = MergePrecisions(precision, result.GetPrecision())
 				}

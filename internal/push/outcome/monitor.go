@@ -136,20 +136,27 @@ func (m *Monitor) UpdateOutcomes(ctx context.Context) error {
 type update struct {
 	*Monitor
 	timeline timeline
-	// latest has no telemetry. loadedLatest and loadedStart have it, and are nil until they are needed.
-	latest, loadedLatest, loadedStart *snapshot.Snapshot
+	// latest has no telemetry. loadedLatest and loadedStart have it, and are empty until they are needed.
+	latest                    *snapshot.Snapshot
+	loadedLatest, loadedStart loadedRecording
+}
+
+// loadedRecording caches one recording with its CPU samples.
+type loadedRecording struct {
+	*Recording
+	digest string
 }
 
 // loadTelemetry returns the recording of topology with its CPU samples, and keeps it in cache.
-func loadTelemetry(ctx context.Context, topology *snapshot.Snapshot, cache **snapshot.Snapshot) (*snapshot.Fleet, error) {
-	if *cache == nil || (*cache).RecordingDigest != topology.RecordingDigest {
+func loadTelemetry(ctx context.Context, topology *snapshot.Snapshot, cache *loadedRecording) (*Recording, error) {
+	if cache.Recording == nil || cache.digest != topology.RecordingDigest {
 		loaded, err := snapshot.Open(ctx, topology.ID, topology.FetchChunk)
 		if err != nil {
 			return nil, err
 		}
-		*cache = loaded
+		*cache = loadedRecording{NewRecording(&loaded.Fleet), loaded.RecordingDigest}
 	}
-	return &(*cache).Fleet, nil
+	return cache.Recording, nil
 }
 
 func (u *update) updateOutcome(ctx context.Context, r *rollout) error {
@@ -233,7 +240,7 @@ func (u *update) loadBaselines(ctx context.Context, r *rollout, services []strin
 		}
 		_, gaps := u.timeline.selectWindow(r, service)
 		if baselines[service] = ReadBaseline(started, service, r.StartedAt, gaps, predecessors); baselines[service] == nil {
-			baselines[service] = ReadBaseline(&u.loadedLatest.Fleet, service, r.StartedAt, gaps, predecessors)
+			baselines[service] = ReadBaseline(u.loadedLatest.Recording, service, r.StartedAt, gaps, predecessors)
 		}
 	}
 	r.baselines = baselines
