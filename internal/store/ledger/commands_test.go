@@ -135,10 +135,9 @@ func TestRequestIDActsOncePerSubmitter(t *testing.T) {
 	if expected := []string{"r1", "r1", "r3", "r4"}; !slices.Equal(ids, expected) {
 		t.Errorf("IDs = %q, expected %q", ids, expected)
 	}
-	otherChange := newRehearsal("r5", "alice")
-	otherChange.Change = "other"
-	_, err := f.AcceptRehearsal(ctx, "request", otherChange)
-	testsupport.RequireError(t, err, ledger.ErrConflict)
+	// A fit may replace the change before an attempt reads its rehearsal back.
+	testsupport.RequireNoError(t, f.FitRehearsal(ctx, ledger.RehearsalFit{ID: "r1", Change: "fitted"}))
+	testsupport.AssertEqual(t, "the rehearsal of an attempt that follows a fit", f.acceptRehearsal("request", "r1", "alice"), "r1")
 
 	f.requireFinalStatus(ledger.Completion{ID: "r3", IncompleteReason: "cancelled"}, ledger.StatusIncomplete)
 	f.cluster.Read(0, func(view *ledger.View) {

@@ -66,18 +66,15 @@ var (
 )
 
 // AcceptRehearsal records rehearsal as unfinished. A retry with the same requestID returns the
-// first attempt's rehearsal, whose ID may differ. It refuses with ErrNotFound if the snapshot does
-// not exist, and with ErrConflict if another request has used rehearsal.ID.
+// first attempt's rehearsal, whose ID may differ. Its Change may already be a fitted one, so only its Request shows
+// whether requestID was reused. It refuses with ErrNotFound if the snapshot does not exist, and with ErrConflict if
+// another request has used rehearsal.ID.
 func (l *Ledger) AcceptRehearsal(ctx context.Context, requestID string, rehearsal Rehearsal) (Rehearsal, error) {
 	id, err := acceptRehearsalCommand.execute(ctx, l, rehearsal.Submitter+keySeparator+ensureRequestID(requestID), rehearsal)
 	if err != nil {
 		return Rehearsal{}, err
 	}
-	accepted, err := l.readLocalRehearsal(id)
-	if err == nil && accepted.Change != rehearsal.Change {
-		return Rehearsal{}, newRefusal(ErrConflict, "request ID %q was already used for change %s", requestID, accepted.Change)
-	}
-	return accepted, err
+	return l.readLocalRehearsal(id)
 }
 
 // FinishRehearsal ends a rehearsal and returns it; the first completion wins. Without an
