@@ -50,7 +50,7 @@ func newLargeFleet(b *testing.B, random *rand.Rand) (f *largeFleet, names []stri
 	f = &largeFleet{mirror: records.NewMirror(records.DefaultMaxReverseBake), reports: map[string]*plan.Report{}}
 	f.store = testsupport.RequireValue(storage.Open(storage.Options{Directory: b.TempDir(), Logger: slog.New(slog.DiscardHandler)}))
 	b.Cleanup(func() { _ = f.store.Close() })
-	for _, kind := range []string{"upgrade", "upgrade_version3", "upgrade_version4"} {
+	for _, kind := range []string{"upgrade", "upgrade_version3", "upgrade_version4", "upgrade_version5"} {
 		f.applyCommand(kind, struct{}{})
 	}
 	f.applyCommand("set_policy", map[string]any{"rules": ledger.PolicyRules{

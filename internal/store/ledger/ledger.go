@@ -90,6 +90,9 @@ func Bootstrap(dataDirectory, operatorName, operatorSecret string) error {
 		if _, err := applyUpgradeToVersion4(tx, struct{}{}); err != nil {
 			return err
 		}
+		if _, err := applyUpgradeToVersion5(tx, struct{}{}); err != nil {
+			return err
+		}
 		_, err := applyCreateToken(tx, input)
 		return err
 	})

@@ -30,6 +30,7 @@ func newStateMachine(t *testing.T, policy string) *stateMachine {
 	m.requireError(commitCommand(m, upgradeCommand, upgradeInput{}), nil)
 	m.requireError(commitCommand(m, upgradeToVersion3Command, version3Input{}), nil)
 	m.requireError(commitCommand(m, upgradeToVersion4Command, struct{}{}), nil)
+	m.requireError(commitCommand(m, upgradeToVersion5Command, struct{}{}), nil)
 	m.setPolicy(policy)
 	m.requireError(commitCommand(m, addSnapshotCommand, addSnapshotInput{Snapshot: Snapshot{ID: "recording", RecordingEnd: m.wallTime}}), nil)
 	return m

@@ -19,8 +19,10 @@ const (
 	// version3 changes rules and adds fields. Code that differs from version2 tests View.HasVersion3.
 	version3 = 3
 	// version4 adds commands and fields. Code that differs from version3 tests View.HasVersion4.
-	version4         = 4
-	supportedVersion = version4
+	version4 = 4
+	// version5 changes rules and adds formats of push records. Code that differs from version4 tests View.HasVersion5.
+	version5         = 5
+	supportedVersion = version5
 )
 
 const (
@@ -105,7 +107,10 @@ func (l *Ledger) upgradeState(ctx context.Context, targetVersion int) error {
 	if err := proposeUpgrade(ctx, l, upgradeToVersion3Command); err != nil || targetVersion < version4 {
 		return err
 	}
-	return proposeUpgrade(ctx, l, upgradeToVersion4Command)
+	if err := proposeUpgrade(ctx, l, upgradeToVersion4Command); err != nil || targetVersion < version5 {
+		return err
+	}
+	return proposeUpgrade(ctx, l, upgradeToVersion5Command)
 }
 
 // proposeUpgrade commits a migration without input, unless the state has its version. The state must have the version before it.

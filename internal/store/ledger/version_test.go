@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -131,19 +132,26 @@ func TestNewCommandsWaitUntilEveryReplicaSupportsThem(t *testing.T) {
 	testsupport.WaitUntil(t, "the older replica stops", func() bool { return older.Err() != nil })
 }
 
-func TestVersion3CommandsWorkUntilTheLastReplicaSupportsVersion4(t *testing.T) {
-	c := newMixedCluster(t, func(_ int, tx *transaction) {
-		testsupport.RequireValue(applyUpgrade(tx, upgradeInput{}))
-		testsupport.RequireValue(applyUpgradeToVersion3(tx, version3Input{}))
-	})
-	first, _, older := c.startCurrentRelease(0), c.startCurrentRelease(1), c.startOlderRelease(2, version3)
-	testsupport.RequireError(t, first.upgradeState(c.ctx, version4), ErrUpgradePending)
-	testsupport.RequireValue(first.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator", ""))
-	testsupport.AssertEqual(t, "version with an older replica", c.readVersion(older), version3)
+func TestCommandsOfAReleasedVersionWorkUntilTheLastReplicaIsUpgraded(t *testing.T) {
+	for _, version := range []int{version3, version4} {
+		t.Run(strconv.Itoa(version), func(t *testing.T) {
+			c := newMixedCluster(t, func(_ int, tx *transaction) {
+				testsupport.RequireValue(applyUpgrade(tx, upgradeInput{}))
+				testsupport.RequireValue(applyUpgradeToVersion3(tx, version3Input{}))
+				if version == version4 {
+					testsupport.RequireValue(applyUpgradeToVersion4(tx, struct{}{}))
+				}
+			})
+			first, _, older := c.startCurrentRelease(0), c.startCurrentRelease(1), c.startOlderRelease(2, version)
+			testsupport.RequireError(t, first.upgradeState(c.ctx, version+1), ErrUpgradePending)
+			testsupport.RequireValue(first.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator", ""))
+			testsupport.AssertEqual(t, "version with an older replica", c.readVersion(older), version)
 
-	testsupport.RequireNoError(t, older.Close())
-	third := c.startCurrentRelease(2)
-	testsupport.WaitUntil(t, "the state is upgraded", func() bool { return c.readVersion(third) == version4 })
+			testsupport.RequireNoError(t, older.Close())
+			third := c.startCurrentRelease(2)
+			testsupport.WaitUntil(t, "the state is upgraded", func() bool { return c.readVersion(third) == supportedVersion })
+		})
+	}
 }
 
 func TestReplicaThatDiffersFromTheMajorityStops(t *testing.T) {
