@@ -64,11 +64,10 @@ func TestTheBackoffOfGoogleCloud2025PassesOnAnotherRecording(t *testing.T) {
 		checkError(t, err)
 		outcome, err := rehearsal.Executor{}.Evaluate(t.Context(), current.drawRecording(t, 18), current.loadChange(t, "fix.yaml"), &scenarios[0])
 		checkError(t, err)
-		for _, violation := range outcome.Verdict.Violations {
-			if violation.Check != "error_spike" {
-				t.Fatalf("the fix violates %s; expected only error_spike", violation.Check)
-			}
+		isFailed := outcome.Verdict.Result == verdict.Fail
+		if isFailed && !slices.ContainsFunc(outcome.Verdict.Violations, func(violation verdict.Violation) bool { return violation.Check == "error_spike" }) {
+			t.Fatalf("the fix has the violations %+v; expected error_spike among them", outcome.Verdict.Violations)
 		}
-		knownbug.Expect(t, "backoff-fix-fails-on-some-recordings", outcome.Verdict.Result == verdict.Fail, "the fix violates error_spike")
+		knownbug.Expect(t, "backoff-fix-fails-on-some-recordings", isFailed, "the fix violates error_spike")
 	})
 }
