@@ -211,3 +211,18 @@ func FuzzStageState(f *testing.F) {
 func verifyStream(input io.Reader) error {
 	return VerifyState(input, 0, func([]byte) error { return nil })
 }
+
+func TestRecordOfAnySizeIsBackedUpAndTransferred(t *testing.T) {
+	donor, receiver := newStore(t, vfs.NewMem(), 1, 20, 20), openStore(t, newOptions(vfs.NewMem()))
+	value := bytes.Repeat([]byte("16 bytes of text"), 65<<16)
+	testsupport.RequireNoError(t, donor.Save(Metadata{Term: 1}, []*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(21))}}))
+	testsupport.RequireNoError(t, donor.Apply(Position{Term: 1, Index: 21}, &TableSet{}, func(batch *Batch) error {
+		batch.Set(testTable, "0", value)
+		return nil
+	}))
+	testsupport.RequireNoError(t, verifyStream(bytes.NewReader(getStream(t, donor))))
+	transferState(t, donor, receiver)
+	if received := getContent(t, receiver)["0"]; received != string(value) {
+		t.Errorf("the received record has %d bytes, expected the %d that were sent", len(received), len(value))
+	}
+}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"slices"
 
 	"github.com/klauspost/compress/s2"
 )
@@ -18,9 +17,8 @@ import (
 // empty key, and the CRC-32C of all that. Integers are big-endian.
 
 const (
-	streamMagic    = "twinstat"
-	blockBytes     = 64 << 10
-	maxRecordBytes = 64 << 20
+	streamMagic = "twinstat"
+	blockBytes  = 64 << 10
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -110,9 +108,11 @@ func readStream(input io.Reader, visit func(key, value []byte) error) (streamHea
 	return header, err
 }
 
+// readRecords accepts every length that WriteState can encode. Its buffer grows only with the data that arrives, so a
+// damaged length allocates nothing.
 func readRecords(reader io.Reader, visit func(key, value []byte) error) error {
 	var lengths [8]byte
-	var record []byte
+	var buffer bytes.Buffer
 	for {
 		if _, err := io.ReadFull(reader, lengths[:]); err != nil {
 			return err
@@ -121,14 +121,11 @@ func readRecords(reader io.Reader, visit func(key, value []byte) error) error {
 		if keyLength == 0 {
 			return nil
 		}
-		length := keyLength + int(binary.BigEndian.Uint32(lengths[4:]))
-		if length > maxRecordBytes {
-			return fmt.Errorf("%w: record has %d bytes; the limit is %d", ErrCorrupt, length, maxRecordBytes)
-		}
-		record = slices.Grow(record[:0], length)[:length]
-		if _, err := io.ReadFull(reader, record); err != nil {
+		buffer.Reset()
+		if _, err := io.CopyN(&buffer, reader, int64(keyLength)+int64(binary.BigEndian.Uint32(lengths[4:]))); err != nil {
 			return err
 		}
+		record := buffer.Bytes()
 		if record[0] != statePrefix {
 			return fmt.Errorf("%w: key %.40q is outside the state", ErrCorrupt, record[:keyLength])
 		}
