@@ -96,7 +96,7 @@ func (s *State) extendHostTimeline(previous, host *Host, report *Report) Timelin
 		timeline, known = nil, nil
 	}
 	// A restored ledger learns of the writes of lost rollouts only now.
-	unexplained := revision.Values(host.Unexplained).ListPaths().Select(func(path revision.Path) bool { return !known.Covers(path) })
+	unexplained := revision.Values(host.Unexplained).ListPaths().Select(func(path revision.Path) bool { return !known.Covers(path) && !host.hasUncertainWrite(path) })
 	timeline = s.extendTimeline(timeline, Transition{At: report.WrittenAt, Changes: s.listModelledChanges(revision.NewValues(host.Unexplained...), host.Observed, unexplained)})
 	edited := Transition{At: report.Time, Changes: s.listModelledChanges(previous.Observed, host.Observed, known)}
 	isLost := func(change revision.Change) bool {
