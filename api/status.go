@@ -70,6 +70,8 @@ type Worker struct {
 	// Incompatible is true if ModelVersion is not the leader's, so that the worker gets no task.
 	Incompatible bool `json:"incompatible,omitempty"`
 	Draining     bool `json:"draining,omitempty"`
+	// DiskStalled is true while a file operation of the worker does not return, so that it gets no task.
+	DiskStalled bool `json:"disk_stalled,omitempty"`
 	// Snapshots are the IDs of the snapshots in memory.
 	Snapshots []string `json:"snapshots,omitempty"`
 	// Slowdown is the wall-clock time per CPU second of recent tasks, relative to the other workers.

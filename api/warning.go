@@ -46,7 +46,7 @@ func (s *Status) ListWarnings() (warnings []Warning) {
 	if s.LostChunkCount > 0 {
 		addError("lost", "no server has %d snapshot chunks; upload their snapshots again, or delete them", s.LostChunkCount)
 	}
-	if s.Leader != "" && !slices.ContainsFunc(s.Workers, func(worker Worker) bool { return !worker.Incompatible && !worker.Draining }) {
+	if s.Leader != "" && !slices.ContainsFunc(s.Workers, func(worker Worker) bool { return !worker.Incompatible && !worker.Draining && !worker.DiskStalled }) {
 		addError("idle", "no worker that takes tasks is connected, so rehearsals and forward stages wait")
 	}
 	for _, halt := range s.Halts {
@@ -81,7 +81,7 @@ func formatWarningNames(names []string, count int) string {
 }
 
 func (s *Status) listNodeWarnings() (warnings []Warning) {
-	var servers, workers, certificates []string
+	var servers, workers, stalledWorkers, certificates []string
 	for _, replica := range s.Replicas {
 		if !replica.CanVote() {
 			servers = append(servers, fmt.Sprintf("%s (%s)", replica.Address, replica.State))
@@ -91,6 +91,9 @@ func (s *Status) listNodeWarnings() (warnings []Warning) {
 		if worker.Incompatible {
 			workers = append(workers, fmt.Sprintf("%s (version %d)", worker.Address, worker.ModelVersion))
 		}
+		if worker.DiskStalled {
+			stalledWorkers = append(stalledWorkers, worker.Address)
+		}
 	}
 	addNodes := func(kind, noun, problem, detail string, names []string, count int) {
 		if count > 0 {
@@ -99,6 +102,7 @@ func (s *Status) listNodeWarnings() (warnings []Warning) {
 	}
 	addNodes("degraded", "server", " cannot vote", "", servers, len(servers))
 	addNodes("incompatible", "worker", " of another model version", "Such a worker gets no task", workers, len(workers))
+	addNodes("degraded", "worker", " with a stalled disk", "Such a worker gets no task", stalledWorkers, len(stalledWorkers))
 	addNodes("disconnected", "worker", "", "This covers the last hour", s.Disconnected.Workers, len(s.Disconnected.Workers))
 	addNodes("disconnected", "relay", "", "This covers the last hour", s.Disconnected.Relays, len(s.Disconnected.Relays))
 	addNodes("disconnected", "agent", "", "", s.Disconnected.Hosts, s.Disconnected.HostCount)

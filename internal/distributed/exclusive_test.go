@@ -2,11 +2,13 @@ package distributed
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/kobaltline/twin/internal/sim/timewarp"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/simtest"
 )
@@ -54,5 +56,28 @@ func TestRaisedPriorityReachesTheWaitForAnExclusiveSlot(t *testing.T) {
 			releaseHolder()
 			testsupport.AssertEqual(t, "attempt count", waiting.finish().AttemptCount, 1)
 		}
+	})
+}
+
+func TestRunsContinueWithoutASuspendedNode(t *testing.T) {
+	runInCluster(t, 3, func(t *testing.T, cluster *testCluster) {
+		// The first run holds all slots, and its coordinator blocks as in a read from a stalled disk.
+		blocked, unblock := make(chan struct{}), make(chan struct{})
+		stalled := cluster.startRun(0, newSlowModel(3), func(config *RunConfig) {
+			config.Settings.IsExclusive = true
+			block := sync.OnceFunc(func() { close(blocked); <-unblock })
+			config.BeforeRound = func(*timewarp.Node, []string) error { block(); return nil }
+		})
+		<-blocked
+		waiting := cluster.startRun(1, simtest.NewRandomModel(1, 3), func(config *RunConfig) {
+			config.Settings.IsExclusive, config.Peers = true, []string{cluster.addresses[0], cluster.addresses[2]}
+		})
+		cluster.nodes[0].SuspendLinks(errRefused)
+		testsupport.AssertEqual(t, "workers", waiting.finish().WorkerCount, 2)
+		close(unblock)
+		<-stalled.done
+		testsupport.RequireError(t, stalled.err, ErrClosed)
+		cluster.nodes[0].ResumeLinks()
+		testsupport.AssertEqual(t, "workers after the stall", cluster.startRun(0, simtest.NewRandomModel(2, 3)).finish().WorkerCount, 3)
 	})
 }

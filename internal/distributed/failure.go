@@ -13,7 +13,7 @@ import (
 // suspicionPeriod is how long new work avoids a peer after it failed.
 const suspicionPeriod = 5 * time.Second
 
-// ErrClosed reports that the local Node was closed.
+// ErrClosed reports that the local Node was closed or suspended.
 var ErrClosed = errors.New("the peer node is closed")
 
 // PeerError reports that a peer is unreachable or that its link failed.
@@ -39,8 +39,10 @@ func (n *Node) wrapLinkError(ctx context.Context, address string, err error) err
 	switch {
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
-	case n.ctx.Err() != nil:
-		return ErrClosed
+	case n.linkScope.Load().Err() != nil:
+		return context.Cause(n.linkScope.Load())
+	case errors.Is(err, ErrClosed): // The Node has resumed since.
+		return err
 	default:
 		return &PeerError{Address: address, Cause: err}
 	}

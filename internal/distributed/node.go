@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -84,6 +85,8 @@ type Node struct {
 	ctx                  context.Context
 	cancel               context.CancelCauseFunc
 	handlers             sync.WaitGroup
+	// linkScope bounds every link. It ends with ctx, or with SuspendLinks.
+	linkScope atomic.Pointer[cancelableContext]
 	// dialLink is link.Dial except in tests.
 	dialLink func(context.Context, string, *tls.Config, link.Config) (*link.Conn, error)
 
@@ -107,6 +110,11 @@ type Node struct {
 	counters                             Counters
 }
 
+type cancelableContext struct {
+	context.Context
+	cancel context.CancelCauseFunc
+}
+
 // Counters holds a Node's cumulative counts as a coordinator.
 type Counters struct {
 	FailedAttempts        atomic.Int64
@@ -126,7 +134,20 @@ func New(config Config) *Node {
 	node.checkpoints, _ = lru.New[string, storedCheckpoint](maxCheckpointCount) // Fails only for a size below 1.
 	node.serverTLS.NextProtos = []string{newLinkConfig(0).Protocol}
 	node.ctx, node.cancel = context.WithCancelCause(context.Background())
+	node.ResumeLinks()
 	return node
+}
+
+// SuspendLinks makes the Node look failed to its peers: it ends every link, and each new one until ResumeLinks. The peers
+// then free the slots of its runs, and continue theirs without it. Its own calls fail with ErrClosed.
+func (n *Node) SuspendLinks(cause error) {
+	n.linkScope.Load().cancel(fmt.Errorf("%w: %w", ErrClosed, cause))
+}
+
+// ResumeLinks follows SuspendLinks.
+func (n *Node) ResumeLinks() {
+	ctx, cancel := context.WithCancelCause(n.ctx)
+	n.linkScope.Store(&cancelableContext{ctx, cancel})
 }
 
 // Start serves peers in the background until the Node is closed.
@@ -187,10 +208,10 @@ func (n *Node) dialPeer(ctx context.Context, address string, handshakeTimeout ti
 	return conn, err
 }
 
-// trackLink counts conn while it is open, and ends it when the Node is closed.
+// trackLink counts conn while it is open, and ends it when the Node is closed or suspended.
 func (n *Node) trackLink(conn *link.Conn) {
 	n.linkCount.Add(1)
-	stopWatching := context.AfterFunc(n.ctx, func() { conn.Fail(ErrClosed) })
+	stopWatching := context.AfterFunc(n.linkScope.Load().Context, func() { conn.Fail(ErrClosed) })
 	context.AfterFunc(conn.Context(), func() {
 		stopWatching()
 		n.linkCount.Add(-1)

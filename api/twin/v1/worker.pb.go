@@ -450,10 +450,13 @@ type Heartbeat struct {
 	// Those of snapshot_ids whose runs occupy the worker's whole group.
 	DividedSnapshotIds []string `protobuf:"bytes,17,rep,name=divided_snapshot_ids,json=dividedSnapshotIds,proto3" json:"divided_snapshot_ids,omitempty"`
 	// The positions that the worker has seen. Only the first heartbeat of a session has them.
-	Positions     []*LedgerPosition `protobuf:"bytes,18,rep,name=positions,proto3" json:"positions,omitempty"`
-	TimeUsage     *TimeUsage        `protobuf:"bytes,19,opt,name=time_usage,json=timeUsage,proto3" json:"time_usage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Positions []*LedgerPosition `protobuf:"bytes,18,rep,name=positions,proto3" json:"positions,omitempty"`
+	TimeUsage *TimeUsage        `protobuf:"bytes,19,opt,name=time_usage,json=timeUsage,proto3" json:"time_usage,omitempty"`
+	// A file operation does not return. The leader treats the worker as a silent one.
+	DiskStalled      bool   `protobuf:"varint,20,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
+	MemoryLimitBytes uint64 `protobuf:"varint,21,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -617,6 +620,20 @@ func (x *Heartbeat) GetTimeUsage() *TimeUsage {
 		return x.TimeUsage
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetDiskStalled() bool {
+	if x != nil {
+		return x.DiskStalled
+	}
+	return false
+}
+
+func (x *Heartbeat) GetMemoryLimitBytes() uint64 {
+	if x != nil {
+		return x.MemoryLimitBytes
+	}
+	return 0
 }
 
 // TimeUsage has the fields of api.TimeUsage.
@@ -1546,7 +1563,8 @@ type RunRequest struct {
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// TASK_KIND_PAIR or TASK_KIND_CONTROL.
 	Kind TaskKind `protobuf:"varint,2,opt,name=kind,proto3,enum=twin.v1.TaskKind" json:"kind,omitempty"`
-	// Describes the run to workers. The leader does not decode it.
+	// Describes the run to workers. The leader does not decode it. It may be empty if the task's
+	// previous list in this session had the request.
 	Run   []byte `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
 	Reuse *Reuse `protobuf:"bytes,4,opt,name=reuse,proto3" json:"reuse,omitempty"`
 	// The probability that the task will need the run. The lower it is, the more cores must be idle.
@@ -2094,7 +2112,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"run_result\x18\x06 \x01(\v2\x12.twin.v1.RunResultH\x00R\trunResult\x12,\n" +
 	"\apreload\x18\a \x01(\v2\x10.twin.v1.PreloadH\x00R\apreloadB\t\n" +
-	"\amessage\"\xf0\x05\n" +
+	"\amessage\"\xc1\x06\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12#\n" +
@@ -2118,7 +2136,9 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x14divided_snapshot_ids\x18\x11 \x03(\tR\x12dividedSnapshotIds\x125\n" +
 	"\tpositions\x18\x12 \x03(\v2\x17.twin.v1.LedgerPositionR\tpositions\x121\n" +
 	"\n" +
-	"time_usage\x18\x13 \x01(\v2\x12.twin.v1.TimeUsageR\ttimeUsage\"\xb4\x01\n" +
+	"time_usage\x18\x13 \x01(\v2\x12.twin.v1.TimeUsageR\ttimeUsage\x12!\n" +
+	"\fdisk_stalled\x18\x14 \x01(\bR\vdiskStalled\x12,\n" +
+	"\x12memory_limit_bytes\x18\x15 \x01(\x04R\x10memoryLimitBytes\"\xb4\x01\n" +
 	"\tTimeUsage\x12%\n" +
 	"\x0ekernel_seconds\x18\x01 \x01(\x01R\rkernelSeconds\x12+\n" +
 	"\x11collector_seconds\x18\x02 \x01(\x01R\x10collectorSeconds\x12'\n" +

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/kobaltline/twin/internal/base/diskwatch"
 )
 
 const (
@@ -60,11 +62,12 @@ func (f *File) Store(data []byte) Section {
 		return Section{data: data, size: len(data)}
 	}
 	offset := f.size.Add(int64(len(data))) - int64(len(data))
+	operation := diskwatch.Process.StartOperation()
 	file, err := f.open()
 	if err == nil {
 		_, err = file.WriteAt(data, offset)
 	}
-	if err != nil {
+	if operation.Finish(); err != nil {
 		f.warningOnce.Do(func() { f.logger.Warn("data stays in memory, because its temporary file failed", "error", err) })
 		return Section{data: data, size: len(data)}
 	}
@@ -118,6 +121,7 @@ func (s Section) CopyTo(buffer []byte, offset int) {
 
 // readBlocks fills blocks with the data from start on, which is a multiple of blockBytes, and verifies it.
 func (s Section) readBlocks(blocks []byte, start int) error {
+	defer diskwatch.Process.StartOperation().Finish()
 	if _, err := s.file.ReadAt(blocks, s.offset+int64(start)); err != nil {
 		return err
 	}

@@ -9,10 +9,15 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
 	"github.com/kobaltline/twin/internal/rpc/link"
+	"github.com/kobaltline/twin/internal/rpc/workerlink"
 )
 
 // A write shows the worker that the leader is alive, so within recentWriteAge of one a HeartbeatAck can wait.
 const recentWriteAge = 100 * time.Millisecond
+
+// maxWriteGap is the time after which the leader writes without a heartbeat to answer. On a slow link the worker's heartbeats
+// wait behind its data, and it would take the missing answers for a frozen leader.
+const maxWriteGap = workerlink.HeartbeatInterval + recentWriteAge
 
 var errSessionSuperseded = errors.New("the worker opened another session")
 
@@ -30,7 +35,7 @@ func (d *Dispatcher) ServeSession(conn *link.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(d.term, conn.Close)()
 	id := scheduler.SessionID(d.lastSessionID.Add(1))
-	d.enqueueInput(func(time.Time) { d.sessions[id] = &workerSession{conn: conn} })
+	d.enqueueInput(func(now time.Time) { d.sessions[id] = &workerSession{conn: conn, flushedAt: now.Add(-recentWriteAge)} })
 	address, err := d.receiveRequests(id, conn)
 	d.updateScheduler(func(time.Time) {
 		delete(d.sessions, id)
@@ -104,6 +109,12 @@ func (d *Dispatcher) sendMessages(now time.Time, messages []scheduler.Message) {
 		if !session.canDelay(now, message.Response) {
 			session.flushedAt = now
 			dueSessions = append(dueSessions, session)
+		}
+	}
+	for _, session := range d.sessions {
+		if now.Sub(session.flushedAt) > maxWriteGap {
+			session.conn.Queue()
+			session.flushedAt, dueSessions = now, append(dueSessions, session)
 		}
 	}
 	for _, session := range dueSessions {

@@ -20,7 +20,7 @@ func (s *Scheduler) StartDownloads(snapshotID string) {
 // sendPreloads names the latest snapshot to the workers that do not know it.
 func (s *Scheduler) sendPreloads() {
 	for _, w := range s.workers {
-		if w.isEligible && w.preloadID != s.getPreloadID() {
+		if w.isEligible && w.preloadID != s.getPreloadID() && s.mayLoad(w, s.getPreloadID()) {
 			w.preloadID = s.getPreloadID()
 			s.sendPreload(w, w.preloadID, false)
 		}

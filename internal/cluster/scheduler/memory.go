@@ -47,11 +47,16 @@ func (s *Scheduler) halveVerdicts(now time.Time, aborted *task, w *worker) bool 
 		w.verdictLimit.job = mostUrgent
 	}
 	for _, a := range waiting[w.verdictLimit.maxCount:] {
-		a.task.displacementCount++
-		a.task.readyAt = now.Add(maxRetryBackoff) // The worker must first forget the canceled attempt.
-		s.sendCancellation(w, a.task.identity.Id)
-		s.endAttempt(a)
-		s.updateTask(a.task)
+		s.displaceAttempt(now, a)
 	}
 	return true
+}
+
+// displaceAttempt cancels a to free its memory, and queues its task again. That uses none of the task's attempts.
+func (s *Scheduler) displaceAttempt(now time.Time, a *attempt) {
+	a.task.displacementCount++
+	a.task.readyAt = now.Add(maxRetryBackoff) // The worker must first forget the canceled attempt.
+	s.sendCancellation(a.worker, a.task.identity.Id)
+	s.endAttempt(a)
+	s.updateTask(a.task)
 }

@@ -31,7 +31,7 @@ type placement struct {
 	available map[string][]*worker
 	// coreCount is 0 until maySpeculate counts the cores.
 	busyCoreCount, coreCount int
-	// limitedTask is the last task that a verdictLimit kept from a worker.
+	// limitedTask is the last task that a verdictLimit or another recording's turn kept from a worker.
 	limitedTask *task
 }
 
@@ -198,13 +198,14 @@ func (p *placement) mayExecute(t *task, w *worker) bool {
 	if t.copyIndex > 0 && w.controls[t.control] || t.findAttempt(w) != nil {
 		return false
 	}
-	if t.isVerdict() && !w.hasCapacityForVerdict(p.priority) {
+	recordingID := t.input.getRecordingID()
+	if !p.mayLoad(w, recordingID) || t.isVerdict() && !w.hasCapacityForVerdict(p.priority) {
 		p.limitedTask = t
 		return false
 	}
 	risk := t.rankFailureRisk(w)
 	return risk == 0 || !slices.ContainsFunc(p.workers, func(other *worker) bool {
-		return other.takesTasks() && t.findAttempt(other) == nil && t.rankFailureRisk(other) < risk
+		return other.takesTasks() && p.mayLoad(other, recordingID) && t.findAttempt(other) == nil && t.rankFailureRisk(other) < risk
 	})
 }
 
@@ -221,6 +222,9 @@ func (t *task) rankFailureRisk(w *worker) (risk int) {
 	}
 	if w.isFailing && w == t.lastFailedWorker {
 		risk++
+	}
+	if t.exceededMemoryBytes > 0 && w.heartbeat.GetMemoryLimitBytes() <= t.exceededMemoryBytes {
+		risk += 5
 	}
 	return risk
 }

@@ -43,6 +43,9 @@ func (s *Scheduler) ReceiveRunRequests(now time.Time, session SessionID, request
 			continue
 		}
 		t := s.tasks[request.GetId()]
+		if t == nil && len(request.GetRun()) == 0 { // It has ended since the previous list, or the worker repeats it in full.
+			continue
+		}
 		if t == nil {
 			t = s.findOrAddTask(now, newRunTask(parent, request))
 		}

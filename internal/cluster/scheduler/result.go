@@ -126,6 +126,9 @@ func (s *Scheduler) retryTask(now time.Time, t *task, w *worker, failure *twinv1
 	// A canceled result belongs to an earlier task with the same ID, which the worker had not yet forgotten.
 	if failure.GetKind() != twinv1.FailureKind_FAILURE_KIND_CANCELED {
 		t.failureCount++
+		if isMemoryAbort(failure) {
+			t.exceededMemoryBytes = max(t.exceededMemoryBytes, w.heartbeat.GetMemoryLimitBytes())
+		}
 		s.delayRetry(now, t, w)
 		if t.failureCount >= maxFailureCounts[failure.GetKind()] {
 			s.failTask(t, failure, fmt.Sprintf("attempt %d on worker %s failed: %s", t.failureCount, w.address, failure.GetMessage()))

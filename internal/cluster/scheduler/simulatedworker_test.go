@@ -37,7 +37,9 @@ type simulatedWorker struct {
 	isFrozen, isDraining bool
 	loadDuration         time.Duration
 	// isDivided makes the workers of a group execute one task at a time.
-	isDivided bool
+	isDivided        bool
+	isDiskStalled    bool
+	memoryLimitBytes uint64
 
 	session                 SessionID
 	assignmentsReceived     uint64
@@ -91,6 +93,7 @@ func (s *simulation) reportState(w *simulatedWorker) {
 	heartbeat := &twinv1.Heartbeat{
 		Address: w.address, BootId: w.bootID, Cores: uint32(w.coreCount), Draining: w.isDraining, AssignmentsReceived: w.assignmentsReceived,
 		CpuSeconds: w.cpuSeconds, BusyCoreSeconds: w.busySeconds, ControlKeys: slices.Collect(maps.Keys(w.controlSeconds)),
+		DiskStalled: w.isDiskStalled, MemoryLimitBytes: w.memoryLimitBytes,
 	}
 	if !s.now.Before(w.loadedAt) {
 		heartbeat.SnapshotIds = []string{w.preloadID}

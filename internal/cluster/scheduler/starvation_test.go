@@ -24,7 +24,7 @@ func (s *simulation) listGroupTurn(w *simulatedWorker) []*simulatedTask {
 	groupStart := slices.Index(s.workers, w) / peerGroupSize * peerGroupSize
 	for _, member := range s.workers[groupStart : groupStart+peerGroupSize] {
 		for _, t := range member.tasks {
-			if t.result == nil && (oldest == nil || t.elapsedSeconds > oldest.elapsedSeconds+2*simulationStep.Seconds()) {
+			if t.result == nil && len(t.requests) == 0 && (oldest == nil || t.elapsedSeconds > oldest.elapsedSeconds+2*simulationStep.Seconds()) {
 				oldest = t
 			}
 		}

@@ -50,7 +50,7 @@ func (s *Scheduler) GetStatus() api.Status {
 			Address: w.address, Cores: w.countCores(), RunningTasks: len(w.attempts),
 			RunningPartitions: int(heartbeat.GetRunningPartitions()), Load: float64(busyCoreCount) / float64(w.countCores()),
 			CPUSeconds: heartbeat.GetCpuSeconds(), MemoryBytes: heartbeat.GetMemoryBytes(),
-			ModelVersion: int(heartbeat.GetModelVersion()), Draining: heartbeat.GetDraining(),
+			ModelVersion: int(heartbeat.GetModelVersion()), Draining: heartbeat.GetDraining(), DiskStalled: heartbeat.GetDiskStalled(),
 			Incompatible: heartbeat.GetModelVersion() != s.config.ModelVersion,
 			Slowdown:     max(1, w.speed.slowdown), Snapshots: heartbeat.GetSnapshotIds(),
 			TimeUsage: api.TimeUsage{

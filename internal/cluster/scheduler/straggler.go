@@ -69,7 +69,7 @@ func (s *Scheduler) measureSlowdowns(now time.Time) (meanRatio float64) {
 	return meanRatio
 }
 
-// duplicateStragglers queues the tasks of silent and slow workers again, and late tasks for an idle core. All
+// duplicateStragglers queues the tasks of silent, stalled and slow workers again, and late tasks for an idle core. All
 // attempts of a task compute the same result, so the first one wins.
 func (s *Scheduler) duplicateStragglers(now time.Time) {
 	meanRatio := s.measureSlowdowns(now)
@@ -80,7 +80,7 @@ func (s *Scheduler) duplicateStragglers(now time.Time) {
 		}
 		isOverloaded := len(s.tasks) > overloadTasksPerCore*len(s.sessions)*w.countCores()
 		wasStraggler := w.isStraggler
-		w.isStraggler = w.isSilent(now) || w.speed.slowdown >= slowWorkerFactor && !isOverloaded
+		w.isStraggler = w.isSilent(now) || w.heartbeat.GetDiskStalled() || w.speed.slowdown >= slowWorkerFactor && !isOverloaded
 		for _, a := range w.attempts {
 			wasLate := a.isLate
 			a.isLate = a.hasLostMoreThanItsCost(meanRatio)

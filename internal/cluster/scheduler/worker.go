@@ -22,7 +22,7 @@ type worker struct {
 	lastMessageTime time.Time
 	// isEligible reports that the worker is connected, has the right model version and is not draining.
 	isEligible bool
-	// isStraggler reports that the worker is silent or slow. Its tasks are then also assigned to others.
+	// isStraggler reports that the worker is silent, stalled or slow. Its tasks are then also assigned to others.
 	isStraggler bool
 	speed       workerSpeed
 	// isFailing reports that an attempt has failed on the worker since its last result without a failure.
@@ -30,6 +30,8 @@ type worker struct {
 	verdictLimit verdictLimit
 	// preloadID is the snapshot of the last Preload of this session.
 	preloadID string
+	// holdsOneRecording reports that the worker divides the fleet that it has loaded last.
+	holdsOneRecording bool
 
 	// attempts is in order of assignment.
 	attempts []*attempt
@@ -90,6 +92,7 @@ func (s *Scheduler) ReceiveHeartbeat(now time.Time, session SessionID, heartbeat
 	}
 	w.speed.addInterval(now, w.heartbeat, heartbeat)
 	w.heartbeat = heartbeat
+	w.recordDivision()
 	s.setEligibility(w, !heartbeat.GetDraining() && heartbeat.GetModelVersion() == s.config.ModelVersion)
 	s.sendMessage(w, heartbeatAck)
 	s.reconcileAttempts(now, w)

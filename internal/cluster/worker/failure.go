@@ -104,7 +104,7 @@ func (w *Worker) evictDamagedData() {
 		}
 		if count := spill.CountDamagedReads(); count != handledCount {
 			handledCount = count
-			w.fleets.evictDownTo(0, 0)
+			w.fleets.discardFleets()
 			cache := w.runs.getCurrentCache()
 			cache.Resize(0)
 			cache.Resize(w.runs.maxBytes)

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -39,6 +41,8 @@ type fleetCache struct {
 	mutex      sync.Mutex
 	fleets     *simplelru.LRU[string, cachedFleet]
 	totalBytes int64
+	// loaded holds every decoded snapshot by ID. One that was evicted stays in memory while a task uses it, and is not decoded twice.
+	loaded map[string]weak.Pointer[rehearsal.Fleet]
 }
 
 // cachedFleet is the first snapshot of a recording that was loaded.
@@ -56,6 +60,7 @@ func newFleetCache(ctx context.Context, chunks *chunkFetcher, config Config) *fl
 		ctx: ctx, chunks: chunks, logger: config.Logger, limitBytes: config.ComputeMemoryShare(fleetCachePercent),
 		maxUnmappedBytes: config.ComputeMemoryShare(mappedFleetPercent), maxUndividedBytes: config.ComputeMemoryShare(dividedFleetPercent),
 		spillDirectory: config.DataDirectory, twoFleetsLimitBytes: config.ComputeMemoryShare(twoFleetsPercent),
+		loaded: map[string]weak.Pointer[rehearsal.Fleet]{},
 	}
 	chunks.spillsSamples = cache.spillsSamples
 	// NewLRU fails only for a size below 1.
@@ -117,7 +122,12 @@ func (c *fleetCache) loadFleet(ctx context.Context, snapshotID string, sources *
 		return nil, context.Cause(ctx)
 	}
 	unpinChunks := c.chunks.pinChunks(manifest)
-	fleet, err := c.decodeFleet(ctx, snapshotID, manifest, sources)
+	c.mutex.Lock()
+	fleet := c.loaded[snapshotID].Value()
+	c.mutex.Unlock()
+	if fleet == nil {
+		fleet, err = c.decodeFleet(ctx, snapshotID, manifest, sources)
+	}
 	// A superseded snapshot must not evict the latest one.
 	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 		unpinChunks()
@@ -129,6 +139,8 @@ func (c *fleetCache) loadFleet(ctx context.Context, snapshotID string, sources *
 	c.fleets.Remove(fleet.GetRecordingID())
 	c.fleets.Add(fleet.GetRecordingID(), cachedFleet{fleet, derived, unpinChunks, sizeBytes})
 	c.totalBytes += sizeBytes
+	maps.DeleteFunc(c.loaded, func(_ string, other weak.Pointer[rehearsal.Fleet]) bool { return other.Value() == nil })
+	c.loaded[snapshotID] = weak.Make(fleet)
 	c.mutex.Unlock()
 	c.evictDownTo(c.limitBytes, 2)
 	c.evictDownTo(c.twoFleetsLimitBytes, 1)
@@ -237,6 +249,30 @@ func (c *fleetCache) evictDownTo(limitBytes int64, minFleetCount int) {
 	for c.totalBytes > limitBytes && c.fleets.Len() > minFleetCount {
 		c.fleets.RemoveOldest()
 	}
+}
+
+// releaseMemory keeps only what the next task would have to load again: the latest recording, and its latest derived snapshot.
+// The size of the rest is not estimated, since it grows with the runs that use it.
+func (c *fleetCache) releaseMemory() {
+	c.evictDownTo(0, 1)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, cached := range c.fleets.Values() {
+		for cached.derived.Len() > 1 {
+			cached.derived.RemoveOldest()
+		}
+		for _, fleet := range append(cached.derived.Values(), cached.Fleet) {
+			fleet.Prepared.ReleaseWirings()
+		}
+	}
+}
+
+// discardFleets makes later tasks decode every snapshot again.
+func (c *fleetCache) discardFleets() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.fleets.Purge()
+	clear(c.loaded)
 }
 
 func (c *fleetCache) listSnapshotIDs() []string {

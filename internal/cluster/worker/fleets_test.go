@@ -2,6 +2,7 @@ package worker
 
 import (
 	"maps"
+	"runtime"
 	"testing"
 	"time"
 
@@ -88,4 +89,40 @@ func TestMissingChunkIsARetryableFailure(t *testing.T) {
 	t.Parallel()
 	_, err := startLeader(t).startWorker().fleets.getFleet(t.Context(), snapshot.ComputeDigest([]byte("absent")), nil)
 	testsupport.AssertEqual(t, "failure kind", classifyError(err).GetKind(), twinv1.FailureKind_FAILURE_KIND_RETRYABLE)
+}
+
+func TestMemoryPressureEvictsDerivedSnapshots(t *testing.T) {
+	t.Parallel()
+	leader := startLeader(t)
+	base := leader.input.snapshot
+	first := snapshottest.CommitChange(t, base, &leader.input.change)
+	second := snapshottest.CommitChange(t, first, &leader.input.change)
+	maps.Copy(base.Chunks(), first.Chunks())
+	maps.Copy(base.Chunks(), second.Chunks())
+	worker := leader.startWorker()
+	for _, id := range []string{first.ID, second.ID} {
+		testsupport.RequireValue(worker.fleets.getFleet(t.Context(), id, nil))
+	}
+	worker.resizeCaches(-1)
+	for id, expected := range map[string]bool{base.ID: true, first.ID: false, second.ID: true} {
+		testsupport.AssertEqual(t, "is loaded", worker.fleets.findFleet(id) != nil, expected)
+	}
+}
+
+func TestEvictedSnapshotIsNotDecodedAgainWhileATaskUsesIt(t *testing.T) {
+	t.Parallel()
+	leader := startLeader(t)
+	base := leader.input.snapshot
+	derived := snapshottest.CommitChange(t, base, &leader.input.change)
+	maps.Copy(base.Chunks(), derived.Chunks())
+	worker := leader.startWorker()
+	used := testsupport.RequireValue(worker.fleets.getFleet(t.Context(), derived.ID, nil))
+	for _, isDamaged := range []bool{false, true} {
+		if worker.fleets.evictDownTo(0, 0); isDamaged {
+			worker.fleets.discardFleets()
+		}
+		runtime.GC()
+		loaded := testsupport.RequireValue(worker.fleets.getFleet(t.Context(), base.ID, nil))
+		testsupport.AssertEqual(t, "shares the memory", &loaded.Prepared.GetRecordedSpans(0)[0] == &used.Prepared.GetRecordedSpans(0)[0], !isDamaged)
+	}
 }

@@ -94,7 +94,7 @@ func (w *Worker) enforceMemoryLimit() {
 // resizeCaches lets the control cache grow by headroomBytes, which may be negative.
 func (w *Worker) resizeCaches(headroomBytes int64) {
 	if headroomBytes < 0 {
-		w.fleets.evictDownTo(0, 1)
+		w.fleets.releaseMemory()
 	}
 	cache := w.runs.getCurrentCache()
 	cache.Resize(max(0, min(cache.SizeBytes()+headroomBytes, w.runs.maxBytes)))

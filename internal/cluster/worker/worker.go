@@ -20,6 +20,7 @@ import (
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/cpumeter"
+	"github.com/kobaltline/twin/internal/base/diskwatch"
 	"github.com/kobaltline/twin/internal/base/runqueue"
 	"github.com/kobaltline/twin/internal/distributed"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -90,6 +91,7 @@ type Worker struct {
 	isMemoryExhausted     atomic.Bool
 	lastShedAt            atomic.Pointer[time.Time]
 	isDraining            atomic.Bool
+	isDiskStalled         atomic.Bool
 }
 
 // Start returns a Worker that runs until it is closed.
@@ -142,6 +144,7 @@ func Start(config Config) (*Worker, error) {
 	w.goroutines.Go(func() { w.client.Positions.SaveUntilDone(w.ctx, config.DataDirectory, config.Logger) })
 	w.goroutines.Go(w.enforceMemoryLimit)
 	w.goroutines.Go(w.evictDamagedData)
+	w.goroutines.Go(func() { w.watchDisk(diskwatch.Process.PollProgress, stallCheckInterval) })
 	return w, nil
 }
 
@@ -191,7 +194,7 @@ func (w *Worker) BuildHeartbeat() *twinv1.Heartbeat {
 		CpuSeconds: w.readCPUSeconds(), BusyCoreSeconds: busyTime.Seconds(), MemoryBytes: uint64(readMemoryUsage().residentBytes),
 		SnapshotIds: w.fleets.listSnapshotIDs(), PreloadedSnapshotId: w.preload.getEndedID(), ControlKeys: w.listControlKeys(),
 		DecodeSeconds: time.Duration(w.fleets.lastDecodeTime.Load()).Seconds(), DividedSnapshotIds: w.fleets.listDividedIDs(),
-		TimeUsage: readTimeUsage(),
+		TimeUsage: readTimeUsage(), DiskStalled: w.isDiskStalled.Load(), MemoryLimitBytes: uint64(w.config.MemoryLimitBytes),
 	}
 }
 

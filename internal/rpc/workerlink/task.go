@@ -12,8 +12,12 @@ import (
 	"github.com/kobaltline/twin/internal/base/wakeup"
 )
 
-// resendInterval is the time after which an unacknowledged result or an unanswered request for runs is sent again.
-const resendInterval = 3 * time.Second
+// An unacknowledged result or an unanswered request for runs is sent again after resendInterval. That doubles with each
+// repetition in a session, up to maxResendDoublingCount times, so that repetitions do not fill a slow link.
+const (
+	resendInterval         = 3 * time.Second
+	maxResendDoublingCount = 4
+)
 
 // Execution is a worker's computation of one task. No method may block or call the Task.
 type Execution interface {
@@ -36,6 +40,10 @@ type Task struct {
 	// message is the task's result, else its requests for runs, else nil. sendTime is zero until it is sent.
 	message  *twinv1.SessionRequest
 	sendTime time.Time
+	// sentRequests is the last list of requests that the session from sessionStart has sent, and resendCount counts its repetitions.
+	sentRequests []*twinv1.RunRequest
+	sessionStart time.Time
+	resendCount  int
 }
 
 // RequestRuns replaces the runs for which the task waits. A control precedes its pair, and the two have at most
@@ -63,13 +71,24 @@ func countWindowRequests(requests []*twinv1.RunRequest) (count int) {
 	return len(requests)
 }
 
-// limitMessage returns the part of t.message that is sent.
-func (t *Task) limitMessage() *twinv1.SessionRequest {
-	requests := t.message.GetRunRequests().GetRequests()
-	if count := countWindowRequests(requests); count < len(requests) {
-		return t.newRequestMessage(requests[:count], t.message.GetRunRequests().GetExecuting())
+// takeMessage returns the part of t.message that is sent: the window of its requests, without the runs that the leader has.
+func (t *Task) takeMessage() *twinv1.SessionRequest {
+	if t.isFinished() {
+		return t.message
 	}
-	return t.message
+	isSent := map[string]bool{}
+	for _, request := range t.sentRequests {
+		isSent[request.GetId()] = true
+	}
+	requests := t.message.GetRunRequests().GetRequests()
+	t.sentRequests = slices.Clone(requests[:countWindowRequests(requests)])
+	for index, request := range t.sentRequests {
+		if isSent[request.GetId()] {
+			t.sentRequests[index] = proto.CloneOf(request)
+			t.sentRequests[index].Run = nil
+		}
+	}
+	return t.newRequestMessage(t.sentRequests, t.message.GetRunRequests().GetExecuting())
 }
 
 // Finish completes result with the task's identity and duration, and reports it. It is the task's last call.
@@ -84,7 +103,7 @@ func (t *Task) Finish(result *twinv1.TaskResult) {
 
 func (t *Task) setMessage(message *twinv1.SessionRequest) {
 	t.client.mutex.Lock()
-	t.message, t.sendTime = message, time.Time{}
+	t.message, t.sendTime, t.resendCount = message, time.Time{}, 0
 	t.client.mutex.Unlock()
 	wakeup.Send(t.client.sendRequests)
 }
@@ -96,7 +115,7 @@ func (c *Client) addTask(assignment *twinv1.Assignment) {
 	defer c.mutex.Unlock()
 	if existing := c.tasks[assignment.GetTask().GetId()]; existing != nil {
 		existing.execution.ApplyUpdate(assignment)
-		existing.sendTime = time.Time{} // The leader may have dropped the message.
+		existing.sendTime, existing.sentRequests = time.Time{}, nil // The leader may have dropped the message.
 		return
 	}
 	added := &Task{Assignment: assignment, client: c, startTime: time.Now()}
@@ -188,9 +207,16 @@ func (c *Client) takeDueMessages(sessionStart time.Time) (messages []*twinv1.Ses
 	now := time.Now()
 	for _, t := range c.tasks {
 		isBusy = isBusy || !t.isFinished()
-		if t.message != nil && (t.sendTime.Before(sessionStart) || now.Sub(t.sendTime) > resendInterval) {
+		if !t.sessionStart.Equal(sessionStart) {
+			t.sessionStart, t.sendTime, t.sentRequests, t.resendCount = sessionStart, time.Time{}, nil, 0
+		}
+		if !t.sendTime.IsZero() && now.Sub(t.sendTime) > resendInterval<<min(t.resendCount, maxResendDoublingCount) {
+			t.sendTime, t.sentRequests = time.Time{}, nil
+			t.resendCount++
+		}
+		if t.message != nil && t.sendTime.IsZero() {
 			t.sendTime = now
-			messages = append(messages, t.limitMessage())
+			messages = append(messages, t.takeMessage())
 		}
 	}
 	return messages, isBusy

@@ -3,6 +3,7 @@ package workerlink
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -56,4 +57,30 @@ func TestOversizedResultFailsOnlyItsTask(t *testing.T) {
 	task := newTestTask()
 	task.Finish(&twinv1.TaskResult{Output: make([]byte, leaderFrameBytes)})
 	testsupport.AssertEqual(t, "failure", takeMessage(t, task).GetResult().GetFailure().GetKind(), twinv1.FailureKind_FAILURE_KIND_PERMANENT)
+}
+
+func TestRunIsSentOnceUntilItsRequestIsOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		task, sessionStart := newTestTask(), time.Now()
+		listSentRuns := func() (runs []string) {
+			messages, _ := task.client.takeDueMessages(sessionStart)
+			for _, message := range messages {
+				for _, request := range message.GetRunRequests().GetRequests() {
+					runs = append(runs, string(request.GetRun()))
+				}
+			}
+			return runs
+		}
+		requests := []*twinv1.RunRequest{{Id: "1", Run: []byte("first")}, {Id: "2", Run: []byte("second")}}
+		task.RequestRuns(requests[:1], false)
+		testsupport.AssertEqual(t, "first list", listSentRuns(), []string{"first"})
+		task.RequestRuns(requests, false)
+		testsupport.AssertEqual(t, "extended list", listSentRuns(), []string{"", "second"})
+		for index, expected := range [][]string{{"first", "second"}, nil, {"first", "second"}} {
+			time.Sleep(resendInterval + time.Millisecond)
+			testsupport.AssertEqual(t, fmt.Sprint("list after interval ", index), listSentRuns(), expected)
+		}
+		sessionStart = time.Now()
+		testsupport.AssertEqual(t, "list of a new session", listSentRuns(), []string{"first", "second"})
+	})
 }

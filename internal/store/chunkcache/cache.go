@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+
+	"github.com/kobaltline/twin/internal/base/diskwatch"
 )
 
 const (
@@ -73,8 +75,14 @@ func (c *Cache) Flush() {
 	writes := slices.Collect(maps.Values(c.unwritten))
 	c.mutex.Unlock()
 	for _, write := range writes {
-		write()
+		waitForWrite(write)
 	}
+}
+
+// waitForWrite is for the writes that delay a caller. One in the background does not keep the worker from its tasks.
+func waitForWrite(write func()) {
+	defer diskwatch.Process.StartOperation().Finish()
+	write()
 }
 
 // VerifyDigest returns an error unless digest is the hexadecimal SHA-256 of data.
@@ -185,7 +193,7 @@ func (c *Cache) scheduleWrite(digest string, data []byte) {
 	isOverLimit := c.unwrittenBytes > c.unwrittenLimitBytes
 	c.mutex.Unlock()
 	if isOverLimit {
-		write()
+		waitForWrite(write)
 	} else {
 		time.AfterFunc(writeDelay, write)
 	}

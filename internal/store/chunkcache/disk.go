@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/kobaltline/twin/internal/base/diskwatch"
 )
 
 // diskCache is a directory of bounded size. A file's name is the SHA-256 of its content, and every
@@ -58,6 +60,7 @@ func (c *diskCache) readBlob(digest string) (data []byte, found bool) {
 	if !c.markUsed(digest) {
 		return nil, false
 	}
+	defer diskwatch.Process.StartOperation().Finish()
 	data, err := os.ReadFile(filepath.Join(c.directory, digest))
 	return data, err == nil && VerifyDigest(digest, data) == nil
 }
@@ -74,6 +77,7 @@ func (c *diskCache) writeBlob(digest string, data []byte) {
 
 // markUsed makes a file the most recently used one, and reports whether it exists.
 func (c *diskCache) markUsed(digest string) bool {
+	defer diskwatch.Process.StartOperation().Finish() // An eviction holds the mutex while it removes a file.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	_, exists := c.sizes.Get(digest)
