@@ -35,6 +35,9 @@ const executableBytes = 80 << 20
 
 const memoryCheckInterval = 50 * time.Millisecond
 
+// minControllerIdleTime keeps the transition table of a controller between the runs of one rehearsal.
+const minControllerIdleTime = time.Second
+
 // memorySavingPeriod is how long after shedWork new tasks use one core each.
 const memorySavingPeriod = 10 * time.Minute
 
@@ -95,6 +98,7 @@ func (w *Worker) enforceMemoryLimit() {
 func (w *Worker) resizeCaches(headroomBytes int64) {
 	if headroomBytes < 0 {
 		w.fleets.releaseMemory()
+		w.goroutines.Go(func() { w.engine.Controllers.RemoveIdleControllers(minControllerIdleTime) })
 	}
 	cache := w.runs.getCurrentCache()
 	cache.Resize(max(0, min(cache.SizeBytes()+headroomBytes, w.runs.maxBytes)))

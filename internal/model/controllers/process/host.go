@@ -9,8 +9,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -27,6 +29,9 @@ const DefaultTimeout = 10 * time.Second
 // idleTimeout is how long a controller's processes, executable and transition table outlive its
 // last session.
 const idleTimeout = 2 * time.Hour
+
+// maxIdleCount bounds the controllers without a session, whose processes no memory limit covers.
+const maxIdleCount = 16
 
 // Host owns the controller processes of a worker or of a local rehearsal, and
 // shares them between runs. The zero value is ready to use.
@@ -47,8 +52,9 @@ type Host struct {
 
 // installation is one pinned controller on this machine.
 type installation struct {
-	// Host.mutex guards sessionCount and idleTimer.
+	// Host.mutex guards sessionCount, releasedAt and idleTimer.
 	sessionCount int
+	releasedAt   time.Time
 	idleTimer    *time.Timer
 
 	mutex sync.Mutex
@@ -80,12 +86,13 @@ func (h *Host) OpenUpgradedSession(ctx context.Context, fleet *snapshot.Snapshot
 		key := formatProgramKey(role, config)
 		installation, err := h.retainInstallation(key)
 		if err == nil {
-			session.releases = append(session.releases, func() { h.releaseInstallation(key, installation) })
+			session.releases = append(session.releases, func() { h.releaseInstallation(installation) })
 			session.backends[role], err = installation.getBackend(func() (*backend, error) {
 				program, err := h.installProgram(ctx, fleet, role, config)
 				if err != nil {
 					return nil, err
 				}
+				h.RemoveIdleControllers(idleTimeout)
 				installed := newBackend(program)
 				h.startSharing(ctx, key, installed)
 				return installed, nil
@@ -134,25 +141,35 @@ func (h *Host) retainInstallation(key string) (*installation, error) {
 	return h.installations[key], nil
 }
 
-func (h *Host) releaseInstallation(key string, installation *installation) {
+func (h *Host) releaseInstallation(installation *installation) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	installation.sessionCount--
-	if installation.idleTimer != nil {
+	if installation.releasedAt = time.Now(); installation.idleTimer != nil {
 		installation.idleTimer.Reset(idleTimeout)
 		return
 	}
-	installation.idleTimer = time.AfterFunc(idleTimeout, func() {
-		h.mutex.Lock()
-		isIdle := installation.sessionCount == 0 && h.installations[key] == installation
-		if isIdle {
+	installation.idleTimer = time.AfterFunc(idleTimeout, func() { h.RemoveIdleControllers(idleTimeout) })
+}
+
+// RemoveIdleControllers stops and forgets the controllers that have had no session for minIdleTime, and the least recently used ones
+// beyond maxIdleCount. Their next session installs them again.
+func (h *Host) RemoveIdleControllers(minIdleTime time.Duration) {
+	h.mutex.Lock()
+	keys := slices.DeleteFunc(slices.Collect(maps.Keys(h.installations)), func(key string) bool { return h.installations[key].sessionCount > 0 })
+	slices.SortFunc(keys, func(a, b string) int { return h.installations[b].releasedAt.Compare(h.installations[a].releasedAt) })
+	var removed []*installation
+	for index, key := range keys {
+		if idle := h.installations[key]; index >= maxIdleCount || time.Since(idle.releasedAt) >= minIdleTime {
+			idle.idleTimer.Stop()
+			removed = append(removed, idle)
 			delete(h.installations, key)
 		}
-		h.mutex.Unlock()
-		if isIdle {
-			_ = installation.remove() // A leftover file only wastes space.
-		}
-	})
+	}
+	h.mutex.Unlock()
+	for _, idle := range removed {
+		_ = idle.remove() // A leftover file only wastes space.
+	}
 }
 
 // installProgram writes a role's executable into a private directory that also is its working directory.
