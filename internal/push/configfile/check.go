@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -24,12 +25,19 @@ func CheckEdit(oldContent, newContent []byte, values map[string]string) error {
 	values = maps.Clone(values)
 	maps.DeleteFunc(values, func(key, _ string) bool { return spec.IsBuiltInKey(key) })
 	document.Order = listOrder(document.root.Content[0], expected.root.Content[0])
-	written, err := document.applyValues(values, nil)
+	respelledKeys := listRespelledKeys(document.root.Content[0], expected.root.Content[0], "")
+	written, err := document.applyValues(document.omitPresentValues(values), nil)
 	if err == nil {
 		document, err = parseContent(document.path, written)
 	}
 	if err != nil {
 		return fmt.Errorf("hosts could not apply the change: %w", err)
+	}
+	for _, key := range listRespelledKeys(document.root.Content[0], expected.root.Content[0], "") {
+		if slices.Contains(respelledKeys, key) && !spec.IsBuiltInKey(key) {
+			return fmt.Errorf("a change cannot hold the edit of %q, because it alters only quotes or a tag, and hosts would keep theirs; "+
+				"push another value first, or edit the files", key)
+		}
 	}
 	actualLeaves, expectedLeaves := document.indexLeaves(values), expected.indexLeaves(values)
 	for _, key := range slices.Sorted(maps.Keys(expectedLeaves)) {
@@ -52,6 +60,53 @@ func CheckEdit(oldContent, newContent []byte, values map[string]string) error {
 		return fmt.Errorf("a change cannot hold this edit, because hosts would keep the key %q", slices.Min(slices.Collect(maps.Keys(actualLeaves))))
 	}
 	return checkOrder(document.root.Content[0], expected.root.Content[0])
+}
+
+// omitPresentValues returns values without the scalars and sequences that the file has already, which no host is given to write.
+func (d *Document) omitPresentValues(values map[string]string) map[string]string {
+	values = maps.Clone(values)
+	maps.DeleteFunc(values, func(key, text string) bool {
+		value, err := parseJSON([]byte(text))
+		current := d.findNode(d.resolvePath(key))
+		return err == nil && current != nil && current.Kind != yaml.MappingNode && hasEqualJSON(value, current)
+	})
+	return values
+}
+
+// listRespelledKeys returns the keys below key at which a and b have a name or a scalar with equal text, which some reader takes for different types.
+func listRespelledKeys(a, b *yaml.Node, key string) (keys []string) {
+	switch a, b = resolveAlias(a), resolveAlias(b); {
+	case a.Kind != b.Kind:
+	case a.Kind == yaml.MappingNode:
+		others := map[string]member{}
+		for _, other := range listMembers(b) {
+			others[other.name] = other
+		}
+		for _, entry := range listMembers(a) {
+			if other, exists := others[entry.name]; exists {
+				memberKey := strings.TrimPrefix(key+"."+entry.name, ".")
+				keys = append(append(keys, listRespelledKeys(entry.key, other.key, memberKey)...), listRespelledKeys(entry.value, other.value, memberKey)...)
+			}
+		}
+	case a.Kind == yaml.SequenceNode:
+		for index := range min(len(a.Content), len(b.Content)) {
+			keys = append(keys, listRespelledKeys(a.Content[index], b.Content[index], key)...)
+		}
+	case a.Value == b.Value && (a.Style != b.Style || a.Tag != b.Tag) && describeScalarType(a) != describeScalarType(b):
+		keys = []string{key}
+	}
+	return keys
+}
+
+// typedInYAML11Pattern matches the booleans and the numbers of base 60 in YAML 1.1, which are strings in YAML 1.2.
+var typedInYAML11Pattern = regexp.MustCompile(`^([yY]es|YES|[nN]o|NO|[oO]n|ON|[oO]ff|OFF|[-+]?\d[\d_]*(:[0-5]?\d)+(\.[\d_]*)?)$`)
+
+// describeScalarType returns a scalar's tag, or "plain" for a string that a reader of YAML 1.1 takes for another type.
+func describeScalarType(node *yaml.Node) string {
+	if node.Style == 0 && typedInYAML11Pattern.MatchString(node.Value) {
+		return "plain"
+	}
+	return resolveTag(node)
 }
 
 func guessFileName(content []byte) string {

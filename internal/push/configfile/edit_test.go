@@ -42,7 +42,7 @@ func TestWriteValuesKeepsYAMLValuesAndComments(t *testing.T) {
 		"around a marker":  {"\n# one\n--- # two\n# three\n\na: 1\n", "a", "2", "# one\n# two\n# three\n\na: 2\n"},
 		"empty root":       {"{}\n", "a.b", "2", "a:\n  b: 2\n"},
 		"version 1.2":      {"# head\n%YAML 1.2\n---\na: 1\nb: no\n", "a", "2", "# head\n%YAML 1.2\n---\na: 2\nb: no\n"},
-		"addresses":        {"a: 1\nb: [10.0.0.1:80] # why\nc: &x\n  k: 1\n", "a", "2", "a: 2\nb: ['10.0.0.1:80'] # why\nc: &x\n  k: 1\n"},
+		"addresses":        {"a: 1\nb: [10.0.0.1:80] # why\nc: &x\n  k: 1\n", "a", "2", "a: 2\nb: [10.0.0.1:80] # why\nc: &x\n  k: 1\n"},
 		"commented time":   {"a: 1\nb: [12:30] # why\nc: &x\n  k: 1\n", "a", "2", "a: 2\nb: # why\n  - 12:30\nc: &x\n  k: 1\n"},
 		"time in an item":  {"a: 1\nb:\n  - [12:30] # why\nc: &x\n  k: 1\n", "a", "2", "a: 2\nb:\n  # why\n  - - 12:30\nc: &x\n  k: 1\n"},
 		"byte order mark":  {"\ufeff%YAML 1.2\n---\na: 1\n", "a", "2", "\ufeff%YAML 1.2\n---\na: 2\n"},

@@ -36,6 +36,12 @@ func parseJSON(data []byte) (*yaml.Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The value may be for a YAML file.
+	visitNodes(root, func(node *yaml.Node) {
+		if findLiteral(node) != nil {
+			node.Tag, node.Style = stringTag, yaml.DoubleQuotedStyle
+		}
+	})
 	return root.Content[0], nil
 }
 
@@ -77,6 +83,7 @@ func convertJSON(value hujson.ValueTrimmed, depth int) (*yaml.Node, error) {
 	case value.Kind() == '"':
 		// Quotes keep a YAML 1.1 parser from reading "no" or "1:30" as another type.
 		node.Tag, node.Style = stringTag, yaml.DoubleQuotedStyle
+		keepLiteral(node, value.(hujson.Literal))
 	case value.Kind() == '0' && ambiguousNumberPattern.MatchString(node.Value) && !mayBeCommitID(node.Value):
 		node.Tag, node.Style = floatTag, yaml.TaggedStyle
 	}
@@ -103,6 +110,9 @@ func formatJSON(root *yaml.Node) ([]byte, error) {
 }
 
 func appendIndented(output []byte, node *yaml.Node, indent string) (_ []byte, err error) {
+	if literal := findLiteral(node); literal != nil {
+		return append(output, literal...), nil
+	}
 	if node = resolveAlias(node); len(node.Content) == 0 && (node.Kind == yaml.ScalarNode || node.FootComment == "") {
 		return appendJSON(output, node)
 	}
@@ -115,7 +125,11 @@ func appendIndented(output []byte, node *yaml.Node, indent string) (_ []byte, er
 		first, value := node.Content[index], node.Content[index+entryLength-1]
 		output = append(appendCommentLines(output, innerIndent, first.HeadComment), innerIndent...)
 		if node.Kind == yaml.MappingNode {
-			output = append(appendString(output, first.Value), ": "...)
+			name := findLiteral(first)
+			if name == nil {
+				name = appendString(nil, first.Value)
+			}
+			output = append(append(output, name...), ": "...)
 		}
 		if output, err = appendIndented(output, value, innerIndent); err != nil {
 			return nil, err

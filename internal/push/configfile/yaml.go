@@ -17,11 +17,14 @@ const blockStyles = yaml.LiteralStyle | yaml.FoldedStyle
 func formatYAML(root *yaml.Node) ([]byte, error) {
 	selectBlockStyles(root)
 	prepareNode(root, false)
-	if data, err := encodeVerified(root); err == nil {
-		return data, nil
+	data, err := encodeVerified(root)
+	if err != nil {
+		quoteTrailingBlankLines(root)
+		if data, err = encodeVerified(root); err != nil {
+			return nil, err
+		}
 	}
-	quoteTrailingBlankLines(root)
-	return encodeVerified(root)
+	return restoreScalarStyles(root, data)
 }
 
 // quoteTrailingBlankLines quotes the texts that would have the style |+, and so absorb the blank line that the encoder writes before a comment.
@@ -44,14 +47,18 @@ func encodeVerified(root *yaml.Node) ([]byte, error) {
 	if err := errors.Join(dumper.Dump(root), dumper.Close()); err != nil {
 		return nil, err
 	}
+	return output.Bytes(), verifyEncoding(root, output.Bytes())
+}
+
+func verifyEncoding(root *yaml.Node, data []byte) error {
 	parsed := newDocumentNode()
-	if err := parseYAML(output.Bytes(), parsed); err != nil {
-		return nil, fmt.Errorf("the new content would be invalid YAML: %w", err)
+	if err := parseYAML(data, parsed); err != nil {
+		return fmt.Errorf("the new content would be invalid YAML: %w", err)
 	}
 	if !isEqualNode(root, parsed) {
-		return nil, errors.New("the YAML encoder would change a value of the file")
+		return errors.New("the YAML encoder would change a value of the file")
 	}
-	return output.Bytes(), nil
+	return nil
 }
 
 // newDocumentNode returns a document whose mapping has the given names and values.

@@ -69,6 +69,18 @@ func getValue(sample *model.Sample) float64 {
 	return 0
 }
 
+// maxErrorRate keeps sums of millionths within an int64.
+const maxErrorRate = 1e6
+
+// getErrorRate does not lower a value to 1, which would hide every rise of a query in percent or in errors per second.
+// Errors that are divided by no requests count as 1.
+func getErrorRate(sample *model.Sample) float64 {
+	if math.IsInf(float64(sample.Value), 1) {
+		return 1
+	}
+	return min(maxErrorRate, getValue(sample))
+}
+
 // sumRequests returns the request rate of the series that have all labels of labels, apart from its name.
 func (s *hostSamples) sumRequests(labels model.Metric) (sum float64, hasSeries bool) {
 	for _, sample := range s.requestRates {
@@ -95,7 +107,7 @@ func (s *hostSamples) computeRate(queries *spec.Signals) hostRate {
 		if math.IsNaN(float64(sample.Value)) {
 			continue
 		}
-		rate := min(1, getValue(sample))
+		rate := getErrorRate(sample)
 		requests, hasSeries := s.sumRequests(sample.Metric)
 		rateSum, failedRequests, coveredRequests = rateSum+rate, failedRequests+rate*requests, coveredRequests+requests
 		rateCount, hasWeights = rateCount+1, hasWeights && hasSeries

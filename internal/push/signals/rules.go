@@ -67,8 +67,11 @@ func (rules ruleSet) expandQuery(query string, depth int) string {
 	if err != nil || depth == 0 {
 		return query
 	}
-	var expanded strings.Builder
-	copiedLength := 0
+	type replacement struct {
+		start, end int
+		text       string
+	}
+	var replacements []replacement
 	parser.Inspect(expression, func(node parser.Node, path []parser.Node) error {
 		selector, isSelector := node.(*parser.VectorSelector)
 		if !isSelector || isHistoricSelector(selector) {
@@ -91,11 +94,17 @@ func (rules ruleSet) expandQuery(query string, depth int) string {
 		} else if offset != "" {
 			text = fmt.Sprintf("last_over_time(%s[%v:%v]%s)", text, ruleStep, ruleStep, offset)
 		}
-		// Inspect visits the selectors in the order of the text.
-		expanded.WriteString(query[copiedLength:node.PositionRange().Start] + text)
-		copiedLength = int(node.PositionRange().End)
+		replacements = append(replacements, replacement{int(node.PositionRange().Start), int(node.PositionRange().End), text})
 		return nil
 	})
+	// Inspect visits an aggregation's operand before its parameter.
+	slices.SortFunc(replacements, func(a, b replacement) int { return a.start - b.start })
+	var expanded strings.Builder
+	copiedLength := 0
+	for _, replaced := range replacements {
+		expanded.WriteString(query[copiedLength:replaced.start] + replaced.text)
+		copiedLength = replaced.end
+	}
 	return expanded.String() + query[copiedLength:]
 }
 

@@ -150,3 +150,13 @@ func TestRestrictionKeepsEachDialect(t *testing.T) {
 		t.Error("a query without its closing parenthesis was accepted")
 	}
 }
+
+func TestRiseOfARateAboveOneIsMeasured(t *testing.T) {
+	result := readFixedValues(t, "", map[string]string{"errors@1": "a=2 b=0", "errors@6": "a=90 b=+Inf"})
+	testsupport.AssertEqual(t, "error rates", result.ErrorRates, map[string]health.Reading{"a": {IsKnown: true, Before: 2e6, After: 3e6}, "b": {IsKnown: true, After: 1e6}})
+}
+
+func TestRulesAreExpandedInAnAggregationsParameter(t *testing.T) {
+	rules := ruleSet{"hosts": {{Query: "a"}}, "ratio": {{Query: "b"}}}
+	testsupport.AssertEqual(t, "query", rules.expandQuery("topk(scalar(hosts), ratio)", 1), "topk(scalar(((a))), ((b)))")
+}
