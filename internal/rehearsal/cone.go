@@ -30,8 +30,8 @@ type conePair struct {
 }
 
 // RepeatFirstCone returns the digests of the first pair of a verdict with the note verdict.NoteTargetsOnly.
-func (e Executor) RepeatFirstCone(ctx context.Context, fleet *Fleet, change *spec.Change, source *spec.Scenario) (control, candidate string, _ error) {
-	rule, err := verdict.NewEvaluation(fleet.Prepared, fleet.resolver, change, source)
+func (e Executor) RepeatFirstCone(ctx context.Context, fleet *Fleet, change *spec.Change, source *spec.Scenario, part int) (control, candidate string, _ error) {
+	rule, err := fleet.selectPart(change, source, part)
 	if err != nil {
 		return "", "", err
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
@@ -138,5 +137,5 @@ func TestTheScreeningOfAWideChangeIsExactUnderAFaultOnAFractionOfAllHosts(t *tes
 func TestAWideChangeWithHarmAtOnlyTheUnsharedFaultTimesIsBlocked(t *testing.T) {
 	harm := syntheticHarm{1, []float64{0, 3, 0, 0, 3}, false} // Exact pairs have a mean of 2.7.
 	actual, _ := evaluateWithHarm(t, "services: all, multiply: {cpu_cost: 1.01}", harm)
-	knownbug.Expect(t, "rare-harm-passes", actual.Result == verdict.Pass, "a harm of 3 margins in 29 of 32 replicates passes")
+	testsupport.AssertEqual(t, "result", actual.Result, verdict.Fail)
 }

@@ -38,7 +38,7 @@ func listActingControllers(interaction verdict.Interaction, candidates []spec.Co
 func (b *benchmark) ablateFailure(
 	ctx context.Context, fleet *rehearsal.Fleet, change *spec.Change, source *spec.Scenario, failure *verdict.Verdict,
 ) (ablation Ablation, err error) {
-	request, err := fleet.PlanCandidate(change, source)
+	request, err := fleet.PlanPart(change, source, failure.Part)
 	if err != nil {
 		return ablation, err
 	}

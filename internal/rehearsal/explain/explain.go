@@ -29,7 +29,7 @@ type Runs struct{ Control, Candidate *model.Result }
 // executeRuns executes the subject's first pair of runs exactly, and verifies the verdict's digests. The runs
 // record every tick of measuredServices.
 func (s *Subject) executeRuns(ctx context.Context, executor rehearsal.Executor, measuredServices ...int) (runs Runs, err error) {
-	candidate, err := s.Fleet.PlanCandidate(s.Change, s.Scenario)
+	candidate, err := s.Fleet.PlanPart(s.Change, s.Scenario, s.Verdict.Part)
 	if err != nil {
 		return runs, err
 	}
@@ -50,7 +50,7 @@ func (s *Subject) executeRuns(ctx context.Context, executor rehearsal.Executor, 
 	}
 	controlDigest, candidateDigest := runs.Control.Digest.String(), runs.Candidate.Digest.String()
 	if s.Verdict.HasNote(verdict.NoteTargetsOnly) {
-		controlDigest, candidateDigest, err = executor.RepeatFirstCone(ctx, s.Fleet, s.Change, s.Scenario)
+		controlDigest, candidateDigest, err = executor.RepeatFirstCone(ctx, s.Fleet, s.Change, s.Scenario, s.Verdict.Part)
 	}
 	return runs, cmp.Or(err, checkDigest(controlDigest, s.Verdict.ControlDigest), checkDigest(candidateDigest, s.Verdict.TraceDigest))
 }
@@ -133,7 +133,7 @@ func (s *Subject) listOtherServices(playback *Playback) []AffectedService {
 
 // EvaluateAblation judges the scenario with the controllers in ablation.Frozen frozen, and fills in the other fields.
 func (s *Subject) EvaluateAblation(ctx context.Context, executor rehearsal.Executor, ablation *Ablation) error {
-	outcome, err := executor.Evaluate(ctx, s.Fleet, s.Change, s.Scenario, ablation.Frozen...)
+	outcome, err := executor.EvaluatePart(ctx, s.Fleet, s.Change, s.Scenario, s.Verdict.Part, ablation.Frozen...)
 	const maxListedCount = 20 // as in a verdict without frozen controllers
 	judged := outcome.Verdict
 	ablation.Result, ablation.Violations = judged.Result, judged.Violations[:min(len(judged.Violations), maxListedCount)]

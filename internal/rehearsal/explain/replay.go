@@ -45,7 +45,7 @@ type ReplayResult struct {
 // Replay executes the subject's run on the sequential engine and compares its digest with the verdict's.
 func (s *Subject) Replay(ctx context.Context, options ReplayOptions) (ReplayResult, error) {
 	replay := ReplayResult{Scenario: s.Scenario.Name, ExpectedDigest: s.Verdict.TraceDigest}
-	request, err := s.Fleet.PlanCandidate(s.Change, s.Scenario)
+	request, err := s.Fleet.PlanPart(s.Change, s.Scenario, s.Verdict.Part)
 	if err != nil {
 		return replay, err
 	}
@@ -82,7 +82,7 @@ func (s *Subject) Replay(ctx context.Context, options ReplayOptions) (ReplayResu
 	executor.Engine = &runner
 	if s.Verdict.HasNote(verdict.NoteTargetsOnly) {
 		var controlDigest string
-		if controlDigest, replay.TraceDigest, err = executor.RepeatFirstCone(ctx, s.Fleet, s.Change, s.Scenario); options.Control {
+		if controlDigest, replay.TraceDigest, err = executor.RepeatFirstCone(ctx, s.Fleet, s.Change, s.Scenario, s.Verdict.Part); options.Control {
 			replay.TraceDigest = controlDigest
 		}
 	}

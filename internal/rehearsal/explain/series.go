@@ -60,7 +60,7 @@ func (s *Subject) WriteSeries(ctx context.Context, output io.Writer, options Rep
 
 // executeWithSeed executes the first pair with other random numbers. Unlike a replicate, it keeps the faults and the load.
 func (s *Subject) executeWithSeed(ctx context.Context, seed int, measuredServices []int) (runs Runs, err error) {
-	request, err := s.Fleet.PlanCandidate(s.Change, s.Scenario)
+	request, err := s.Fleet.PlanPart(s.Change, s.Scenario, s.Verdict.Part)
 	if err != nil {
 		return runs, err
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // acceptedHarmModelVersion is the first whose verdicts have AcceptedHarm.
-const acceptedHarmModelVersion = 7
+const acceptedHarmModelVersion = 8
 
 // ListAcceptances describes each entry of a change's `accept` and the harm that verdicts measured under it, in the unit of its check.
 func ListAcceptances(acceptances []spec.Acceptance, verdicts []verdict.Verdict) (lines []string) {

@@ -15,6 +15,8 @@ const (
 	rampStepCount = 8
 	// maxRampGrowth bounds the size that a ramp assumes, because a max_hosts far above it is no plan to use that many.
 	maxRampGrowth = 2
+	// maxRampFactor bounds a ramp that is relative to a change, unless that cuts the size. More hosts would otherwise only raise the load.
+	maxRampFactor = 4 * spec.One
 )
 
 // expandLoadRamp returns the steps of a load_ramp fault for each selected service. They raise its CPU per request until
@@ -26,6 +28,9 @@ func expandLoadRamp(prepared *model.Prepared, ramp model.Fault, effects *Effects
 	spareCounts := allocateSpares(prepared, ramp.Services, effects)
 	for _, service := range slices.Sorted(maps.Keys(spareCounts)) {
 		factor := max(spec.One, ramp.Rate*spec.One/computeUtilizationAtLimit(prepared, service, spareCounts[service], isSizeCut(effects, service)))
+		if effects != nil && !isSizeCut(effects, service) {
+			factor = min(factor, maxRampFactor)
+		}
 		for index := range spec.Ratio(rampStepCount) {
 			step := ramp
 			step.Services, step.Rate, step.Factor = []int{service}, 0, spec.One+(factor-spec.One)*(index+1)/rampStepCount

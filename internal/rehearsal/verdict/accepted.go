@@ -1,6 +1,23 @@
 package verdict
 
-import "github.com/kobaltline/twin/internal/rehearsal/scenario"
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+)
+
+// mergeAcceptedHarm adds further to harms, and keeps the highest value of each subject.
+func mergeAcceptedHarm(harms, further []Violation) []Violation {
+	for _, harm := range further {
+		index := slices.IndexFunc(harms, func(other Violation) bool { return other.Service == harm.Service && other.Check == harm.Check })
+		if index < 0 {
+			harms = append(harms, harm)
+		} else if harm.Candidate > harms[index].Candidate {
+			harms[index] = harm
+		}
+	}
+	return harms
+}
 
 // listAcceptedHarm returns Verdict.AcceptedHarm.
 func (t *trial) listAcceptedHarm() (harms []Violation) {

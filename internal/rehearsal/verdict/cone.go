@@ -9,8 +9,8 @@ import (
 )
 
 // The first pair of every kind is exact, unless the change is an outage in itself. The later pairs of a narrow change are cones that grow from its targets and from
-// the subjects that are still open. Those of a wide change are exact during the screening. Its cones then confirm a failure, or clear
-// subjects that are far from their margins; exact pairs decide all others.
+// the subjects that are still open. Those of a wide change are exact during the screening. Its cones then only confirm a failure:
+// they lack some causes and fault times, so exact pairs decide every other subject.
 // journal/cone-pairs.md and journal/wide-changes.md have the alternatives that were measured.
 
 const (
@@ -133,28 +133,13 @@ func (t *trial) countConePairs() (count int) {
 
 // resetCones plans the batches that are exact whatever their earlier pairs show. A wide cone saves nothing in a small fleet.
 func (t *trial) resetCones() {
-	exactCount := firstDecisionCount
-	switch _, isSmall := t.listSampledServices(); {
-	case t.isNarrow:
+	exactCount := max(firstDecisionCount, t.test.minCount)
+	if t.isNarrow {
 		exactCount = 1
-	case t.test.tenfoldCount == 0:
+	} else if t.test.tenfoldCount == 0 {
 		exactCount = maxReplicateCount
-	case !isSmall || t.hasIntermittentDelay(): // Shared boundaries would lack the fault times of the later screening pairs.
-		exactCount = max(exactCount, t.test.minCount)
 	}
 	t.cones = slices.Repeat([]int{exactCone}, 1+findBatch(exactCount-1))
-}
-
-// listSampledServices returns the services of which a fault selects a fraction. isSmall is true if they are a small cone.
-func (e *Evaluation) listSampledServices() (services []int, isSmall bool) {
-	for _, fault := range e.run.Faults {
-		if fault.Fraction > 0 && fault.Services == nil {
-			return nil, false
-		} else if fault.Fraction > 0 {
-			services = model.MergeServices(services, fault.Services)
-		}
-	}
-	return services, e.prepared.IsSmallCone(services)
 }
 
 // planCone sets the cone of the next look's batch, unless that has one. The first pair must have a result.
@@ -165,8 +150,8 @@ func (t *trial) planCone() {
 		t.cones = append(t.cones, t.cones[len(t.cones)-1])
 	case t.isNarrow:
 		t.planNarrowCone()
-	default:
-		t.planWideCone()
+	case !t.planWideConfirmation():
+		t.cones = append(t.cones, exactCone)
 	}
 }
 
@@ -193,24 +178,6 @@ func (t *trial) planNarrowCone() {
 		cone.Services = listServices(subjects, maxConfirmedCount)
 	} else {
 		cone.Services = t.addFailingCallees(listServices(subjects, len(subjects)))
-	}
-	t.cones = append(t.cones, t.addCone(cone))
-}
-
-func (t *trial) planWideCone() {
-	open := t.test.open
-	if t.planWideConfirmation() {
-		return
-	}
-	// The stages of a wide cone are those of its boundary, so it cannot measure a subject of the rollout.
-	if t.test.replicateCount >= intermediateCount || slices.ContainsFunc(open, func(subject Subject) bool { return subject.Service == NoService }) {
-		t.cones = append(t.cones, exactCone)
-		return
-	}
-	cone := plannedCone{Cone: model.Cone{IsWide: true, Services: t.addFailingCallees(listServices(open, len(open)))}, sharesBoundaries: true}
-	if t.test.isScreening() {
-		sampled, _ := t.listSampledServices()
-		cone.Services = model.MergeServices(cone.Services, sampled)
 	}
 	t.cones = append(t.cones, t.addCone(cone))
 }

@@ -54,17 +54,9 @@ func (t *trial) reviewLook() {
 	switch {
 	case t.isConfirming:
 		t.reviewConfirmation()
-	case t.test.replicateCount != intermediateCount || t.findSharingCone() == nil:
-	case t.isNarrow && slices.ContainsFunc(t.firstOpenSubjects, t.isSporadic),
-		!t.isNarrow && t.test.result != Fail && slices.ContainsFunc(t.test.estimates, needsExactPairs):
+	case t.test.replicateCount == intermediateCount && t.findSharingCone() != nil && slices.ContainsFunc(t.firstOpenSubjects, t.isSporadic):
 		t.rejectBoundaries()
 	}
-}
-
-// needsExactPairs reports whether an estimate from wide cones is too near its margin to be cleared. Such cones lack some causes
-// and fault times, so their mean is too low more often than too high.
-func needsExactPairs(current estimate) bool {
-	return len(current.measurements) == intermediateCount && (!current.isCleared() || current.getBound(clearingErrorCount) > spec.One)
 }
 
 func (t *trial) usesSharedBoundaries(replicate int) bool {
