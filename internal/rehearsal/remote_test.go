@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -177,4 +178,31 @@ func TestOnlyShortConesExecuteOnTheWorkerOfTheirVerdict(t *testing.T) {
 		current.costs.Control.Seconds = controlSeconds
 		testsupport.AssertEqual(t, fmt.Sprintf("short after a control of %v s", controlSeconds), current.isShort(verdict.PairRequest{Run: run}), expected)
 	}
+}
+
+// A task that reports an execution keeps its core, so a worker would have none for the pairs that it waits for.
+func TestAnEvaluationThatStartsWithAConeStopsReportingAnExecution(t *testing.T) {
+	fleet, cluster := newConeFleet(t, ""), &fakeCluster{}
+	change, source := parseInput(t, "services: [db], set: {crash: always}", "faults: [{kind: host_loss, services: [db], fraction: 0.3, at: 1h, duration: 10m}]")
+	executor, waitingCount := cluster.newExecutor(t, fleet), 0
+	requestPairs := executor.RequestPairs
+	executor.Cache, executor.RequestPairs = NewControlCache(1<<30), func(pairs []*RemotePair, isExecuting bool) {
+		if isExecuting && slices.ContainsFunc(pairs, func(pair *RemotePair) bool { return pair.Run.Replicate > 0 && pair.Probability == 1 }) {
+			waitingCount++
+		}
+		requestPairs(pairs, isExecuting)
+	}
+	outcome := testsupport.RequireValue(executor.Evaluate(t.Context(), fleet, change, source))
+	testsupport.AssertEqual(t, "first pair is a cone", outcome.Verdict.HasNote(verdict.NoteTargetsOnly), true)
+	testsupport.AssertEqual(t, "requests of needed pairs that report an execution", waitingCount, 0)
+}
+
+func TestRemotePairsGiveTheSerialVerdictOfAPart(t *testing.T) {
+	fleet, cluster := newConeFleet(t, ""), &fakeCluster{}
+	change, source := parseInput(t, "edits: [{services: [web], set: {max_retries: 0}}, {services: [api], multiply: {cpu_cost: 0.99}}]",
+		"faults: [{kind: errors, services: callees_of_changed, max_services: 1, rate: 0.05, at: 1h, duration: 15m}]")
+	if outcome := testsupport.RequireValue(Executor{}.Evaluate(t.Context(), fleet, change, source)); outcome.Verdict.Part == 0 {
+		t.Fatalf("the verdict is %+v; expected that of a part", outcome.Verdict)
+	}
+	assertVerdictEqualsFullRuns(t, fleet, change, source, cluster.newExecutor(t, fleet))
 }
