@@ -135,7 +135,6 @@ func TestConesGiveTheResultOfExactPairsOnAnyExecutor(t *testing.T) {
 		{"a harmless stage", "services: [db], set: {cpu_cost: 1.02}", surge, deriveStage("1.02"), verdict.Pass, true},
 		{"a harmful stage", "services: [db], set: {cpu_cost: 1.7}", surge, deriveStage("1.7"), verdict.Fail, true},
 		{"a wide change", "services: all, multiply: {cpu_cost: 1.22}", surge, recorded, verdict.Fail, true},
-		{"a harmless wide change", "services: all, multiply: {cpu_cost: 1.01}", dbHostLoss, recorded, verdict.Pass, true},
 		{"an outage without faults", "services: [db], set: {crash: always}", "", recorded, verdict.Fail, true},
 		{"that outage in a fault", "services: [db], set: {crash: always}", dbHostLoss, recorded, verdict.Fail, false},
 		{"its push", "services: [db], set: {crash: always}", "change: staged", recorded, verdict.Fail, false},

@@ -62,9 +62,9 @@ func TestOnlyHarmThatRecursWithoutTheSharedBoundariesFails(t *testing.T) {
 		result       verdict.Result
 		exactCount   int
 	}{
-		{"an accident in the stress pair", wide, syntheticHarm{1, []float64{0, 3, 0}, true}, verdict.Pass, 4},
+		{"an accident in the stress pair", wide, syntheticHarm{1, []float64{0, 3, 0}, true}, verdict.Pass, 12},
 		{"a large accident in the stress pair", wide, syntheticHarm{1, []float64{0, 9, 0}, true}, verdict.Pass, 12},
-		{"steady harm far below the margin", wide, syntheticHarm{1, []float64{0.3, 1.5, 0.5, 0.4}, true}, verdict.Pass, 4},
+		{"steady harm far below the margin", wide, syntheticHarm{1, []float64{0.3, 1.5, 0.5, 0.4}, true}, verdict.Pass, 12},
 		{"harm that the shared boundaries understate", wide, syntheticHarm{1, []float64{0.5, 3, 1.2, 0, 2}, true}, verdict.Fail, 32},
 		{"severe harm at only the unshared fault times", wide, syntheticHarm{1, []float64{0, 5, 0, 0, 5}, true}, verdict.Fail, 12},
 		{"an accident in one boundary", wide, syntheticHarm{1, []float64{0, 0, 9, 0}, true}, verdict.Pass, 12},
@@ -121,6 +121,22 @@ func TestAWideChangeNearItsMarginHasTheVerdictOfExactPairs(t *testing.T) {
 	actual := testsupport.RequireValue(Executor{Cache: NewControlCache(1 << 30)}.Evaluate(t.Context(), fleet, change, source)).Verdict
 	testsupport.AssertEqual(t, "result", actual.Result, verdict.Fail)
 	testsupport.AssertEqual(t, "verdict", &actual, evaluateExactly(t, fleet, change, source))
+}
+
+func TestAHarmlessWideChangeHasTheVerdictOfExactPairsOnAnyExecutor(t *testing.T) {
+	fleet := newConeFleet(t, "defaults: {autoscaler.enabled: false}")
+	change, source := parseInput(t, "services: all, multiply: {cpu_cost: 1.01}", "faults: [{kind: host_loss, services: [db], fraction: 0.3, at: 1h, duration: 1h}]")
+	expected := evaluateExactly(t, fleet, change, source)
+	testsupport.AssertEqual(t, "result", expected.Result, verdict.Pass)
+	for _, executor := range []Executor{{Cache: NewControlCache(1 << 30)}, ReferenceExecutor, (&fakeCluster{}).newExecutor(t, fleet)} {
+		testsupport.AssertEqual(t, "verdict", new(testsupport.RequireValue(executor.Evaluate(t.Context(), fleet, change, source)).Verdict), expected)
+	}
+}
+
+func TestExactPairsDecideASubjectThatNarrowConesBarelyClear(t *testing.T) {
+	harm := syntheticHarm{1, []float64{0.6, 1.5, 1.3, 0.9, 1.5}, false} // The shared boundaries have a mean below 1, and exact pairs one of 1.4.
+	actual, _ := evaluateWithHarm(t, "services: [api], multiply: {cpu_cost: 1.01}", harm)
+	testsupport.AssertEqual(t, "result and cones", [2]any{actual.Result, actual.ConePairs}, [2]any{verdict.Fail, 0})
 }
 
 func TestTheScreeningOfAWideChangeIsExactUnderAFaultOnAFractionOfAllHosts(t *testing.T) {

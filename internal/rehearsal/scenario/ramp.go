@@ -16,7 +16,7 @@ const (
 	// maxRampGrowth bounds the size that a ramp assumes, because a max_hosts far above it is no plan to use that many.
 	maxRampGrowth = 2
 	// maxRampFactor bounds a ramp that is relative to a change, unless that cuts the size. More hosts would otherwise only raise the load.
-	maxRampFactor = 4 * spec.One
+	maxRampFactor = 8 * spec.One
 )
 
 // expandLoadRamp returns the steps of a load_ramp fault for each selected service. They raise its CPU per request until

@@ -59,6 +59,11 @@ func (t *trial) reviewLook() {
 	}
 }
 
+// isBarelyCleared reports whether a subject was cleared by a mean whose interval includes the margin.
+func isBarelyCleared(current estimate) bool {
+	return len(current.measurements) > firstDecisionCount && current.isCleared() && current.getBound(clearingErrorCount) > spec.One
+}
+
 func (t *trial) usesSharedBoundaries(replicate int) bool {
 	cone := t.cones[findBatch(replicate)]
 	return t.getPair(PairChange, replicate).ConeSize > 0 && t.plannedCones[cone-1].sharesBoundaries
@@ -78,8 +83,13 @@ func (t *trial) findSharingCone() *plannedCone {
 func (t *trial) rejectBoundaries() {
 	t.test, t.isConfirming, t.hasRejectedBoundaries, t.cones = t.newTest(), false, true, t.cones[:findBatch(firstDecisionCount)]
 	if !t.isNarrow {
-		t.cones = make([]int, len(batchEnds))
+		t.rejectCones()
 	}
+}
+
+// rejectCones starts the test again, with only exact pairs.
+func (t *trial) rejectCones() {
+	t.test, t.isConfirming, t.cones = t.newTest(), false, make([]int, len(batchEnds))
 }
 
 // reviewConfirmation follows each look on cones that only confirm a failure, for which its further victims do not matter.
@@ -107,6 +117,11 @@ func (t *trial) reviewConfirmation() {
 // reviewBoundaries follows the last look. Cones repeat an accident of a shared boundary, and a subject is in them because those
 // boundaries harm it. So some harm that decides the result must not depend on them.
 func (t *trial) reviewBoundaries() {
+	// A cone lacks small differences around it, so its mean is too low more often than too high.
+	if t.test.result == Pass && slices.ContainsFunc(t.test.estimates, isBarelyCleared) && t.countConePairs() > 0 {
+		t.rejectCones()
+		return
+	}
 	deciding := t.test.failed
 	if len(deciding) == 0 {
 		deciding = t.test.probable

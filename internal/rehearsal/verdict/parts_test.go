@@ -71,7 +71,7 @@ func TestAReleaseOfFiftyServicesNeedsNoApprovalForItsParts(t *testing.T) {
 }
 
 func TestMoreHostsHelpAServiceThroughTheLoadRamp(t *testing.T) {
-	for hostCount, failureCount := range map[int]int{8: 1, 16: 0} {
+	for hostCount, failureCount := range map[int]int{8: 1, 32: 0} {
 		fleet := newStatedFleet(t, snapshottest.Fleet{Services: []snapshottest.Service{{Name: "db", HostCount: hostCount, CPU: 1.6 / float64(hostCount)}}})
 		result := rehearseChange(t, fleet, parseChange(fleet, "services: [db], set: {cpu_cost: 1.6}"), "changed-load-ramp")
 		testsupport.AssertEqual(t, fmt.Sprintf("failures with %d hosts", hostCount), len(result.failed), failureCount)
