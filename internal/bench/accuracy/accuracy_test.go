@@ -40,3 +40,13 @@ func TestVerdictsAgreeWithTheOracle(t *testing.T) {
 		t.Errorf("tally is %+v, expected harmful and harmless changes; mistakes: %+v", all, report.Mistakes)
 	}
 }
+
+func TestABundleHasItsMainChangeAndAnEditOfOtherServices(t *testing.T) {
+	fleet := testsupport.RequireValue(generateFleet(t.Context(), generator.Options{HostCount: 100, ServiceCount: 10, CallCount: 20, Seed: 8}, 0))
+	cases := generateCases(fleet, rand.New(rand.NewPCG(1, 1)), []string{bundleClass}, 20, false)
+	testsupport.AssertEqual(t, "bundles", len(cases), 20)
+	for _, bundle := range cases {
+		testsupport.RequireNoError(t, fleet.ValidateInput(&bundle.Change, nil))
+		testsupport.AssertEqual(t, "digest of the main change", bundle.Change.SelectServices(bundle.MainChange.Services.Names).Digest(), bundle.MainChange.Digest())
+	}
+}

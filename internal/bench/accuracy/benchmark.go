@@ -31,7 +31,7 @@ type Options struct {
 	// Fleet.Seed also chooses the shape, the changes and the time of day of the recording.
 	Fleet                                       generator.Options
 	RandomCount, CommonSenseCount, VersionCount int
-	// Classes is a subset of the variable Classes. If it is empty, all are used.
+	// Classes is a subset of the variable Classes. If it is empty, all but "bundle" are used.
 	Classes []string
 	// StagePercent, unless it is 0, replaces the default stages with stages of that share of the hosts.
 	StagePercent uint8
@@ -95,7 +95,7 @@ func RunFleet(ctx context.Context, options Options) (outcomes []Outcome, err err
 		}
 	}
 	if len(options.Classes) == 0 {
-		options.Classes = Classes
+		options.Classes = Classes[:len(Classes)-1]
 	}
 	for _, current := range slices.Concat(
 		generateCases(b.fleet, newRandom(1), options.Classes, options.RandomCount, false),
@@ -141,7 +141,7 @@ func (b *benchmark) judgeCase(ctx context.Context, outcome *Outcome) error {
 		return err
 	}
 	outcome.Ablation, err = b.ablateFailure(ctx, fleet, &outcome.Change, &b.scenarios[outcome.ScenarioCount-1], failure)
-	if err == nil && outcome.Oracle.Label == oracle.Harmful {
+	if err == nil && outcome.Oracle.Label == oracle.Harmful && outcome.MainChange == nil {
 		outcome.IsBlockedInSteps, err = b.rehearseSteps(ctx, &outcome.Case)
 	}
 	return err
@@ -199,7 +199,12 @@ func (b *benchmark) rehearseCase(ctx context.Context, recorded *rehearsal.Fleet,
 func (b *benchmark) labelCase(ctx context.Context, judge *oracle.Oracle, outcome *Outcome) (oracle.Finding, error) {
 	worst := oracle.Finding{Label: oracle.Harmless}
 	for offset := range b.scenarios {
-		finding, err := judge.JudgeScenario(ctx, &outcome.Change, &b.scenarios[(outcome.ScenarioCount-1+offset)%len(b.scenarios)])
+		source := &b.scenarios[(outcome.ScenarioCount-1+offset)%len(b.scenarios)]
+		finding, err := judge.JudgeScenario(ctx, &outcome.Change, source)
+		if err == nil && outcome.MainChange != nil && scenario.IsRelative(source) {
+			worst = oracle.SelectWorse(worst, finding)
+			finding, err = judge.JudgeWithFaultsOf(ctx, &outcome.Change, outcome.MainChange, source)
+		}
 		worst = oracle.SelectWorse(worst, finding)
 		if err != nil || !outcome.isRandom() || outcome.BlockedBy != "" && worst.Label == oracle.Harmful {
 			return worst, err

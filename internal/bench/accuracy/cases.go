@@ -4,6 +4,7 @@ package accuracy
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -19,6 +20,8 @@ type Case struct {
 	// Earlier is an edit that the change's services received after the recording.
 	Earlier       spec.Edit `json:"earlier,omitzero"`
 	IsCommonSense bool      `json:"common_sense,omitempty"`
+	// MainChange, unless it is nil, is Change without the harmless edit of a bundle.
+	MainChange *spec.Change `json:"main_change,omitempty"`
 	// Template names the construction or the key, and Class the kind of service that it was applied to.
 	Template string `json:"template"`
 	Class    string `json:"class"`
@@ -59,6 +62,9 @@ func generateCases(fleet *rehearsal.Fleet, random *rand.Rand, classes []string, 
 }
 
 func drawCase(fleet *rehearsal.Fleet, random *rand.Rand, class string, isCommonSense bool) (drawn Case, isValid bool) {
+	if class == bundleClass {
+		return drawBundle(fleet, random, isCommonSense)
+	}
 	services, example := drawTargets(random, &fleet.Snapshot.Fleet, class)
 	config, _, err := fleet.Prepared.ResolveEdit(example, spec.Edit{})
 	if err != nil {
@@ -84,6 +90,33 @@ func drawCase(fleet *rehearsal.Fleet, random *rand.Rand, class string, isCommonS
 	_, edited, err := fleet.Prepared.ResolveEdit(example, edit)
 	hasEffect := err == nil && (*edited != *config || !drawn.Earlier.IsEmpty())
 	return drawn, hasEffect && fleet.ValidateInput(&drawn.Change, nil) == nil && canResolve(fleet, services, edit)
+}
+
+// drawBundle adds a slightly lower cost of the callers and of up to six other services to a change of one service.
+func drawBundle(fleet *rehearsal.Fleet, random *rand.Rand, isCommonSense bool) (drawn Case, isValid bool) {
+	if drawn, isValid = drawCase(fleet, random, "any", isCommonSense); !isValid || !drawn.Earlier.IsEmpty() {
+		return Case{}, false
+	}
+	main, services := drawn.Change, fleet.Snapshot.Services
+	target, _ := fleet.Snapshot.FindService(main.Services.Names[0])
+	others := random.Perm(len(services))[:min(len(services), 1+random.IntN(6))]
+	for _, call := range fleet.Snapshot.Calls {
+		if call.Callee == target {
+			others = append(others, call.Caller)
+		}
+	}
+	addition := spec.ScopedEdit{Edit: multiplyKey("cpu_cost", 0.999)}
+	for _, service := range slices.Compact(slices.Sorted(slices.Values(others))) {
+		if service != target {
+			addition.Services.Names = append(addition.Services.Names, services[service].Name)
+		}
+	}
+	drawn.Class, drawn.MainChange = bundleClass, &main
+	drawn.Change = spec.Change{
+		Services: spec.ServiceSet{Names: slices.Sorted(slices.Values(slices.Concat(main.Services.Names, addition.Services.Names)))},
+		Edits:    []spec.ScopedEdit{{Services: main.Services, Edit: main.Edits[0].Edit}, addition},
+	}
+	return drawn, len(addition.Services.Names) > 0
 }
 
 // canResolve reports whether an edit keeps every value in range, also those that are inferred from the recording.

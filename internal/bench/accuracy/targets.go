@@ -9,8 +9,10 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 )
 
-// Classes lists the kinds of target that changes are drawn for.
-var Classes = []string{"hub", "large", "busy", "one-host", "any", "list", "fleet-wide"}
+// Classes lists the kinds of target that changes are drawn for. The last is drawn only on request, so a seed keeps its changes.
+var Classes = []string{"hub", "large", "busy", "one-host", "any", "list", "fleet-wide", bundleClass}
+
+const bundleClass = "bundle"
 
 // drawTargets returns the services of a class, and one of them by index.
 func drawTargets(random *rand.Rand, fleet *snapshot.Fleet, class string) (targets spec.ServiceSet, example int) {

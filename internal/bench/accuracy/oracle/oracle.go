@@ -76,11 +76,17 @@ type sample map[int]*series
 
 // JudgeScenario labels a change by one scenario.
 func (o *Oracle) JudgeScenario(ctx context.Context, change *spec.Change, source *spec.Scenario) (Finding, error) {
-	request, err := o.Fleet.PlanCandidate(change, source)
+	return o.JudgeWithFaultsOf(ctx, change, change, source)
+}
+
+// JudgeWithFaultsOf labels a change by the faults that a scenario has for part.
+func (o *Oracle) JudgeWithFaultsOf(ctx context.Context, change, part *spec.Change, source *spec.Scenario) (Finding, error) {
+	request, err := o.Fleet.PlanCandidate(part, source)
 	if err != nil {
 		return Finding{}, err
 	}
 	run, changed, inert := request.RunSpec, sample{}, sample{}
+	run.Change = change
 	if err := o.addReplicates(ctx, changed, run, source, 0, screeningCount); err != nil {
 		return Finding{}, err
 	}
