@@ -92,12 +92,14 @@ func (p *Prepared) ComputeRunKey(run RunSpec) (RunKey, error) {
 	encodedFaults, faultErr := json.Marshal(pushing)
 	encodedRun, runErr := json.Marshal(run)
 	changeDigest, err := p.getPlanDigest(encodedChange, nil, func() (deephash.Digest, error) { return p.computePlanDigest(changed, nil) })
+	// The change's plan lacks the declarations of the controllers that it replaces.
+	controlDigest, controlErr := p.getPlanDigest(nil, nil, func() (deephash.Digest, error) { return p.computePlanDigest(RunSpec{}, nil) })
 	var faultDigest deephash.Digest
 	if err == nil && len(pushing) > 0 {
 		changed.Faults = pushing
 		faultDigest, err = p.getPlanDigest(encodedChange, encodedFaults, func() (deephash.Digest, error) { return p.computeFaultDigest(changed, encodedChange) })
 	}
-	return deephash.Compute(p.digests.getConfig(), changeDigest, faultDigest, encodedRun), cmp.Or(changeErr, faultErr, runErr, err)
+	return deephash.Compute(p.digests.getConfig(), controlDigest, changeDigest, faultDigest, encodedRun), cmp.Or(changeErr, faultErr, runErr, controlErr, err)
 }
 
 func (p *Prepared) getPlanDigest(encodedChange, encodedFaults []byte, compute func() (deephash.Digest, error)) (deephash.Digest, error) {

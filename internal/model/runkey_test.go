@@ -162,3 +162,30 @@ func TestRunKeyOfManyTargetsCoversTheChangeBelowABadValue(t *testing.T) {
 		}
 	}
 }
+
+func TestRunKeyCoversWhatTheChangeReplacesInTheControl(t *testing.T) {
+	base := newTestFleet(t, describeChainFleet("{}"))
+	executable := []byte("autoscaler")
+	digest := snapshot.ComputeDigest(executable)
+	base.Snapshot.AddChunks(map[string][]byte{digest: executable})
+	declareAutoscaler := func(argument string) map[spec.ControllerName]spec.ControllerProcess {
+		return map[spec.ControllerName]spec.ControllerProcess{spec.Autoscaler: {Executable: "autoscaler", Digest: digest, Args: []string{argument}}}
+	}
+	pushLimit := func(value spec.Value) snapshot.Mix {
+		return snapshot.Mix{Pushes: []snapshot.Push{{Edit: spec.Edit{Set: spec.Settings{"platform.max_repairing": value}}}}}
+	}
+	upgrade := &spec.Change{Services: spec.ServiceSet{Group: spec.GroupAll}, Controllers: declareAutoscaler("a")}
+	for change, mixes := range map[*spec.Change][2]snapshot.Mix{
+		upgrade: {{Controllers: declareAutoscaler("b")}, {Controllers: declareAutoscaler("c")}},
+		parseChange(t, "services: all\nset: {platform.max_repairing: 0.1}"): {pushLimit("0.2"), pushLimit("0.3")},
+	} {
+		var keys [2]model.RunKey
+		for index, mix := range mixes {
+			fleet := prepareFleet(t, testsupport.RequireValue(base.Snapshot.DeriveMix(mix)))
+			keys[index] = testsupport.RequireValue(fleet.ComputeRunKey(model.RunSpec{Change: change, Mode: spec.ModeDeployed}))
+		}
+		if keys[0] == keys[1] {
+			t.Errorf("the change has one key on the mixes %+v", mixes)
+		}
+	}
+}
