@@ -38,5 +38,4 @@
 - Two screening pairs lost an outage in every third or fourth replicate that begins after them, which the four of model version 6 found. No scenario now passes before four pairs
   (TestSequentialTestDecidesRepeatingScores). Version 6 took them only under stress; one count for all scenarios is one rule fewer.
 - Attempt with [cone pairs](../cone-pairs.md): 32 pairs in every scenario with a fault changed the result of none of 188 narrow changes.
-- A wide change's cones have the boundaries of three of the first four pairs. If only the other one has the harm, with a score under 4, the cones clear it, although exact pairs would continue.
-  Expected failure: TestAWideChangeWithHarmAtOnlyTheUnsharedFaultTimesIsBlocked. [Exact pairs for every such subject](../wide-changes.md#cones-clear-only-what-is-far-from-the-margin) cost nearly as much as having no cones.
+- The part of this bug that was due to a wide change's cones is [fixed](wide-cones-lose-approvals.md).

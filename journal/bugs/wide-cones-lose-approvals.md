@@ -6,3 +6,5 @@
 - Fix: Wide cones clear a subject only if its interval after twelve pairs ends at 1 or below. They decide no approval. Exact pairs replace them unless they confirm a failure.
 - Remainder: Harm that none of the three boundaries has, and that scores under 4 in the pair with the highest load, is a case of rare-harm-passes.
 - Tests: TestOnlyHarmThatRecursWithoutTheSharedBoundariesFails, TestAWideChangeNearItsMarginHasTheVerdictOfExactPairs.
+- Model version 8 ends that remainder: wide cones only confirm failures, and exact pairs replace narrow cones that clear a subject whose interval ends above 1.
+  Tests: TestAWideChangeWithHarmAtOnlyTheUnsharedFaultTimesIsBlocked, TestExactPairsDecideASubjectThatNarrowConesBarelyClear. [The cost](../parts-and-references.md#cones).

@@ -1,0 +1,3 @@
+# Parts and whole-fleet references
+
+## Cones
