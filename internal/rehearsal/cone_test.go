@@ -143,10 +143,12 @@ func TestConesGiveTheResultOfExactPairsOnAnyExecutor(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			change, source := parseInput(t, test.change, test.scenario)
-			actual := testsupport.RequireValue(Executor{Cache: NewControlCache(1 << 30)}.Evaluate(t.Context(), test.fleet, change, source)).Verdict
+			outcome := testsupport.RequireValue(Executor{Cache: NewControlCache(1 << 30)}.Evaluate(t.Context(), test.fleet, change, source))
+			// Exact pairs replace the cones of a subject near its margin, so the verdict's count can omit them.
+			actual, hasCones := outcome.Verdict, slices.ContainsFunc(outcome.Pairs, func(pair verdict.PairSummary) bool { return pair.ConeSize > 0 })
 			testsupport.AssertEqual(t, "results of cones and of exact pairs",
 				[2]verdict.Result{actual.Result, evaluateExactly(t, test.fleet, change, source).Result}, [2]verdict.Result{test.result, test.result})
-			if actual.ConePairs == 0 || actual.HasNote(verdict.NoteTargetsOnly) == test.hasExactPair || test.hasExactPair && actual.ConePairs == actual.Replicates {
+			if !hasCones || actual.HasNote(verdict.NoteTargetsOnly) == test.hasExactPair || test.hasExactPair && actual.ConePairs == actual.Replicates {
 				t.Errorf("%d of %d pairs are cones, with the notes %v", actual.ConePairs, actual.Replicates, actual.Notes)
 			}
 			for _, executor := range []Executor{ReferenceExecutor, (&fakeCluster{}).newExecutor(t, test.fleet), {Options: engine.Options{Settings: engine.Settings{Partitions: 3}}}} {
