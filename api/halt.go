@@ -44,6 +44,8 @@ type HaltProgress struct {
 // HaltList holds the halts that are not cleared.
 type HaltList struct {
 	Halts []HaltProgress `json:"halts"`
+	// IsStale is true if the server reached no majority, so that Halts may lack some and have cleared ones.
+	IsStale bool `json:"stale,omitempty"`
 }
 
 // ResumeRequest is the body of the resume and revert endpoints. It names the halts to

@@ -119,12 +119,17 @@ func (f *agentFlags) selectStandInHosts(config *agent.Config) (err error) {
 	return err
 }
 
-func (f *agentFlags) selectRealHost(config *agent.Config, subject pki.Peer) (err error) {
+// selectHostName returns --host, or else the one host of subject, or else the machine's name.
+func (f *agentFlags) selectHostName(subject pki.Peer) string {
 	defaultName, _ := os.Hostname() // ValidateMember rejects an empty name.
 	if len(subject.Hosts) == 1 && subject.Hosts[0] != pki.AllHosts {
 		defaultName = subject.Hosts[0]
 	}
-	f.host.Name = cmp.Or(f.host.Name, defaultName)
+	return cmp.Or(f.host.Name, defaultName)
+}
+
+func (f *agentFlags) selectRealHost(config *agent.Config, subject pki.Peer) (err error) {
+	f.host.Name = f.selectHostName(subject)
 	if err := rollout.ValidateMember(f.host); err != nil {
 		return spec.Errorf("", 0, "%v", err)
 	}
@@ -138,8 +143,8 @@ func (f *agentFlags) runAgent(command *cobra.Command) error {
 		CredentialsDirectory: f.credentialsDirectory, TokenPath: f.enrollmentTokenPath, Service: f.host.Service, Relays: f.config.Relays, Logger: newLogger(command),
 	}
 	if f.enrollmentTokenPath != "" {
-		machineName, _ := os.Hostname() // The server rejects an empty name.
-		enrollment.Host = cmp.Or(f.host.Name, machineName)
+		subject, _ := pki.ReadSubject(f.credentialsDirectory) // There is no certificate before the first enrollment.
+		enrollment.Host = f.selectHostName(subject)
 		if err := validateAddresses("relays", f.config.Relays); err != nil {
 			return err
 		}
@@ -152,6 +157,7 @@ func (f *agentFlags) runAgent(command *cobra.Command) error {
 		return err
 	}
 	config.Logger, enrollment.Host = enrollment.Logger, f.host.Name
+	defer config.Identity.PersistRevocations(config.DataDirectory, config.Logger)()
 	go enrollment.RenewUntilDone(command.Context())
 	running, err := agent.Open(config)
 	if err != nil {

@@ -13,10 +13,10 @@ import (
 
 func newRelayCommand() *cobra.Command {
 	var config relay.Config
-	var listenAddress, monitoringAddress, credentialsDirectory string
+	var listenAddress, monitoringAddress, credentialsDirectory, dataDirectory string
 	command := &cobra.Command{
 		Use: "relay", Short: "Run a relay between the servers and the agents", Args: cobra.NoArgs,
-		Long: "Run a relay. It keeps no state on disk. On SIGTERM it sends what is queued and exits; agents continue on their other relay.",
+		Long: "Run a relay. It stores only the revoked certificates. On SIGTERM it sends what is queued and exits; agents continue on their other relay.",
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			config.Identity, err = loadCredentials(credentialsDirectory, pki.RoleRelay)
 			if err = cmp.Or(err, validateAddresses("servers", config.Servers)); err != nil {
@@ -28,6 +28,7 @@ func newRelayCommand() *cobra.Command {
 			}
 			defer listener.Close()
 			config.Address, config.Logger = cmp.Or(config.Address, getListenerAddress(listener)), newLogger(command)
+			defer config.Identity.PersistRevocations(cmp.Or(dataDirectory, credentialsDirectory), config.Logger)()
 			running := relay.New(config)
 			stopMonitoring, err := serveMonitoring(monitoringAddress, running.NewMonitoringHandler())
 			if err != nil {
@@ -39,7 +40,7 @@ func newRelayCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.String("data-dir", "", "accepted like that of the other roles; a relay writes no files")
+	flags.StringVar(&dataDirectory, "data-dir", "", "directory of the list of revoked certificates (default: --credentials)")
 	flags.StringVar(&credentialsDirectory, "credentials", "", "directory of the relay's credentials")
 	flags.StringVar(&listenAddress, "listen", "127.0.0.1:7402", "host:port on which the relay accepts agents")
 	flags.StringVar(&config.Address, "advertise", "", "address shown in twin status (default: --listen)")

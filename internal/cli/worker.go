@@ -86,6 +86,7 @@ func (f *workerFlags) runWorker(command *cobra.Command) error {
 	// The kernel can keep more of a huge page resident than the runtime uses, so the upper half of the limit has small ones.
 	hugepages.AdviseHeap(config.MemoryLimitBytes / 2)
 	config.SetRuntimeLimit = debug.SetMemoryLimit
+	defer config.Identity.PersistRevocations(config.DataDirectory, config.Logger)()
 	running, err := worker.Start(config)
 	if err != nil {
 		return err

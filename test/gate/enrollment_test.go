@@ -1,6 +1,13 @@
 package gate
 
 import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,7 +17,9 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/internal/rpc/pushlink"
 	"github.com/kobaltline/twin/internal/rpc/trustlink"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
@@ -62,7 +71,7 @@ func TestANewHostEnrollsRenewsAndIsRevoked(t *testing.T) {
 	c.assertAgentExit(4, `the token is for service "api"`, "web-new", "web", c.prepareMachine(token)...)
 	c.assertAgentExit(4, "needs a valid token", "api-other", "api", c.prepareMachine(strings.TrimSpace(token)+"A")...)
 	c.assertAgentExit(2, "--controller needs", "api-new", "api", machine[0], machine[1], "--controller")
-	c.assertAgentExit(2, "does not cover host", "api-new/other", "api", machine...)
+	c.assertAgentExit(2, "does not cover host", "api-new/other", "api", machine[:2]...)
 
 	first := testsupport.RequireValue(pki.ReadSubject(machine[1]))
 	c.agents["api-new"].Kill()
@@ -82,6 +91,84 @@ func TestANewHostEnrollsRenewsAndIsRevoked(t *testing.T) {
 	c.startAgent("api-new", "api", c.prepareMachine(c.runCommand("certificate", "token", "--service", "api"))...)
 	c.waitForAgentCount(hostsPerService + 1)
 	assertContains(t, c.runCommand("history"), "for the service api", "certificate_revoked")
+}
+
+// copyCredentials returns the flags of a machine that has a copy of the credentials in directory, and no token.
+func (c *testCluster) copyCredentials(directory string) []string {
+	copied := c.TempDir()
+	testsupport.RequireNoError(c, os.CopyFS(copied, os.DirFS(directory)))
+	return []string{"--credentials", copied}
+}
+
+func TestARevocationEndsTheKeyThroughRenewalsAndEnrollments(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	machine := c.prepareMachine(c.runCommand("certificate", "token", "--service", "api"))
+	c.startAgent("host", "api", machine...)
+	c.waitForAgentCount(1)
+	first, copied := testsupport.RequireValue(pki.ReadSubject(machine[1])), c.copyCredentials(machine[1])
+	renewKey := func(directory, service string) *api.Error {
+		key, config := testsupport.RequireValue(pki.Enrollee(directory).ReadCertifiedKey()), pushlink.AgentConfig
+		config.HelloNames = []string{trustlink.EnrollmentHelloName}
+		token, _ := os.ReadFile(filepath.Join(directory, "current-token"))
+		return trustlink.ExchangeEnrollment(t.Context(), []string{c.ListProcesses(pki.RoleRelay)[0].Address}, func(ctx context.Context, address string) (*link.Conn, error) {
+			return link.Dial(ctx, address, testsupport.RequireValue(pki.Enrollee(directory).NewDialerConfig()), config)
+		}, trustlink.EnrollmentRequest{SigningRequest: testsupport.RequireValue(key.NewSigningRequest("host")), Service: service, Token: string(token)}).Error
+	}
+	assertRenewal := func(description, directory, service string, expected api.ErrorCode) {
+		t.Helper()
+		testsupport.AssertEqual(t, description, cmp.Or(renewKey(directory, service), &api.Error{}).Code, expected)
+	}
+	assertRenewal("a renewal", machine[1], "api", "")
+	c.runCommand("certificate", "revoke", "--serial", first.Serial)
+	c.waitForAgentCount(0)
+	assertRenewal("a renewal after the revocation of an earlier serial number", copied[1], "api", api.CodeUnauthenticated)
+
+	// The host moves to another service, with its credentials directory.
+	token := []byte(strings.TrimSpace(c.runCommand("certificate", "token", "--service", "web")))
+	withToken := c.copyCredentials(machine[1])[1]
+	testsupport.RequireNoError(t, errors.Join(os.WriteFile(machine[3], token, 0o600), os.WriteFile(filepath.Join(withToken, "current-token"), token, 0o600)))
+	assertRenewal("an enrollment of the revoked key", withToken, "web", trustlink.CodeRevokedKey)
+	c.agents["host"].Kill()
+	c.startAgent("host", "web", machine...)
+	c.waitForAgentCount(1)
+	assertRenewal("a renewal of the revoked key after a new enrollment", copied[1], "web", api.CodeUnauthenticated)
+	assertRenewal("a renewal of the new key", machine[1], "web", "")
+}
+
+func TestRevocationsOutlastARestartAndTheirSigner(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	c.runCommand("certificate", "revoke", "--name", "old-relay")
+	relay, signedLists := c.ListProcesses(pki.RoleRelay)[0], make(chan []byte, 100)
+	identity := testsupport.RequireValue(pki.Load(c.Directory.CredentialsPath(pki.RoleRelay)))
+	go trustlink.FollowServers(t.Context(), identity, c.Client.ListServers(), slog.New(slog.DiscardHandler), func(update trustlink.Update) { signedLists <- update.ForAgents })
+	c.runCommand("certificate", "issue", "--authority", c.Directory.AuthorityPath(), "--role", "server", "--addresses", "127.0.0.1", "--out", c.Directory.CredentialsPath(pki.RoleServer))
+	signer := testsupport.RequireValue(pki.ReadSubject(c.Directory.CredentialsPath(pki.RoleServer)))
+	c.waitUntil("the renewed certificate has signed the agents' list", func() bool {
+		var signed struct{ Certificate []byte }
+		if len(signedLists) == 0 || json.Unmarshal(<-signedLists, &signed) != nil {
+			return false
+		}
+		return testsupport.RequireValue(x509.ParseCertificate(signed.Certificate)).SerialNumber.Text(16) == signer.Serial
+	})
+
+	agent := testsupport.RequireValue(pki.Load(c.Directory.CredentialsPath(pki.RoleAgent)))
+	isRefused := func() bool {
+		socket, err := net.Dial("tcp", relay.Address)
+		if err != nil {
+			return false
+		}
+		conn := pki.NewClientConn(socket, agent.ClientTLS(pki.RoleRelay))
+		defer conn.Close()
+		_ = conn.SetDeadline(time.Now().Add(time.Second))
+		_, err = conn.Read(make([]byte, 1))
+		return err != nil && strings.Contains(err.Error(), "bad certificate")
+	}
+	c.runCommand("certificate", "revoke", c.Directory.CredentialsPath(pki.RoleAgent))
+	c.waitUntil("the relay refuses the revoked agent", isRefused)
+	c.ListProcesses(pki.RoleServer)[0].Kill()
+	relay.Stop()
+	testsupport.RequireNoError(t, relay.Start())
+	c.waitUntil("the restarted relay refuses the revoked agent without a server", isRefused)
 }
 
 func TestARecordedNameWithASlashEnrollsInItsService(t *testing.T) {

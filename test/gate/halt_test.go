@@ -9,6 +9,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
 )
 
 func TestHaltIDThatARevertOverrodeIsRefused(t *testing.T) {
@@ -51,4 +52,11 @@ func TestHistoryOfARevertHasTheHaltThatItOverrode(t *testing.T) {
 	c.runCommand("halt", "--all", "--id", "outage")
 	c.revertRollout(id)
 	assertContains(t, c.runCommand("history", id, "--json"), `"outage"`)
+}
+
+func TestAUsersHaltIDHasNoSpecialMeaning(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	clustertest.RunJSON[api.ErrorDocument](t, c.Cluster, api.CodeInvalidInput.ExitCode(), "halt", "--all", "--id", "restore-0123456789abcdef")
+	c.runCommand("halt", "--all", "--id", "restore-db")
+	c.waitForStatus(c.startRollout(c.rehearseChange("services: [api], set: {mode: fast}", fastPlan).ID, "--incident", "db is down"), api.RolloutComplete)
 }

@@ -38,10 +38,13 @@ type Client struct {
 	// FailoverTimeout bounds the retries of a request after its first failure.
 	FailoverTimeout time.Duration
 
-	servers    []string
-	token      string
-	tlsConfig  *tls.Config
-	httpClient *http.Client
+	servers []string
+	token   string
+	// fallbackToken is the configuration file's, if token is that of a saved sign-in. Only a halt uses it.
+	fallbackToken string
+	isSignIn      bool
+	tlsConfig     *tls.Config
+	httpClient    *http.Client
 	// preferredIndex is the server to try first: the leader, if it is known.
 	preferredIndex *atomic.Int64
 }
@@ -72,7 +75,7 @@ func New(config Config) (*Client, error) {
 // WithToken returns a client with another token that shares c's connections.
 func (c *Client) WithToken(token string) *Client {
 	derived := *c
-	derived.token = token
+	derived.token, derived.fallbackToken, derived.isSignIn = token, "", false
 	return &derived
 }
 
@@ -118,28 +121,35 @@ func exchangeJSON[Response any](method, path string, body any, send func(request
 }
 
 func (c *Client) sendWithFailover(ctx context.Context, r request) ([]byte, error) {
+	return callWithFailover(ctx, c, func(address string) ([]byte, error) { return c.send(ctx, address, r) })
+}
+
+// callWithFailover repeats call on one server after another while it fails with api.CodeUnavailable.
+func callWithFailover[Response any](ctx context.Context, c *Client, call func(address string) (Response, error)) (none Response, _ error) {
 	var deadline time.Time
 	var reported error
 	for index := int(c.preferredIndex.Load()); ; index = (index + 1) % len(c.servers) {
-		data, err := c.send(ctx, c.servers[index], r)
+		attemptStart := time.Now()
+		response, err := call(c.servers[index])
 		if !api.HasCode(err, api.CodeUnavailable) {
-			return data, err
+			return response, err
 		}
 		c.preferredIndex.CompareAndSwap(int64(index), int64((index+1)%len(c.servers)))
 		// A server's explanation is more useful than another server's connection error.
 		if reported == nil || isServerError(err) {
 			reported = err
 		}
-		if deadline.IsZero() {
+		// A server that has worked on the request for that long, as on the rehearsals of a start, had ended the earlier outage.
+		if deadline.IsZero() || time.Since(attemptStart) > max(c.FailoverTimeout, DefaultFailoverTimeout) {
 			deadline = time.Now().Add(c.FailoverTimeout)
 		}
 		if ctx.Err() == nil && !time.Now().Before(deadline) {
 			message := fmt.Sprintf("no answer from %s within %v: %v", strings.Join(c.servers, ", "), c.FailoverTimeout, reported)
-			return nil, &api.Error{Code: api.CodeUnavailable, Message: message, RetryAfterSeconds: 1}
+			return none, &api.Error{Code: api.CodeUnavailable, Message: message, RetryAfterSeconds: 1}
 		}
 		select {
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return none, ctx.Err()
 		case <-time.After(retryDelay):
 		}
 	}
@@ -181,6 +191,9 @@ func (c *Client) send(ctx context.Context, address string, r request) ([]byte, e
 	var document api.ErrorDocument
 	if json.Unmarshal(data, &document) != nil || document.Error == nil {
 		return nil, fmt.Errorf("%s answered with HTTP status %s", address, response.Status)
+	}
+	if c.isSignIn && document.Error.Code == api.CodeUnauthenticated {
+		document.Error.Message += ". The command used the saved sign-in, which `twin login` replaces and `twin logout` removes"
 	}
 	return nil, document.Error
 }

@@ -3,12 +3,14 @@ package client
 import (
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/rpc/pki"
@@ -113,4 +115,32 @@ func TestEnvironmentSelectsConfigAndToken(t *testing.T) {
 			t.Errorf("%s=%q: Authorization %q; expected %q", TokenVariable, override, echoed, expected)
 		}
 	}
+}
+
+func TestHaltSucceedsWithAnyServerAndAnyCredential(t *testing.T) {
+	refuse := respondWithError(api.CodeUnauthenticated, make(chan string, 1000))
+	config := startServers(t, refuse, func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") != "Bearer file-token" {
+			refuse(w, r)
+			return
+		}
+		time.Sleep(2 * retryDelay)
+		_ = json.NewEncoder(w).Encode(api.Halt{Committed: true})
+	})
+	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
+	t.Setenv(ConfigVariable, filepath.Join(t.TempDir(), "client.yaml"))
+	testsupport.RequireNoError(t, errors.Join(config.Save(os.Getenv(ConfigVariable)), config.SaveSignIn(api.Token{Token: "revoked", ExpiresAt: time.Now().Add(time.Hour)})))
+	c := testsupport.RequireValue(NewFromEnvironment())
+	testsupport.AssertEqual(t, "commit", testsupport.RequireValue(c.SendHalt(t.Context(), api.HaltRequest{All: true})).Committed, true)
+	if _, err := c.GetPolicy(t.Context()); !api.HasCode(err, api.CodeUnauthenticated) || !strings.Contains(err.Error(), "twin logout") {
+		t.Errorf("error %v; expected a refusal that names the saved sign-in", err)
+	}
+}
+
+func TestListHaltsSkipsAServerWithoutAMajority(t *testing.T) {
+	respondWithList := func(list api.HaltList) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(list) }
+	}
+	c := testsupport.RequireValue(New(startServers(t, respondWithList(api.HaltList{IsStale: true}), respondWithList(api.HaltList{Halts: []api.HaltProgress{{}}}))))
+	testsupport.AssertEqual(t, "halt count", len(testsupport.RequireValue(c.ListHalts(t.Context())).Halts), 1)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 
@@ -75,6 +76,12 @@ func NewFromEnvironment() (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.Token = config.selectToken()
-	return New(config)
+	fileToken := config.Token
+	token, isSignIn := config.selectToken()
+	config.Token = token
+	created, err := New(config)
+	if err == nil && isSignIn {
+		created.isSignIn, created.fallbackToken = true, strings.TrimSpace(fileToken)
+	}
+	return created, err
 }

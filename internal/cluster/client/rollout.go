@@ -91,9 +91,15 @@ func (c *Client) ResumeAll(ctx context.Context) (api.HaltList, error) {
 	return Call[api.HaltList](ctx, c, http.MethodPost, "/v1/rollouts/resume", request)
 }
 
-// ListHalts returns the halts that are not cleared.
+// ListHalts returns the halts that are not cleared, from a server that reaches a majority.
 func (c *Client) ListHalts(ctx context.Context) (api.HaltList, error) {
-	return Call[api.HaltList](ctx, c, http.MethodGet, "/v1/halts", nil)
+	return callWithFailover(ctx, c, func(address string) (api.HaltList, error) {
+		list, err := CallServer[api.HaltList](ctx, c, address, http.MethodGet, "/v1/halts", nil)
+		if list.IsStale {
+			err = api.Errorf(api.CodeUnavailable, "server %s reaches no majority, so it may not know all halts", address)
+		}
+		return list, err
+	})
 }
 
 // GetHalt returns a halt with the hosts that have and have not confirmed it.
@@ -137,15 +143,23 @@ func (c *Client) SendHalt(ctx context.Context, request api.HaltRequest) (api.Hal
 			}()
 		}
 	}
-	var reported error
+	var reported, refusal error
 	for range cap(results) {
-		answer := <-results
-		if !api.HasCode(answer.err, api.CodeUnavailable) {
-			return answer.halt, answer.err
+		switch answer := <-results; {
+		case answer.err == nil:
+			return answer.halt, nil
+		case api.HasCode(answer.err, api.CodeUnavailable):
+			if reported == nil || isServerError(answer.err) {
+				reported = answer.err
+			}
+		case refusal == nil:
+			// Another server may yet commit the halt, as one with a newer key of the identity provider.
+			refusal = answer.err
+			time.AfterFunc(haltDeliveryTimeout, cancel)
 		}
-		if reported == nil || isServerError(answer.err) {
-			reported = answer.err
-		}
+	}
+	if refusal != nil {
+		return api.Halt{}, refusal
 	}
 	message := fmt.Sprintf("halt %s is not committed: %v", request.ID, reported)
 	return api.Halt{HaltRequest: request}, &api.Error{Code: api.CodeUnavailable, Message: message, RetryAfterSeconds: 1}
@@ -156,6 +170,13 @@ func (c *Client) sendHaltToServer(ctx context.Context, address string, request a
 	var reported error
 	for {
 		halt, err := CallServer[api.Halt](ctx, c, address, http.MethodPost, "/v1/halts", request)
+		// The server may refuse the sign-in, or be cut off since before it.
+		if isServerError(err) && c.fallbackToken != "" {
+			fallbackHalt, fallbackError := CallServer[api.Halt](ctx, c.WithToken(c.fallbackToken), address, http.MethodPost, "/v1/halts", request)
+			if fallbackError == nil || api.HasCode(fallbackError, api.CodeUnavailable) {
+				halt, err = fallbackHalt, fallbackError
+			}
+		}
 		onAttempt()
 		if !api.HasCode(err, api.CodeUnavailable) {
 			return halt, err

@@ -70,13 +70,13 @@ func (c Config) DeleteSignIn() error {
 	return os.Remove(path)
 }
 
-// selectToken prefers TokenVariable, and then a sign-in. An expired one gives way to the file's token, so that it prevents no halt.
-func (c Config) selectToken() string {
+// selectToken prefers TokenVariable, and then a sign-in. An expired one gives way to the file's token.
+func (c Config) selectToken() (token string, isSignIn bool) {
 	if token := os.Getenv(TokenVariable); token != "" {
-		return token
+		return token, false
 	}
 	if signIn, found := c.LoadSignIn(); found && (c.Token == "" || time.Now().Before(signIn.ExpiresAt)) {
-		return signIn.Token
+		return signIn.Token, true
 	}
-	return c.Token
+	return c.Token, false
 }

@@ -56,6 +56,9 @@ func (s *Service) CreateHalt(ctx context.Context, request api.HaltRequest) (api.
 	if request.All == (request.Rollout != "") {
 		return api.Halt{}, api.Errorf(api.CodeInvalidInput, "the request needs exactly one of rollout and all")
 	}
+	if schema.IsRestoreHalt(halt.GetHalt()) {
+		return api.Halt{}, api.Errorf(api.CodeInvalidInput, "halt ID %s has the form of those that a restore generates; choose another", halt.ID)
+	}
 	if err := s.rejectUnknownRollout(ctx, halt.Rollout); err != nil {
 		return api.Halt{}, err
 	}
@@ -116,8 +119,8 @@ func (s *Service) describeHalt(request api.HaltRequest) api.Halt {
 }
 
 // collectHalts returns the uncleared halts that this server or the ledger has. It is
-// linearizable if a majority answers in time, and otherwise answers from the local state.
-func (s *Service) collectHalts(ctx context.Context) (halts []api.Halt) {
+// linearizable if a majority answers in time, and otherwise answers from the local state, with isStale.
+func (s *Service) collectHalts(ctx context.Context) (halts []api.Halt, isStale bool) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	isListed := map[string]bool{}
@@ -127,10 +130,10 @@ func (s *Service) collectHalts(ctx context.Context) (halts []api.Halt) {
 		}
 		return nil
 	}
-	if s.ledger.ReadWithTimeout(ctx, listCommitted) != nil && len(halts) == 0 {
+	if isStale = s.ledger.ReadWithTimeout(ctx, listCommitted) != nil; isStale && len(halts) == 0 {
 		_ = s.ledger.ReadUnrecovered(listCommitted) // It fails only once the replica is closed.
 	}
-	return append(halts, slices.DeleteFunc(s.listHeldHalts(), func(halt api.Halt) bool { return isListed[halt.ID] })...)
+	return append(halts, slices.DeleteFunc(s.listHeldHalts(), func(halt api.Halt) bool { return isListed[halt.ID] })...), isStale
 }
 
 func (s *Service) listHeldHalts() (halts []api.Halt) {
@@ -152,8 +155,9 @@ func (s *Service) addConfirmations(halts []api.Halt) []api.HaltProgress {
 }
 
 // ListHalts returns the result of collectHalts with the agents' confirmations.
-func (s *Service) ListHalts(ctx context.Context) []api.HaltProgress {
-	return s.addConfirmations(s.collectHalts(ctx))
+func (s *Service) ListHalts(ctx context.Context) api.HaltList {
+	halts, isStale := s.collectHalts(ctx)
+	return api.HaltList{Halts: s.addConfirmations(halts), IsStale: isStale}
 }
 
 // GetHalt names at most nameLimit of the hosts that have not confirmed the halt.
@@ -161,10 +165,18 @@ func (s *Service) GetHalt(ctx context.Context, id string, nameLimit int) (api.Ha
 	if halt := s.describeHalt(api.HaltRequest{ID: id}); halt.Committed {
 		return s.hub.DescribeHalt(halt, nameLimit), nil
 	}
-	for _, halt := range s.collectHalts(ctx) {
+	halts, isStale := s.collectHalts(ctx)
+	for _, halt := range halts {
 		if halt.ID == id {
 			return s.hub.DescribeHalt(halt, nameLimit), nil
 		}
+	}
+	if isStale {
+		return api.HaltProgress{}, api.Errorf(api.CodeUnavailable, "server %s knows no halt %.80q, and reaches no majority", s.ledger.Address, id)
+	}
+	// The read has brought the replica up to date, and the list omits a cleared halt.
+	if halt := s.describeHalt(api.HaltRequest{ID: id}); halt.Committed {
+		return s.hub.DescribeHalt(halt, nameLimit), nil
 	}
 	return api.HaltProgress{}, api.Errorf(api.CodeNotFound, "server %s knows no halt %.80q", s.ledger.Address, id)
 }

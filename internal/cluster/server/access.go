@@ -11,6 +11,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/access"
+	"github.com/kobaltline/twin/internal/cluster/replica"
 	"github.com/kobaltline/twin/internal/cluster/signin"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/internal/store/ledger"
@@ -67,62 +68,93 @@ func (s *Server) authorizeToken(r *http.Request, required routeAccess) (ledger.T
 	if secret == "" {
 		return ledger.Token{}, api.Errorf(api.CodeUnauthenticated, "the request has no bearer token; the CLI takes it from TWIN_TOKEN or client.yaml")
 	}
-	token, rules, err := s.authenticateSecret(r.Context(), secret, required)
-	if err != nil {
-		return token, err
-	}
-	requiredRole := required.tokenRole
-	if required.needsOwner && !rules.HasTeams() {
-		requiredRole = api.RoleOperator
-	}
-	if role := api.Role(token.Role); !role.Includes(requiredRole) && (required.programRole == "" || role != required.programRole) {
-		return token, api.Errorf(api.CodeForbidden, "this request needs the role %s, and the token of %q has the role %s", requiredRole, token.Name, token.Role)
-	}
+	token, err := s.authenticateSecret(r.Context(), secret, required, required.checkRole)
 	// Routes that work without a majority are for emergencies, so no flood may close them.
-	if required.allowsStaleToken {
-		return token, nil
+	if err != nil || required.allowsStaleToken {
+		return token, err
 	}
 	return token, s.rateLimits.admitRequest(time.Now(), token.Name)
 }
 
-// authenticateSecret returns the caller that a bearer token stands for, with the role and the teams that the policy gives it now.
-func (s *Server) authenticateSecret(ctx context.Context, secret string, required routeAccess) (token ledger.Token, rules access.Rules, err error) {
+func (a routeAccess) checkRole(token ledger.Token, rules access.Rules) error {
+	requiredRole := a.tokenRole
+	if a.needsOwner && !rules.HasTeams() {
+		requiredRole = api.RoleOperator
+	}
+	if role := api.Role(token.Role); !role.Includes(requiredRole) && (a.programRole == "" || role != a.programRole) {
+		return api.Errorf(api.CodeForbidden, "this request needs the role %s, and the token of %q has the role %s", requiredRole, token.Name, token.Role)
+	}
+	return nil
+}
+
+// credentialState is all that the ledger says about one bearer token.
+type credentialState struct {
+	// token is zero for an identity token, and for one that is unknown or revoked.
+	token  ledger.Token
+	policy *replica.Policy
+}
+
+// authenticateSecret returns the caller that a bearer token stands for, with the role and the teams that the policy gives it now, if checkCaller
+// accepts it. Stale state may admit a caller if required allows that, but a refusal always rests on a linearizable read.
+func (s *Server) authenticateSecret(ctx context.Context, secret string, required routeAccess, checkCaller func(ledger.Token, access.Rules) error) (token ledger.Token, err error) {
 	if err := s.ledger.CheckNotDraining(); err != nil {
-		return token, rules, err
+		return token, err
 	}
-	isIdentityToken := signin.IsIdentityToken(secret)
-	authenticate := func(view *ledger.View) error {
+	var state credentialState
+	readState := func(view *ledger.View) error {
 		// A policy that this release cannot decode has no teams and no provider, and must not prevent a halt.
-		policy, _ := s.ledger.ReadPolicy(view)
-		rules = access.Rules{Access: policy.Access}
-		if isIdentityToken {
-			return nil
-		}
-		var isValid bool
-		if token, isValid = view.AuthenticateToken(secret); !isValid {
-			return api.Errorf(api.CodeUnauthenticated, "the token is unknown or revoked")
-		}
-		return checkNotExpired(token)
+		state.policy, _ = s.ledger.ReadPolicy(view)
+		state.token, _ = view.AuthenticateToken(secret)
+		return nil
 	}
-	if !required.allowsStaleToken || s.ledger.ReadUnrecovered(authenticate) != nil {
-		// Invalid tokens share one limit. Beyond it, only a halt or a token that the local replica knows gets a linearizable read.
-		if required != haltAccess && s.invalidTokenLimits.isExhausted(time.Now(), "") && s.ledger.ReadUnrecovered(authenticate) != nil {
-			return token, rules, newRateRefusal("requests with invalid tokens exceed")
+	resolveCaller := func() (ledger.Token, error) {
+		token, err := s.resolveCaller(ctx, secret, state)
+		if err == nil {
+			err = checkCaller(token, access.Rules{Access: state.policy.Access})
 		}
-		err = s.ledger.ReadWithTimeout(ctx, authenticate)
+		return token, err
 	}
-	if err == nil && isIdentityToken {
-		var user signin.User
-		user, err = s.providers.VerifyToken(ctx, rules.SignIn, secret)
-		token = convertUser(user)
+	isLimited := required != haltAccess && s.invalidTokenLimits.isExhausted(time.Now(), "")
+	if (required.allowsStaleToken || isLimited) && s.ledger.ReadUnrecovered(readState) == nil {
+		if required.allowsStaleToken {
+			if token, err = resolveCaller(); err == nil {
+				return token, nil
+			}
+		}
+		// Invalid tokens share one limit. Beyond it, only a halt or a token that the local replica may accept gets a linearizable read.
+		if isLimited && !signin.IsIdentityToken(secret) && (state.token.ID == "" || state.token.IsExpired(time.Now())) {
+			return token, newRateRefusal("requests with invalid tokens exceed")
+		}
+	}
+	stale := state
+	if err := s.ledger.ReadWithTimeout(ctx, readState); err != nil {
+		return token, err
+	}
+	// The same policy would give the same answer, after another request to the provider.
+	if err == nil || !signin.IsIdentityToken(secret) || stale.policy.Revision != state.policy.Revision {
+		token, err = resolveCaller()
 	}
 	if api.HasCode(err, api.CodeUnauthenticated) {
 		s.invalidTokenLimits.getLimiter("").Reserve()
 	}
-	if err == nil && token.Issuer != "" {
-		err = resolveGroups(rules, &token)
+	return token, err
+}
+
+func (s *Server) resolveCaller(ctx context.Context, secret string, state credentialState) (token ledger.Token, err error) {
+	switch token = state.token; {
+	case signin.IsIdentityToken(secret):
+		var user signin.User
+		user, err = s.providers.VerifyToken(ctx, state.policy.SignIn, secret)
+		token = convertUser(user)
+	case token.ID == "":
+		err = api.Errorf(api.CodeUnauthenticated, "the token is unknown or revoked")
+	default:
+		err = checkNotExpired(token)
 	}
-	return token, rules, err
+	if err == nil && token.Issuer != "" {
+		err = resolveGroups(access.Rules{Access: state.policy.Access}, &token)
+	}
+	return token, err
 }
 
 func checkNotExpired(token ledger.Token) error {

@@ -18,7 +18,7 @@ func (s *Server) createHalt(r *http.Request) (api.Halt, error) {
 }
 
 func (s *Server) listHalts(r *http.Request) (api.HaltList, error) {
-	return api.HaltList{Halts: s.halts.ListHalts(r.Context())}, nil
+	return s.halts.ListHalts(r.Context()), nil
 }
 
 func (s *Server) getHalt(r *http.Request) (api.HaltProgress, error) {

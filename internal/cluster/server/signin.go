@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/signin"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -130,7 +131,7 @@ func (s *Server) serveSignIn(w http.ResponseWriter, r *http.Request) {
 		token, err = s.finishAuthorization(r.Context(), *request.Authorization)
 	case request.Token != "":
 		var caller ledger.Token
-		caller, _, err = s.authenticateSecret(r.Context(), request.Token, identityAccess)
+		caller, err = s.authenticateSecret(r.Context(), request.Token, identityAccess, func(ledger.Token, access.Rules) error { return nil })
 		token = describeToken(caller)
 		token.Token = request.Token
 	case issuerAddress == s.config.Address:
@@ -150,19 +151,24 @@ func (s *Server) serveSignIn(w http.ResponseWriter, r *http.Request) {
 
 // serveSignOut deletes the cookie, and revokes the token of a sign-in at a provider. Any other token may have further users.
 func (s *Server) serveSignOut(w http.ResponseWriter, r *http.Request) {
-	if key := signin.ReadCookieKey(r); key != "" {
-		key.DeleteSecret(w)
-	}
 	var token ledger.Token
-	err := s.ledger.ReadUnrecovered(func(view *ledger.View) error {
+	findToken := func(view *ledger.View) error {
 		token, _ = view.AuthenticateToken(readCredential(r))
 		return nil
-	})
+	}
+	err := s.ledger.ReadUnrecovered(findToken)
+	if token.ID == "" { // The local replica may lack the sign-in.
+		err = s.ledger.ReadWithTimeout(r.Context(), findToken)
+	}
 	if token.Issuer != "" {
 		err = s.ledger.CallWithTimeout(r.Context(), func(ctx context.Context) error {
 			_, err := s.ledger.RevokeTokens(ctx, "", token.ID, token.Name)
 			return err
 		})
+	}
+	// After an error, the browser needs the cookie for its retry.
+	if key := signin.ReadCookieKey(r); key != "" && err == nil {
+		key.DeleteSecret(w)
 	}
 	writeResult(w, struct{}{}, err)
 }

@@ -55,7 +55,7 @@ func resolveGroups(rules access.Rules, token *ledger.Token) error {
 	if rules.SignIn == nil || !slices.ContainsFunc(rules.SignIn.Providers, isIssuer) {
 		return api.Errorf(api.CodeUnauthenticated, "the policy no longer has the identity provider %s", token.Issuer)
 	}
-	if err := checkCallerName(token.Name); err != nil {
+	if err := checkCallerName(token.Name, signin.MaxNameBytes); err != nil {
 		return api.Errorf(api.CodeUnauthenticated, "%v", err)
 	}
 	role, teams := rules.ResolveGroups(token.Groups)
@@ -66,8 +66,16 @@ func resolveGroups(rules access.Rules, token *ledger.Token) error {
 	return nil
 }
 
-func (s *Server) describeSignIn(*http.Request) (methods api.SignInMethods, err error) {
-	rules, err := s.ledger.ReadRules()
+// readCurrentRules is ReadRules for a public route, which no authentication has preceded with a linearizable read.
+func (s *Server) readCurrentRules(ctx context.Context) (access.Rules, error) {
+	if err := s.ledger.ReadWithTimeout(ctx, func(*ledger.View) error { return nil }); err != nil {
+		return access.Rules{}, err
+	}
+	return s.ledger.ReadRules()
+}
+
+func (s *Server) describeSignIn(r *http.Request) (methods api.SignInMethods, err error) {
+	rules, err := s.readCurrentRules(r.Context())
 	if rules.SignIn != nil {
 		methods.Issuer = rules.SignIn.Providers[0].Issuer
 	}
@@ -79,7 +87,7 @@ func (s *Server) beginAuthorization(r *http.Request) (api.Authorization, error) 
 	if err != nil {
 		return request, err
 	}
-	rules, err := s.ledger.ReadRules()
+	rules, err := s.readCurrentRules(r.Context())
 	if err != nil {
 		return request, err
 	}
@@ -92,10 +100,7 @@ func (s *Server) finishAuthorization(ctx context.Context, authorization api.Auth
 		return document, &api.Error{Code: api.CodeOverloaded, Message: "too many people sign in at once", RetryAfterSeconds: 1}
 	}
 	// A code works once, so a server without a majority must leave it to another.
-	if err := s.ledger.ReadWithTimeout(ctx, func(*ledger.View) error { return nil }); err != nil {
-		return document, err
-	}
-	rules, err := s.ledger.ReadRules()
+	rules, err := s.readCurrentRules(ctx)
 	if err != nil {
 		return document, err
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"crypto/x509"
+	"fmt"
 	"net"
 	"net/http"
 	"strings"
@@ -47,6 +48,7 @@ func TestAnInvalidIdentityTokenChangesNothing(t *testing.T) {
 		"without an expiry":  provider.SignToken(jwt.MapClaims{"exp": nil}),
 		"not yet valid":      provider.SignToken(jwt.MapClaims{"nbf": time.Now().Add(time.Hour).Unix()}),
 		"another audience":   provider.SignToken(jwt.MapClaims{"aud": "another"}),
+		"another client":     provider.SignToken(jwt.MapClaims{"aud": []string{provider.ClientID, "another"}, "azp": "another"}),
 		"another issuer":     provider.SignToken(jwt.MapClaims{"iss": provider.Issuer() + "/other"}),
 		"unverified address": provider.SignToken(jwt.MapClaims{"email_verified": false}),
 		"the gate's name":    provider.SignToken(jwt.MapClaims{"email": "The Gate"}),
@@ -115,4 +117,76 @@ func TestAHaltNeedsNeitherTheProviderNorAMajority(t *testing.T) {
 			t.Errorf("credential %d: error %v; expected a halt that is broadcast and not committed", index, err)
 		}
 	}
+}
+
+// userInfoMember is a user whose identity token has no claim of a scope.
+type userInfoMember struct {
+	*mockoidc.MockUser
+	tokenSubject string
+}
+
+func (m userInfoMember) ID() string { return m.tokenSubject }
+
+func (userInfoMember) Claims(_ []string, claims *mockoidc.IDTokenClaims) (jwt.Claims, error) {
+	return claims, nil
+}
+
+func TestASignInReadsUserInfoOfItsSubject(t *testing.T) {
+	c, provider := startProviderCluster(t, 1)
+	for tokenSubject, expectedName := range map[string]string{"ann": "ann@example.com", "bob": ""} {
+		provider.QueueUser(userInfoMember{&mockoidc.MockUser{Subject: "ann", Email: "ann@example.com", Groups: []string{"sre"}}, tokenSubject})
+		authorization := testsupport.RequireValue(c.operator.BeginAuthorization(t.Context(), "http://127.0.0.1/callback"))
+		authorization.Code = providertest.FetchCode(t, authorization.URL)
+		token, err := c.operator.FinishAuthorization(t.Context(), authorization)
+		if token.Name != expectedName || expectedName == "" && !api.HasCode(err, api.CodeUnauthenticated) {
+			t.Errorf("the token of subject %s gives the name %q and the error %v; expected the name %q", tokenSubject, token.Name, err, expectedName)
+		}
+	}
+}
+
+func TestLongSubjectsAreDistinctCallers(t *testing.T) {
+	c, provider := startProviderCluster(t, 1)
+	c.applyPolicyFields(fmt.Sprintf("sign_in: {providers: [{issuer: %q, client_id: %q, name_claim: sub, prefix: 'ci:'}], operators: ['ci:sre']}", provider.Issuer(), provider.ClientID))
+	creators := map[string]bool{}
+	for _, subject := range []string{strings.Repeat("a", 200), strings.Repeat("a", 255), strings.Repeat("a", 254) + "b"} {
+		caller := c.operator.WithToken(provider.SignToken(jwt.MapClaims{"sub": subject, "azp": subject}))
+		creators[testsupport.RequireValue(caller.SendHalt(t.Context(), api.HaltRequest{All: true})).CreatedBy] = true
+	}
+	testsupport.AssertEqual(t, "count of creators", len(creators), 3)
+}
+
+// isolateServer leaves only servers[0] running, with what it knew before missedCommands.
+func (c *testCluster) isolateServer(missedCommands func()) {
+	for _, s := range c.servers {
+		testsupport.RequireValue(c.newClient(s.config.Address).GetPolicy(c.Context())) // It has recovered.
+	}
+	c.servers[0].stop()
+	missedCommands()
+	c.servers[1].stop()
+	c.servers[2].stop()
+	c.runServer(c.servers[0], testsupport.RequireValue(net.Listen("tcp", c.servers[0].config.Address)))
+}
+
+func TestAnIsolatedServerStatesNoStaleFact(t *testing.T) {
+	provider := providertest.Start(t)
+	c := startCluster(t, 3, Config{ClientSecret: provider.ClientSecret})
+	var signIn api.Token
+	c.isolateServer(func() {
+		c.applyPolicyFields(provider.FormatPolicy())
+		signIn = testsupport.RequireValue(c.operator.FinishAuthorization(t.Context(), c.authorizeMember(provider, "ann@example.com", "sre")))
+		testsupport.RequireValue(c.operator.SendHalt(t.Context(), api.HaltRequest{ID: "missed", All: true}))
+	})
+	for _, request := range []rawRequest{
+		{method: http.MethodPost, path: "/v1/sign-out", token: signIn.Token, body: "{}"},
+		{method: http.MethodPost, path: "/v1/halts", token: provider.SignToken(nil), body: `{"id": "a", "all": true}`},
+		{method: http.MethodPost, path: "/v1/sign-in/authorizations", body: "{}"},
+		{method: http.MethodGet, path: "/v1/sign-in"},
+		{method: http.MethodGet, path: "/v1/halts/missed", token: c.clientConfig.Token},
+	} {
+		testsupport.AssertEqual(t, request.path, c.sendRequest(request).statusCode, http.StatusServiceUnavailable)
+	}
+	isolated := c.newClient(c.servers[0].config.Address)
+	isolated.FailoverTimeout = 0
+	_, err := isolated.ListHalts(t.Context())
+	c.requireCode(err, api.CodeUnavailable)
 }

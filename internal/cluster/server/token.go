@@ -32,9 +32,9 @@ func describeTokens(tokens []ledger.Token) api.TokenList {
 	return list
 }
 
-func checkCallerName(name string) error {
-	if name == "" || len(name) > maxTokenNameBytes || strings.ContainsFunc(name, unicode.IsControl) {
-		return api.Errorf(api.CodeInvalidInput, "token name %.200q must have 1 to %d bytes and no control character", name, maxTokenNameBytes)
+func checkCallerName(name string, maxBytes int) error {
+	if name == "" || len(name) > maxBytes || strings.ContainsFunc(name, unicode.IsControl) {
+		return api.Errorf(api.CodeInvalidInput, "token name %.200q must have 1 to %d bytes and no control character", name, maxBytes)
 	}
 	if ledger.IsInternalActor(name) {
 		return api.Errorf(api.CodeInvalidInput, "token name %q is reserved", name)
@@ -60,7 +60,7 @@ func (s *Server) createToken(r *http.Request) (document api.Token, err error) {
 	if err != nil {
 		return document, err
 	}
-	if err := cmp.Or(checkCallerName(request.Name), s.checkTeamsExist(request.Teams)); err != nil {
+	if err := cmp.Or(checkCallerName(request.Name, maxTokenNameBytes), s.checkTeamsExist(request.Teams)); err != nil {
 		return document, err
 	}
 	if request.Validity < 0 {

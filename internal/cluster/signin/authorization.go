@@ -3,7 +3,10 @@ package signin
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
+	"maps"
+	"net/http"
 	"slices"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -21,7 +24,7 @@ func (p *Providers) newClientConfig(ctx context.Context, signIn *spec.SignIn, re
 		return nil, api.Errorf(api.CodeInvalidInput, "the cluster's policy has no sign_in; use a token")
 	}
 	provider := signIn.Providers[0]
-	published, err := p.getMetadata(ctx, provider.Issuer, func(*metadata) bool { return true })
+	published, err := p.getMetadata(ctx, provider.Issuer)
 	if err != nil {
 		return nil, err
 	}
@@ -58,17 +61,50 @@ func (p *Providers) FinishAuthorization(ctx context.Context, signIn *spec.SignIn
 		return User{}, err
 	}
 	response, err := config.Exchange(oidc.ClientContext(ctx, p.client), authorization.Code, oauth2.VerifierOption(authorization.Verifier))
-	if refusal, isRefusal := errors.AsType[*oauth2.RetrieveError](err); isRefusal {
+	if refusal, isRefusal := errors.AsType[*oauth2.RetrieveError](err); isRefusal && refusal.Response.StatusCode < http.StatusInternalServerError {
 		return User{}, api.Errorf(api.CodeUnauthenticated, "the identity provider refused the sign-in with %s: %.200s %.200s",
 			refusal.Response.Status, refusal.ErrorCode, refusal.ErrorDescription)
 	}
 	if err != nil {
-		return User{}, api.Errorf(api.CodeUnavailable, "the identity provider does not answer: %v", err)
+		return User{}, newOutageError(signIn.Providers[0].Issuer, err)
 	}
 	encoded, _ := response.Extra("id_token").(string)
-	user, err := p.VerifyToken(ctx, &spec.SignIn{Providers: signIn.Providers[:1]}, encoded)
-	if err == nil && user.nonce != computeNonce(authorization.Verifier) {
+	verified, err := p.verifyIdentity(ctx, &spec.SignIn{Providers: signIn.Providers[:1]}, encoded)
+	if err != nil {
+		return User{}, err
+	}
+	if verified.Nonce != computeNonce(authorization.Verifier) {
 		return User{}, newRejection("it is from another sign-in")
 	}
-	return user, err
+	if verified.claims[verified.provider.NameClaim] == nil || verified.claims[verified.provider.GroupsClaim] == nil {
+		if err := p.addUserInfo(ctx, verified, response); err != nil {
+			return User{}, err
+		}
+	}
+	return verified.readUser()
+}
+
+// addUserInfo adds the claims that verified lacks. In the code flow, OpenID Connect Core 5.4 has the UserInfo endpoint return those of the scopes.
+func (p *Providers) addUserInfo(ctx context.Context, verified *identity, accessToken *oauth2.Token) error {
+	issuer := verified.provider.Issuer
+	published, err := p.getMetadata(ctx, issuer)
+	if err != nil || published.UserInfoURL == "" {
+		return err
+	}
+	ctx = oidc.ClientContext(ctx, p.client)
+	endpoints := oidc.ProviderConfig{IssuerURL: issuer, UserInfoURL: published.UserInfoURL, JWKSURL: published.KeySetURL}
+	var claims map[string]json.RawMessage
+	userInfo, err := endpoints.NewProvider(ctx).UserInfo(ctx, oauth2.StaticTokenSource(accessToken))
+	if err == nil {
+		err = userInfo.Claims(&claims)
+	}
+	if err != nil {
+		return newOutageError(issuer, err)
+	}
+	if userInfo.Subject != verified.Subject {
+		return newRejection("the provider's UserInfo has the subject %.200q, and the token %.200q", userInfo.Subject, verified.Subject)
+	}
+	maps.Copy(claims, verified.claims)
+	verified.claims = claims
+	return nil
 }

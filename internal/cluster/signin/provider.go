@@ -35,6 +35,7 @@ const (
 type metadata struct {
 	AuthorizationURL string             `json:"authorization_endpoint"`
 	TokenURL         string             `json:"token_endpoint"`
+	UserInfoURL      string             `json:"userinfo_endpoint"`
 	KeySetURL        string             `json:"jwks_uri"`
 	Scopes           []string           `json:"scopes_supported"`
 	KeySet           jose.JSONWebKeySet `json:"key_set"`
@@ -154,14 +155,34 @@ func (p *Providers) fetchMetadata(issuer string) (*metadata, error) {
 	return fetched, nil
 }
 
-// getMetadata returns cached metadata for which isSufficient holds, or else the newest that the provider gives.
-func (p *Providers) getMetadata(ctx context.Context, issuer string, isSufficient func(*metadata) bool) (*metadata, error) {
+// getMetadata returns the cached metadata, and fetches it if there is none.
+func (p *Providers) getMetadata(ctx context.Context, issuer string) (*metadata, error) {
 	state := p.getState(issuer)
-	if state.latest == nil || !isSufficient(state.latest) {
+	if state.latest == nil {
 		state = p.refetchMetadata(ctx, issuer)
 	}
 	if state.latest == nil {
-		return nil, api.Errorf(api.CodeUnavailable, "the identity provider %s does not answer: %v", issuer, state.err)
+		return nil, newOutageError(issuer, state.err)
 	}
 	return state.latest, nil
+}
+
+// getCurrentMetadata returns what the provider publishes after the call has begun. It waits for the end of minFetchInterval.
+func (p *Providers) getCurrentMetadata(ctx context.Context, issuer string) (*metadata, error) {
+	state := p.getState(issuer)
+	if state.err == nil {
+		select {
+		case <-time.After(time.Until(state.attemptedAt.Add(minFetchInterval))):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	if state = p.refetchMetadata(ctx, issuer); state.err != nil {
+		return nil, newOutageError(issuer, state.err)
+	}
+	return state.latest, nil
+}
+
+func newOutageError(issuer string, cause error) error {
+	return api.Errorf(api.CodeUnavailable, "the identity provider %s does not answer: %.400v", issuer, cause)
 }

@@ -95,7 +95,11 @@ func (s *Service) enrollAgent(ctx context.Context, request trustlink.EnrollmentR
 	if err != nil {
 		return nil, err
 	}
-	certificate, subject, err := issuer.CertifyAgent(signing, request.Service)
+	renewedSerial := ""
+	if previous.KeyDigest == signing.KeyDigest {
+		renewedSerial = previous.Serial
+	}
+	certificate, subject, err := issuer.CertifyAgent(signing, request.Service, renewedSerial)
 	if err != nil {
 		return nil, api.Errorf(api.CodeInvalidInput, "certify the key: %v", err)
 	}
@@ -109,14 +113,18 @@ func (s *Service) enrollAgent(ctx context.Context, request trustlink.EnrollmentR
 	return certificate, err
 }
 
+// getSubject returns that of the latest certificate of enrollment.
+func getSubject(enrollment ledger.Enrollment) pki.Peer {
+	return pki.Peer{Name: string(pki.RoleAgent), Hosts: []string{enrollment.Host}, Serial: enrollment.Serial, IssuedAt: enrollment.IssuedAt, IsEnrolled: true}
+}
+
 func isEnrollmentValid(view *ledger.View, enrollment ledger.Enrollment) bool {
 	if !time.Now().Before(enrollment.ExpiresAt) {
 		return false
 	}
 	revocations := readRevocations(view)
 	issuer, err := pki.ParseIssuer(view.ListIssuers()[enrollment.IssuerIndex])
-	subject := pki.Peer{Name: string(pki.RoleAgent), Hosts: []string{enrollment.Host}, Serial: enrollment.Serial, IssuedAt: enrollment.IssuedAt}
-	return err == nil && !issuer.Subject().IsRevoked(revocations...) && !subject.IsRevoked(revocations...)
+	return err == nil && !issuer.Subject().IsRevoked(revocations...) && !getSubject(enrollment).IsRevoked(revocations...)
 }
 
 func checkEnrollmentToken(view *ledger.View, request trustlink.EnrollmentRequest, previous ledger.Enrollment, signing pki.SigningRequest, isReserved bool) error {
@@ -131,9 +139,13 @@ func checkEnrollmentToken(view *ledger.View, request trustlink.EnrollmentRequest
 			signing.Host, previous.ExpiresAt.Format(time.RFC3339))
 	}
 	// A machine whose key has leaked may still have its token.
-	subject := pki.Peer{Hosts: []string{signing.Host}, IssuedAt: token.CreatedAt}
-	if subject.IsRevoked(readRevocations(view)...) {
+	revocations := readRevocations(view)
+	laterRevocations := slices.DeleteFunc(slices.Clone(revocations), func(revocation pki.Revocation) bool { return revocation.Time.Before(token.CreatedAt) })
+	if (pki.Peer{Hosts: []string{signing.Host}, Serial: previous.Serial, IsEnrolled: true}).IsRevoked(laterRevocations...) {
 		return api.Errorf(api.CodeForbidden, "host %q was revoked after the token's creation, so it needs a new token", signing.Host)
+	}
+	if previous.KeyDigest == signing.KeyDigest && getSubject(previous).IsRevoked(revocations...) {
+		return api.Errorf(trustlink.CodeRevokedKey, "the key of host %q is revoked; delete %s in its credentials directory", signing.Host, pki.EnrollmentKeyFile)
 	}
 	return nil
 }

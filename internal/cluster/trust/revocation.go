@@ -18,6 +18,7 @@ import (
 const (
 	// leaderlessTrustTimeout is how long a server without a leader keeps a link that could miss a revocation.
 	leaderlessTrustTimeout = 2 * time.Second
+	signerCheckInterval    = time.Second
 )
 
 // trustFeed holds what this server's replica says about certificates.
@@ -33,13 +34,15 @@ func readRevocations(view *ledger.View) (revocations []pki.Revocation) {
 	return revocations
 }
 
-// FollowTrust applies the replica's revocations to this server, and publishes them, until ctx ends.
+// FollowTrust applies the replica's revocations to this server, and publishes them, until ctx ends. It signs them again
+// after a renewal of the server's certificate, because agents ignore a list whose signer has expired or is revoked.
 func (s *Service) FollowTrust(ctx context.Context) {
 	changed, unsubscribe := s.ledger.Subscribe(ledger.TableTrust)
 	defer unsubscribe()
 	for published := ""; ctx.Err() == nil; {
 		update, err := s.readTrust()
-		if state := document.ComputeState(update.Trust); err == nil && state != published {
+		signerSerial := s.identity.Subject().Serial
+		if state := document.ComputeState(update.Trust) + signerSerial; err == nil && state != published {
 			if err = s.publishTrust(update); err == nil {
 				published = state
 			}
@@ -47,9 +50,19 @@ func (s *Service) FollowTrust(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			s.logger.Error("cannot apply the revoked certificates", "error", err)
 		}
+		s.waitForTrustChange(ctx, changed, signerSerial)
+	}
+}
+
+// waitForTrustChange returns once changed has a value, the server's certificate no longer has signerSerial, or ctx ends.
+func (s *Service) waitForTrustChange(ctx context.Context, changed <-chan struct{}, signerSerial string) {
+	for s.identity.Subject().Serial == signerSerial {
 		select {
 		case <-changed:
+			return
 		case <-ctx.Done():
+			return
+		case <-time.After(signerCheckInterval):
 		}
 	}
 }

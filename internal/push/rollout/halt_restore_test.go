@@ -13,6 +13,6 @@ func TestClearedHaltIsHeldAgainAfterARestore(t *testing.T) {
 	freeze := &twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "freeze"}}
 	halts.ApplyNotice(NewClearedNotice("freeze"))
 	testsupport.AssertEqual(t, "a delayed copy is held", halts.ApplyNotice(freeze), false)
-	halts.ApplyNotice(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: schema.RestoreHaltPrefix + "1"}})
+	halts.ApplyNotice(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: schema.RestoreHaltPrefix + "0123456789abcdef"}})
 	testsupport.AssertEqual(t, "the halt is held after a restore", halts.ApplyNotice(freeze), true)
 }

@@ -11,6 +11,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"math/big"
 	"os"
 	"path/filepath"
 	"time"
@@ -25,6 +26,8 @@ const (
 	EnrolledValidity = 48 * time.Hour
 	// EnrollmentKeyFile holds an enrolling agent's key. It is written before the first request, so that a retry has the same key.
 	EnrollmentKeyFile = "enrollment-key.pem"
+	// renewalSerialDigits is the number of trailing hexadecimal digits in which the serial numbers of one enrolled key differ.
+	renewalSerialDigits = 12
 )
 
 // Issuer signs agents' certificates on a server. The offline authority cannot sign a subordinate, so it is a root of its own, which processes learn from Trust.
@@ -70,9 +73,18 @@ func ParseSigningRequest(encoded []byte) (SigningRequest, error) {
 	return SigningRequest{Host: request.Subject.CommonName, KeyDigest: digest, publicKey: request.PublicKey}, request.CheckSignature()
 }
 
+// getSerialPrefix returns what an enrolled certificate's serial number shares with those of its renewals. So each of them identifies the key.
+func getSerialPrefix(serial string) string { return serial[:max(0, len(serial)-renewalSerialDigits)] }
+
 // CertifyAgent returns the DER certificate of request's host in service, and its subject.
-func (i Issuer) CertifyAgent(request SigningRequest, service string) ([]byte, Peer, error) {
+// renewedSerial is that of the key's latest certificate, or empty for a new enrollment.
+func (i Issuer) CertifyAgent(request SigningRequest, service, renewedSerial string) ([]byte, Peer, error) {
 	template := newTemplate(Request{Role: RoleAgent, Name: string(RoleAgent), Hosts: []string{request.Host}, Services: []string{service}})
+	if renewedSerial != "" {
+		var suffix [renewalSerialDigits / 2]byte
+		_, _ = rand.Read(suffix[:]) // It never fails.
+		template.SerialNumber, _ = new(big.Int).SetString(fmt.Sprintf("%s%x", getSerialPrefix(renewedSerial), suffix), 16)
+	}
 	leaf, err := certifyKey(template, EnrolledValidity, request.publicKey, &i.keyPair)
 	if err != nil {
 		return nil, Peer{}, err
@@ -106,46 +118,63 @@ func (e Enrollee) NewDialerConfig() (*tls.Config, error) {
 	return newDialerConfig(func() *authoritySet { return authorities }, []Role{RoleRelay}), err
 }
 
-// NewSigningRequest returns the input of ParseSigningRequest, and generates the key if there is none.
-func (e Enrollee) NewSigningRequest(host string) ([]byte, error) {
-	content, err := e.ensureKey()
-	if err != nil {
-		return nil, err
-	}
-	block, _ := pem.Decode(content)
-	if block == nil {
-		return nil, fmt.Errorf("%s holds no PEM key", EnrollmentKeyFile)
-	}
-	key, err := x509.ParsePKCS8PrivateKey(block.Bytes)
-	if err != nil {
-		return nil, err
-	}
-	return x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{Subject: pkix.Name{CommonName: host}}, key)
-}
+// EnrollmentKey is an agent's private key.
+type EnrollmentKey struct{ *ecdsa.PrivateKey }
 
-func (e Enrollee) ensureKey() ([]byte, error) {
-	path := filepath.Join(string(e), EnrollmentKeyFile)
+func readEnrollmentKey(path string) (EnrollmentKey, error) {
 	content, err := os.ReadFile(path)
-	if !errors.Is(err, os.ErrNotExist) {
-		return content, err
-	}
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err == nil {
-		content, err = encodeKey(key)
-	}
 	if err != nil {
-		return nil, err
+		return EnrollmentKey{}, err
 	}
-	return content, durable.WriteFile(path, content, 0o600)
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes) // Another block is a certificate.
+		if key, isECDSA := parsed.(*ecdsa.PrivateKey); isECDSA {
+			return EnrollmentKey{key}, nil
+		}
+	}
+	return EnrollmentKey{}, fmt.Errorf("%s holds no ECDSA key", path)
 }
 
-// SaveCertificate writes IdentityFile with a DER certificate of the key.
-func (e Enrollee) SaveCertificate(certificate []byte) error {
-	key, err := e.ensureKey()
+// ReadCertifiedKey returns the key of the directory's certificate, which only a renewal may use.
+func (e Enrollee) ReadCertifiedKey() (EnrollmentKey, error) {
+	return readEnrollmentKey(filepath.Join(string(e), IdentityFile))
+}
+
+// EnsureUncertifiedKey returns the key for a new enrollment. That is never the certified key, of which revoked copies may exist.
+func (e Enrollee) EnsureUncertifiedKey() (EnrollmentKey, error) {
+	key, err := readEnrollmentKey(filepath.Join(string(e), EnrollmentKeyFile))
+	certified, certifiedError := e.ReadCertifiedKey()
+	if errors.Is(err, os.ErrNotExist) || err == nil && certifiedError == nil && key.Equal(certified.PrivateKey) {
+		return e.GenerateKey()
+	}
+	return key, err
+}
+
+// GenerateKey replaces EnrollmentKeyFile.
+func (e Enrollee) GenerateKey() (EnrollmentKey, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return EnrollmentKey{}, err
+	}
+	content, err := encodeKey(key)
+	if err == nil {
+		err = durable.WriteFile(filepath.Join(string(e), EnrollmentKeyFile), content, 0o600)
+	}
+	return EnrollmentKey{key}, err
+}
+
+// NewSigningRequest returns the input of ParseSigningRequest.
+func (k EnrollmentKey) NewSigningRequest(host string) ([]byte, error) {
+	return x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{Subject: pkix.Name{CommonName: host}}, k.PrivateKey)
+}
+
+// SaveCertificate writes IdentityFile with key and its DER certificate.
+func (e Enrollee) SaveCertificate(key EnrollmentKey, certificate []byte) error {
+	encodedKey, err := encodeKey(key.PrivateKey)
 	if err != nil {
 		return err
 	}
-	content := append(encodeCertificate(&x509.Certificate{Raw: certificate}), key...)
+	content := append(encodeCertificate(&x509.Certificate{Raw: certificate}), encodedKey...)
 	if _, err := tls.X509KeyPair(content, content); err != nil {
 		return err
 	}

@@ -11,9 +11,11 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/kobaltline/twin/internal/base/wakeup"
 )
 
-// Revocation ends certificates. It has one of Serial, Name and Host.
+// Revocation ends certificates. It has one of Serial, Name and Host. The Serial of an enrolled certificate ends all those of its key.
 type Revocation struct {
 	Serial string `json:"serial,omitempty"`
 	Name   string `json:"name,omitempty"`
@@ -35,6 +37,10 @@ type trustTable struct {
 	issuers []*x509.Certificate
 	// revocationTimes has keys without a Time.
 	revocationTimes map[Revocation]time.Time
+	// serialPrefixes holds the getSerialPrefix of each revoked serial number.
+	serialPrefixes map[string]bool
+	// additions is nil, or receives a value after revocationTimes has changed.
+	additions chan struct{}
 }
 
 // AddTrust applies trust to later handshakes at once, and to open connections within a second.
@@ -57,12 +63,16 @@ func (i *Identity) AddTrust(trust Trust) error {
 
 func (t *trustTable) addRevocations(revocations []Revocation) {
 	if t.revocationTimes == nil {
-		t.revocationTimes = map[Revocation]time.Time{}
+		t.revocationTimes, t.serialPrefixes = map[Revocation]time.Time{}, map[string]bool{}
 	}
 	for _, revocation := range revocations {
 		key := Revocation{Serial: revocation.Serial, Name: revocation.Name, Host: revocation.Host}
 		if revocation.Time.After(t.revocationTimes[key]) {
 			t.revocationTimes[key] = revocation.Time
+			if prefix := getSerialPrefix(key.Serial); prefix != "" {
+				t.serialPrefixes[prefix] = true
+			}
+			wakeup.Send(t.additions)
 		}
 	}
 }
@@ -78,6 +88,9 @@ func (t *trustTable) isRevoked(peer Peer) bool {
 	isEarlier := func(key Revocation) bool {
 		revokedAt, found := t.revocationTimes[key]
 		return found && (key.Serial != "" || !peer.IssuedAt.After(revokedAt))
+	}
+	if peer.IsEnrolled && t.serialPrefixes[getSerialPrefix(peer.Serial)] {
+		return true
 	}
 	return len(t.revocationTimes) > 0 && (isEarlier(Revocation{Serial: peer.Serial}) || isEarlier(Revocation{Name: peer.Name}) ||
 		slices.ContainsFunc(peer.Hosts, func(host string) bool { return isEarlier(Revocation{Host: host}) }))

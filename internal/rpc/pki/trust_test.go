@@ -63,6 +63,23 @@ func TestTheOnlineIssuerCertifiesOnlyOneHostOfOneService(t *testing.T) {
 	testsupport.AssertEqual(t, "refusal of a revoked issuer", connect(valid) != nil, true)
 }
 
+func TestASerialNumberRevokesTheRenewalsOfItsKeyOnly(t *testing.T) {
+	issuer, key := testsupport.RequireValue(ParseIssuer(testsupport.RequireValue(GenerateIssuer()))), testsupport.RequireValue(Enrollee(t.TempDir()).GenerateKey())
+	request := testsupport.RequireValue(ParseSigningRequest(testsupport.RequireValue(key.NewSigningRequest("host"))))
+	certifyKey := func(renewedSerial string) Peer {
+		_, subject, err := issuer.CertifyAgent(request, "web", renewedSerial)
+		testsupport.RequireNoError(t, err)
+		return subject
+	}
+	first := certifyKey("")
+	second := certifyKey(first.Serial)
+	third, unrelated := certifyKey(second.Serial), certifyKey("")
+	revocation := Revocation{Serial: second.Serial, Time: time.Now()}
+	testsupport.AssertEqual(t, "equal serial numbers", first.Serial == second.Serial, false)
+	testsupport.AssertEqual(t, "revoked certificates",
+		[]bool{first.IsRevoked(revocation), third.IsRevoked(revocation), unrelated.IsRevoked(revocation)}, []bool{true, true, false})
+}
+
 func TestOnlyAServerSignsRevocations(t *testing.T) {
 	authority := testsupport.RequireValue(CreateAuthority(t.TempDir()))
 	relay, agent := issueIdentity(t, authority, t.TempDir(), Request{Role: RoleRelay, Name: "relay"}), issueIdentity(t, authority, t.TempDir(), Request{Role: RoleAgent})

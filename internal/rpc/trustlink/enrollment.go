@@ -22,6 +22,9 @@ const (
 	// EnrollmentTimeout bounds one attempt.
 	EnrollmentTimeout = 5 * time.Second
 
+	// CodeRevokedKey refuses the enrollment of a key that was revoked.
+	CodeRevokedKey = api.CodeConflict
+
 	maxEnrollmentDelay   = 30 * time.Second
 	renewalCheckInterval = 10 * time.Minute
 )
@@ -78,35 +81,57 @@ type Enrollment struct {
 	Logger        *slog.Logger
 }
 
+// requestCertificate renews the certified key without a token. If the servers refuse that, it enrolls another key with the token.
 func (e Enrollment) requestCertificate(ctx context.Context) error {
+	enrollee := pki.Enrollee(e.CredentialsDirectory)
+	if key, err := enrollee.ReadCertifiedKey(); err == nil {
+		if err = e.certifyKey(ctx, key, ""); !api.HasCode(err, api.CodeUnauthenticated) || e.TokenPath == "" {
+			return err
+		}
+	}
+	token, err := os.ReadFile(e.TokenPath)
+	if err != nil {
+		return api.Errorf(api.CodeUnauthenticated, "read the enrollment token: %v", err)
+	}
+	// The stored key is revoked if the answer to its enrollment was lost before the host's revocation.
+	for _, getKey := range []func() (pki.EnrollmentKey, error){enrollee.EnsureUncertifiedKey, enrollee.GenerateKey} {
+		key, keyError := getKey()
+		if keyError != nil {
+			return api.Errorf(api.CodeInvalidInput, "write a key to the credentials directory: %v", keyError)
+		}
+		if err = e.certifyKey(ctx, key, strings.TrimSpace(string(token))); !api.HasCode(err, CodeRevokedKey) {
+			break
+		}
+	}
+	return err
+}
+
+func (e Enrollment) certifyKey(ctx context.Context, key pki.EnrollmentKey, token string) error {
 	enrollee := pki.Enrollee(e.CredentialsDirectory)
 	tlsConfig, err := enrollee.NewDialerConfig()
 	if err != nil {
 		return api.Errorf(api.CodeInvalidInput, "the credentials directory needs the cluster's %s: %v", pki.CAFile, err)
 	}
-	request := EnrollmentRequest{Service: e.Service}
-	if request.SigningRequest, err = enrollee.NewSigningRequest(e.Host); err != nil {
-		return api.Errorf(api.CodeInvalidInput, "write a key to the credentials directory: %v", err)
+	request := EnrollmentRequest{Service: e.Service, Token: token}
+	if request.SigningRequest, err = key.NewSigningRequest(e.Host); err != nil {
+		return api.Errorf(api.CodeInvalidInput, "sign the request for host %.200q: %v", e.Host, err)
 	}
-	token, readError := os.ReadFile(e.TokenPath)
-	request.Token = strings.TrimSpace(string(token))
 	config := pushlink.AgentConfig
 	config.HelloNames = []string{EnrollmentHelloName}
 	response := ExchangeEnrollment(ctx, e.Relays, func(ctx context.Context, address string) (*link.Conn, error) {
 		return link.Dial(ctx, address, tlsConfig, config)
 	}, request)
-	switch {
-	case response.Error == nil:
-		return enrollee.SaveCertificate(response.Certificate)
-	case response.Error.Code == api.CodeUnauthenticated && readError != nil && e.TokenPath != "":
-		return api.Errorf(api.CodeUnauthenticated, "read the enrollment token: %v", readError)
+	if response.Error != nil {
+		return response.Error
 	}
-	return response.Error
+	return enrollee.SaveCertificate(key, response.Certificate)
 }
 
-// EnsureCertificate returns once the directory has an unexpired certificate. It waits for the relays and the servers.
+// EnsureCertificate returns once the directory has an unexpired certificate, which covers e.Host in e.Service if it is an enrolled one.
+// It waits for the relays and the servers.
 func (e Enrollment) EnsureCertificate(ctx context.Context) error {
-	if subject, err := pki.ReadSubject(e.CredentialsDirectory); err == nil && time.Now().Before(subject.NotAfter) {
+	subject, err := pki.ReadSubject(e.CredentialsDirectory)
+	if err == nil && time.Now().Before(subject.NotAfter) && (!subject.IsEnrolled || subject.CoversHost(e.Host) && subject.CoversService(e.Service)) {
 		return nil
 	}
 	for delay := minRetryDelay; ; delay = min(2*delay, maxEnrollmentDelay) {

@@ -215,7 +215,7 @@ func (tx *transaction) updateHalts(decision *Decision) error {
 	}
 	for _, reference := range decision.IncidentHalts {
 		halt, found := tx.GetHalt(reference.Halt)
-		if !found || !halt.AdmitsIncident() {
+		if !found || halt.Rollout != "" || tx.isRestoreHalt(halt) {
 			return newRefusal(ErrGateRefused, "no incident is exempt from halt %.80q", reference.Halt)
 		}
 		halt.IncidentRollouts = append(halt.IncidentRollouts, reference.Rollout)

@@ -39,6 +39,11 @@ func (l *Ledger) completeRestore(ctx context.Context) error {
 	return err
 }
 
+// isRestoreHalt is schema.IsRestoreHalt for a command. Before version5, commands take the prefix alone for that of a restore.
+func (v *View) isRestoreHalt(halt HaltRecord) bool {
+	return schema.IsRestoreHalt(halt.GetHalt()) || !v.HasVersion5() && strings.HasPrefix(halt.ID, schema.RestoreHaltPrefix)
+}
+
 // applyCompleteRestore also renews the restore's halts: an agent reports its values only for a halt that is new to it.
 func applyCompleteRestore(tx *transaction, suffix storage.ClusterIDSuffix) (none struct{}, err error) {
 	if tx.getCounter(pendingRestoreCounter) == 0 {
@@ -47,7 +52,7 @@ func applyCompleteRestore(tx *transaction, suffix storage.ClusterIDSuffix) (none
 	tx.batch.Delete(tableCounters, pendingRestoreCounter)
 	tx.batch.CompleteClusterID(suffix)
 	for _, halt := range tx.ListHalts() {
-		if schema.IsRestoreHalt(halt.GetHalt()) && !strings.Contains(halt.ID, completedHaltSeparator) {
+		if tx.isRestoreHalt(halt) && !strings.Contains(halt.ID, completedHaltSeparator) {
 			renewed := halt
 			renewed.ID, halt.IsCleared = fmt.Sprintf("%s%s%x", halt.ID, completedHaltSeparator, suffix[:4]), true
 			if halt.CreatedBy == restoreActor && tx.HasVersion4() {
@@ -87,7 +92,7 @@ func (v *View) addRenewedHalts(ids []string) []string {
 	halts := v.ListHalts()
 	for _, id := range ids {
 		for _, halt := range halts {
-			if schema.IsRestoreHalt(halt.GetHalt()) && strings.HasPrefix(halt.ID, id+completedHaltSeparator) {
+			if v.isRestoreHalt(halt) && strings.HasPrefix(halt.ID, id+completedHaltSeparator) {
 				ids = append(ids[:len(ids):len(ids)], halt.ID)
 			}
 		}
@@ -117,8 +122,10 @@ func (v *View) FollowsRestore(event Event) bool {
 
 // HasLostCommands reports whether the ledger has ever continued from a backup, or from old disks on a majority.
 func (v *View) HasLostCommands() bool {
-	for range v.reader.Scan(TableHalts, schema.RestoreHaltPrefix) {
-		return true
+	for halt := range scanRecords[HaltRecord](v, TableHalts, schema.RestoreHaltPrefix) {
+		if schema.IsRestoreHalt(halt.GetHalt()) {
+			return true
+		}
 	}
 	return false
 }

@@ -15,8 +15,11 @@ import (
 // RestoreHaltPrefix starts the IDs of the halts with which a restored ledger begins.
 const RestoreHaltPrefix = "restore-"
 
-// IsRestoreHalt reports whether halt comes from a ledger whose records of the hosts may be out of date.
-func IsRestoreHalt(halt *twinv1.Halt) bool { return strings.HasPrefix(halt.GetId(), RestoreHaltPrefix) }
+// restoreHaltPattern matches the IDs that a restore derives from the cluster ID, and those that a loss of commands derives from an epoch.
+var restoreHaltPattern = regexp.MustCompile(`^` + RestoreHaltPrefix + `([0-9a-f]{16}(-[0-9]+)?|old-disks-[0-9a-f]{1,16})(_[0-9a-f]{8})?$`)
+
+// IsRestoreHalt reports whether halt comes from a ledger whose records of the hosts may be out of date. No user's halt gets such an ID.
+func IsRestoreHalt(halt *twinv1.Halt) bool { return restoreHaltPattern.MatchString(halt.GetId()) }
 
 var idPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
 
