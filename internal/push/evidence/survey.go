@@ -13,7 +13,7 @@ const (
 	minSurveyInterval = 250 * time.Millisecond
 	maxSurveyInterval = 5 * time.Second
 	surveyTimePerHost = 200 * time.Microsecond
-	// surveyTimeout is how long a stage waits for the answer of a connected host.
+	// surveyTimeout is how long a stage waits for the answer of a connected host, beyond twin's own delay.
 	surveyTimeout = 3 * time.Second
 )
 
@@ -28,13 +28,20 @@ func GetSurveySubject(stage *plan.Stage) (rolloutID string, index uint32) {
 // surveyor asks the watched hosts for their health. A stage is judged as of the last survey that they have
 // answered, so a machine that hangs while its link still seems open is no evidence.
 type surveyor struct {
-	// sentAt holds the times of the surveys since answeredAt, in rising order.
-	sentAt                 []time.Duration
+	// pending holds the surveys since answeredAt, oldest first.
+	pending                []pendingSurvey
 	lastSentAt, answeredAt time.Duration
 }
 
+// pendingSurvey has the highest Observation.Delay since it was sent. The survey and its answer may each have waited that long.
+type pendingSurvey struct{ sentAt, maxDelay time.Duration }
+
+func (s pendingSurvey) hasTimedOut(now time.Duration) bool {
+	return now >= s.sentAt+surveyTimeout+2*s.maxDelay
+}
+
 // collectAnswers advances answeredAt to the last survey that every connected host has answered, or that has timed out.
-func (s *surveyor) collectAnswers(now time.Duration, watched []*watchedService) {
+func (s *surveyor) collectAnswers(o *Observation, watched []*watchedService) {
 	oldestMillis := int64(math.MaxInt64)
 	for _, service := range watched {
 		for index := range service.hosts {
@@ -43,8 +50,11 @@ func (s *surveyor) collectAnswers(now time.Duration, watched []*watchedService) 
 			}
 		}
 	}
-	for len(s.sentAt) > 0 && (s.sentAt[0].Milliseconds() <= oldestMillis || s.sentAt[0] <= now-surveyTimeout) {
-		s.answeredAt, s.sentAt = s.sentAt[0], s.sentAt[1:]
+	for index := range s.pending {
+		s.pending[index].maxDelay = max(s.pending[index].maxDelay, o.Delay)
+	}
+	for len(s.pending) > 0 && (s.pending[0].sentAt.Milliseconds() <= oldestMillis || s.pending[0].hasTimedOut(o.Clock)) {
+		s.answeredAt, s.pending = s.pending[0].sentAt, s.pending[1:]
 	}
 }
 
@@ -58,7 +68,7 @@ func (s *surveyor) planSurvey(o *Observation, watched []*watchedService) *twinv1
 	if o.Clock < s.lastSentAt+interval && (!o.IsBakeOver() || s.lastSentAt >= o.GetAppliedAt()+o.GetBake()) {
 		return nil
 	}
-	s.lastSentAt, s.sentAt = o.Clock, append(s.sentAt, o.Clock)
+	s.lastSentAt, s.pending = o.Clock, append(s.pending, pendingSurvey{sentAt: o.Clock})
 	survey := &twinv1.Invitation{
 		Hosts:  make([]string, 0, hostCount),
 		Survey: &twinv1.Survey{ClockMillis: o.Clock.Milliseconds(), StageAgeMillis: (o.Clock - o.Stage.StartClock).Milliseconds()},

@@ -104,6 +104,9 @@ type Gate struct {
 	// isProposing is true until FinishProposal. proposed is the entry that the decision ends, if any, and proposesStage true if it starts its stage.
 	isProposing, proposesStage bool
 	proposed                   *entry
+	// maxWriteCount bounds the next stage after an oversized one. It is otherwise 0. proposesWrites is true for any stage, also a rollback.
+	maxWriteCount  int
+	proposesWrites bool
 }
 
 // New returns a gate that has yet to claim the leadership.
@@ -115,6 +118,7 @@ func (g *Gate) IsDeposed() bool { return g.isDeposed }
 // Step plans from state, at a reading of a monotonic clock that is taken after state was read. Call it after every input, and a few times a second.
 func (g *Gate) Step(state *plan.State, now time.Duration, wallTime time.Time) Output {
 	g.state, g.wallTime, g.output = state, wallTime, Output{}
+	state.LimitStageWrites(g.maxWriteCount)
 	if progress := state.GetProgress(); !g.isLeader && progress.Leader == g.config.ID {
 		g.isLeader, g.clockOffset, g.electedAt = true, progress.Clock-now, progress.Clock
 	}
@@ -128,6 +132,7 @@ func (g *Gate) Step(state *plan.State, now time.Duration, wallTime time.Time) Ou
 	if !g.isProposing {
 		g.output.Decision = g.planDecision()
 		g.isProposing = g.output.Decision != nil
+		g.proposesWrites = g.isProposing && g.output.Decision.Charge != nil
 	}
 	return g.output
 }
@@ -153,6 +158,9 @@ func (g *Gate) GetClock(now time.Duration) (clock time.Duration, isLeader bool) 
 
 // FinishProposal ends the last Output.Decision. The state of the next Step must be read afterwards.
 func (g *Gate) FinishProposal(outcome Outcome) {
+	if g.proposesWrites && outcome == OutcomeCommitted {
+		g.maxWriteCount = 0
+	}
 	if g.proposed != nil && outcome == OutcomeCommitted {
 		if g.removeEntry(g.proposed); g.proposesStage {
 			g.proposed.rehearsal.hasStartedStage = true

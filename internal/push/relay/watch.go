@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -60,7 +61,8 @@ func (r *Relay) runWatch(ctx context.Context, address, path string) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
 	// A follower without a leader closes the link before it sends anything.
-	startPresences := sync.OnceFunc(func() { go r.sendPresences(conn) })
+	probes := newQueue[int64]()
+	startPresences := sync.OnceFunc(func() { go r.sendPresences(conn, probes) })
 	isDirect := path == pushlink.WatchPath
 	if isDirect {
 		r.addWatch(conn)
@@ -77,6 +79,9 @@ func (r *Relay) runWatch(ctx context.Context, address, path string) error {
 		}
 		for _, invitation := range response.GetInvitations() {
 			r.presence.forwardInvitation(invitation)
+		}
+		if response.GetProbe() > 0 {
+			probes.pushItem(response.GetProbe())
 		}
 		r.serverContact.recordMessage()
 		if response.GetHasLeader() || response.GetLeader() {
@@ -113,17 +118,22 @@ func (r *Relay) countWatches() int {
 	return len(r.watches)
 }
 
-func (r *Relay) sendPresences(conn *link.Conn) {
+func (r *Relay) sendPresences(conn *link.Conn, probes *queue[int64]) {
 	changes, unsubscribe := r.presence.subscribe()
 	defer unsubscribe()
 	conn.SendMessage(&twinv1.WatchRequest{RelayAddress: r.config.Address})
 	for {
+		dueProbes := probes.popAll()
 		for _, message := range batchPresences(changes.popAll()) {
 			conn.SendMessage(message)
+		}
+		if len(dueProbes) > 0 {
+			conn.SendMessage(&twinv1.WatchRequest{Probe: slices.Max(dueProbes)})
 		}
 		select {
 		case <-conn.Context().Done():
 			return
+		case <-probes.ready:
 		case <-changes.ready:
 			time.Sleep(presenceDelay)
 		}

@@ -136,6 +136,7 @@ func (j *stageJudge) observeStage(ctx context.Context) (*evidence.Observation, e
 		return nil, err
 	}
 	limits, limitsError := j.loadLimits(ctx, policy)
+	completeUntil := *j.viewCompleteUntil.Load()
 	fleet := j.lifecycles.getView()
 	o := &evidence.Observation{Policy: policy, Limits: limits, Recording: j.Hub.GetRecording(), Agents: fleet.agents, Lifecycles: fleet.lifecycles}
 	err = j.Hub.store.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) error {
@@ -158,7 +159,7 @@ func (j *stageJudge) observeStage(ctx context.Context) (*evidence.Observation, e
 	if corrections := j.cpuCorrections.Load(); corrections != nil {
 		o.CPUCorrections = *corrections
 	}
-	o.Clock = time.Since(*j.clockOrigin.Load())
+	o.Clock, o.Delay = time.Since(*j.clockOrigin.Load()), time.Since(completeUntil)
 	return o, nil
 }
 

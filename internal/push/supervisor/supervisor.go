@@ -49,8 +49,10 @@ type Supervisor struct {
 
 	running    sync.WaitGroup
 	lifecycles *lifecycleRecorder
-	limits     *lru.Cache[limitsKey, *evidence.Limits]
-	writes     recentWrites
+	// viewCompleteUntil is a Presence.getCompletenessTime that the view of lifecycles includes.
+	viewCompleteUntil atomic.Pointer[time.Time]
+	limits            *lru.Cache[limitsKey, *evidence.Limits]
+	writes            recentWrites
 	// stepRequests holds a value while the gate has an input that no step has seen.
 	stepRequests chan struct{}
 	// clockOrigin is the time at which plan.Progress.Clock was zero. It is nil until the gate leads.
@@ -73,7 +75,9 @@ func (s *Supervisor) Run(ctx context.Context) {
 	}
 	observeAgents := func(context.Context) time.Duration {
 		start := time.Now()
+		completeUntil := s.Hub.Presence.getCompletenessTime()
 		s.lifecycles.observeAgents(s.Hub.Presence.Agents(), s.Hub.GetRecording().ID)
+		s.viewCompleteUntil.Store(&completeUntil)
 		return getObservationDelay(start)
 	}
 	observeAgents(ctx)
@@ -206,6 +210,8 @@ func (r *gateRun) proposeDecision(output *gate.Output, command ledger.Decision, 
 		r.logDecision(output)
 	case errors.Is(err, ledger.ErrNeedsVerdicts):
 		r.gate.FinishProposal(gate.OutcomeNeedsVerdicts)
+	case errors.Is(err, ledger.ErrTooLarge):
+		r.gate.RejectOversizedProposal(output.Decision, err)
 	default:
 		r.gate.FinishProposal(gate.OutcomeRefused)
 	}
@@ -249,7 +255,7 @@ func (r *gateRun) cancelRehearsal(id uint64) {
 
 func (r *gateRun) sendInvitations(invitations []plan.Invitation) {
 	for _, invitation := range invitations {
-		message := &twinv1.Invitation{Hosts: invitation.Hosts}
+		message := &twinv1.Invitation{Hosts: invitation.Hosts, Urgent: invitation.IsUrgent}
 		if stage := invitation.Stage; stage != nil {
 			if message.Rollout = stage.Rollout; stage.Rollout == "" {
 				message.Rollout = stage.Writes[0].Sources[0].Rollout

@@ -12,9 +12,11 @@ import (
 // relaySession is the server's end of one relay's link.
 type relaySession struct {
 	conn *link.Conn
-	// Presence.mutex guards address and agents.
+	// Presence.mutex guards address, agents and probedAt.
 	address string
 	agents  map[agentKey]*connectedAgent
+	// probedAt is the time of the latest probe that has returned, or zero. A relay of an older release returns none.
+	probedAt time.Time
 }
 
 // ServeWatch sends the held halts and every later change to a relay, and records its hosts, until conn ends.
@@ -24,7 +26,7 @@ func (h *Hub) ServeWatch(conn *link.Conn) {
 	defer h.removeSession(session)
 	go repeatWhileOpen(conn, func() {
 		status := h.ledger.GetStatus()
-		conn.SendMessage(&twinv1.WatchResponse{Leader: status.IsLeader(), HasLeader: status.Leader != ""})
+		conn.SendMessage(&twinv1.WatchResponse{Leader: status.IsLeader(), HasLeader: status.Leader != "", Probe: max(1, int64(time.Since(h.Presence.probeOrigin)))})
 	})
 	for {
 		var request twinv1.WatchRequest

@@ -23,6 +23,15 @@ const (
 
 var errUndecodableInput = errors.New("this release cannot decode the input: upgrade this server")
 
+// ErrTooLarge accompanies the ErrInvalid of a command that was not proposed because of its size.
+var ErrTooLarge = errors.New("the command is too large")
+
+type sizeError struct{ byteCount, limitBytes int }
+
+func (e *sizeError) Error() string {
+	return fmt.Sprintf("%d bytes; the limit is %d", e.byteCount, e.limitBytes)
+}
+
 // logEntry is the encoding of a command in the replicated log.
 type logEntry struct {
 	Version   int             `json:"version"`
@@ -110,11 +119,14 @@ func (c command[Input, Output]) propose(ctx context.Context, l *Ledger, requestI
 
 func (c command[Input, Output]) proposeEntry(ctx context.Context, l *Ledger, version int, requestID string, input Input) (output Output, err error) {
 	entry, err := c.encodeEntry(version, requestID, time.Now().UTC(), input)
+	if len(entry) > replication.MaxCommandBytes {
+		err = &sizeError{len(entry), replication.MaxCommandBytes}
+	}
+	if oversize, isTooLarge := errors.AsType[*sizeError](err); isTooLarge {
+		return output, fmt.Errorf("%w%.0w", newRefusal(ErrInvalid, "command %s has %v", c.kind, oversize), ErrTooLarge)
+	}
 	if err != nil {
 		return output, newRefusal(ErrInvalid, "encode command %s: %v", c.kind, err)
-	}
-	if len(entry) > replication.MaxCommandBytes {
-		return output, newRefusal(ErrInvalid, "command %s has %d bytes; the limit is %d", c.kind, len(entry), replication.MaxCommandBytes)
 	}
 	encoded, err := l.node.Propose(ctx, entry)
 	if err != nil {

@@ -103,6 +103,9 @@ func (l RecordList) MarshalJSON() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(encoded) > maxDecisionBytes {
+		return nil, &sizeError{len(encoded), maxDecisionBytes}
+	}
 	return json.Marshal(batchEncoder.EncodeAll(encoded, nil))
 }
 
@@ -141,8 +144,8 @@ func applyCommitDecision(tx *transaction, decision Decision) (none struct{}, err
 		if tx.HasPushRecords() {
 			return none, newRefusal(ErrConflict, "records can be staged only before the first decision")
 		}
-		tx.putPushRecords(1, decision.Records)
-		return none, nil
+		_, err = tx.putDecidedRecords(decision.Records)
+		return none, err
 	}
 	for _, stage := range decision.ReleasedStages {
 		tx.releaseCharge(stage)
@@ -152,7 +155,11 @@ func applyCommitDecision(tx *transaction, decision Decision) (none struct{}, err
 			return none, err
 		}
 	}
-	tx.recordPushChanges(tx.putPushRecords(tx.GetPushVersion()+1, decision.Records))
+	keys, err := tx.putDecidedRecords(decision.Records)
+	if err != nil {
+		return none, err
+	}
+	tx.recordPushChanges(keys)
 	for _, event := range decision.Events {
 		tx.recordEvent(event)
 	}

@@ -46,7 +46,7 @@ func TestDecisionWithAnOutdatedVersionChangesNothing(t *testing.T) {
 	absent := []RecordVersion{{RecordKey{"host", "a"}, 0}}
 	m.requireDecision(Decision{Expected: absent, Records: RecordList{newPushRecord("a", "1")}}, nil)
 	m.requireDecision(Decision{Expected: absent, Records: RecordList{newPushRecord("a", "2"), newPushRecord("b", "2")}}, ErrConflict)
-	testsupport.AssertEqual(t, "record a", m.getPushRecord("a"), Record{RecordKey{"host", "a"}, 1, json.RawMessage("1")})
+	testsupport.AssertEqual(t, "record a", m.getPushRecord("a"), Record{RecordKey: RecordKey{"host", "a"}, Version: 1, Data: json.RawMessage("1")})
 	testsupport.AssertEqual(t, "version of record b", m.getPushRecord("b").Version, 0)
 	m.requireDecision(Decision{Expected: []RecordVersion{{RecordKey{"host", "a"}, 1}}, Records: RecordList{newPushRecord("a", "")}}, nil)
 	testsupport.AssertEqual(t, "version of the deleted record", m.getPushRecord("a").Version, 0)

@@ -42,6 +42,8 @@ type Record struct {
 	// Version is the value of View.GetPushVersion after the command that wrote the record.
 	Version uint64          `json:"-"`
 	Data    json.RawMessage `json:"data,omitempty"`
+	// References holds the distinct names of the records of SharedValueKind that Data needs. It is only in commands, from ledger version 5.
+	References []string `json:"references,omitempty"`
 }
 
 // Report holds the records that follow from one request of an agent.
@@ -55,43 +57,50 @@ var recordReportsCommand = defineCommand("record_reports", version4, applyRecord
 // RecordReports stores each report whose expected version is current, and returns the indexes of the others.
 func (l *Ledger) RecordReports(ctx context.Context, reports []Report) (refused []int, err error) {
 	for offset := 0; offset < len(reports); {
-		end, byteCount := offset, 0
-		for ; end < len(reports) && byteCount < replication.MaxCommandBytes/4; end++ {
-			for _, record := range reports[end].Records {
+		var batch []Report
+		for offered, byteCount := (offeredValues{}), 0; offset+len(batch) < len(reports) && byteCount < replication.MaxCommandBytes/4; {
+			report := reports[offset+len(batch)]
+			report.Records = offered.omitOffered(report.Records)
+			for _, record := range report.Records {
 				byteCount += len(record.Data)
 			}
+			batch = append(batch, report)
 		}
-		indexes, err := recordReportsCommand.executeIdempotent(ctx, l, reports[offset:end])
+		indexes, err := recordReportsCommand.executeIdempotent(ctx, l, batch)
 		if err != nil {
 			return nil, err
 		}
 		for _, index := range indexes {
 			refused = append(refused, offset+index)
 		}
-		offset = end
+		offset += len(batch)
 	}
 	return refused, nil
 }
 
 func applyRecordReports(tx *transaction, reports []Report) (refused []int, err error) {
 	var keys []RecordKey
-	version := tx.GetPushVersion() + 1
+	version, references := tx.GetPushVersion()+1, newReferenceChanges()
 	for index, report := range reports {
+		references.offered.addValues(report.Records)
 		switch {
-		case checkRecordKeys(report.Records) != nil:
+		case checkRecordKeys(report.Records) != nil || references.checkReferences(tx.View, report.Records) != nil:
 			refused = append(refused, index)
 		case tx.checkVersion(report.Expected) == nil:
-			keys = append(keys, tx.putPushRecords(version, report.Records)...)
+			keys = append(keys, tx.putPushRecords(version, report.Records, references)...)
 		case slices.ContainsFunc(report.Records, tx.differsFromStored):
 			// An equal report is accepted: a request travels through two relays, so two servers may compute it.
 			refused = append(refused, index)
 		}
 	}
-	tx.recordPushChanges(keys)
+	tx.recordPushChanges(append(keys, references.storeCounts(tx, version)...))
 	return refused, nil
 }
 
 func (v *View) differsFromStored(record Record) bool {
+	if record.Kind == SharedValueKind {
+		return false
+	}
 	stored, _ := v.GetPushRecord(record.RecordKey)
 	return !slices.Equal(stored.Data, record.Data)
 }
@@ -112,15 +121,35 @@ func (v *View) checkVersion(expected RecordVersion) error {
 	return nil
 }
 
-func (tx *transaction) putPushRecords(version uint64, records []Record) (keys []RecordKey) {
+// putPushRecords leaves the shared values to references.storeCounts.
+func (tx *transaction) putPushRecords(version uint64, records []Record, references *referenceChanges) (keys []RecordKey) {
 	for _, record := range records {
-		if keys = append(keys, record.RecordKey); len(record.Data) == 0 {
-			tx.batch.Delete(TablePushRecords, record.encode())
-		} else {
-			tx.batch.Set(TablePushRecords, record.encode(), append(binary.BigEndian.AppendUint64(nil, version), record.Data...))
+		if record.Kind != SharedValueKind {
+			references.replaceReferences(tx, record)
+			tx.putPushRecord(version, record)
+			keys = append(keys, record.RecordKey)
 		}
 	}
 	return keys
+}
+
+func (tx *transaction) putPushRecord(version uint64, record Record) {
+	if len(record.Data) == 0 {
+		tx.batch.Delete(TablePushRecords, record.encode())
+	} else {
+		tx.batch.Set(TablePushRecords, record.encode(), append(binary.BigEndian.AppendUint64(nil, version), record.Data...))
+	}
+}
+
+// putDecidedRecords stores the records of a decision, and returns the keys that have changed.
+func (tx *transaction) putDecidedRecords(records []Record) ([]RecordKey, error) {
+	version, references := tx.GetPushVersion()+1, newReferenceChanges()
+	references.offered.addValues(records)
+	if err := references.checkReferences(tx.View, records); err != nil {
+		return nil, err
+	}
+	keys := tx.putPushRecords(version, records, references)
+	return append(keys, references.storeCounts(tx, version)...), nil
 }
 
 // recordPushChanges ends a command that has written keys with the next version.

@@ -1,0 +1,48 @@
+package supervisor
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/rpc/pushlink"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+func addTestSession(p *Presence) *relaySession {
+	session := &relaySession{agents: map[agentKey]*connectedAgent{}}
+	p.addSession(session)
+	return session
+}
+
+func TestPresencesAreAsOldAsTheSlowestRelaysProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPresence()
+		prompt, slow := addTestSession(p), addTestSession(p)
+		addTestSession(p) // A relay of an older release.
+		time.Sleep(10 * time.Second)
+		p.updateSession(prompt, &twinv1.WatchRequest{Probe: int64(10 * time.Second)})
+		p.updateSession(slow, &twinv1.WatchRequest{Probe: int64(2 * time.Second)})
+		testsupport.AssertEqual(t, "delay", time.Since(p.getCompletenessTime()), 8*time.Second-pushlink.LeaderAnnouncementInterval)
+		p.removeSession(slow)
+		testsupport.AssertEqual(t, "delay without the slow relay", time.Since(p.getCompletenessTime()), 0)
+	})
+}
+
+func TestReadersShareASnapshotOfTheAgentsUntilOneConnectsOrItExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPresence()
+		session := addTestSession(p)
+		sendAndRead := func(host string, version uint64) uint64 {
+			p.updateSession(session, &twinv1.WatchRequest{Hosts: []*twinv1.HostPresence{{Host: host, Instance: "instance", Version: version}}})
+			agents, _ := p.GetRecentAgents()
+			return agents.ByName[host].GetVersion()
+		}
+		testsupport.AssertEqual(t, "version of the first host", sendAndRead("a", 1), 1)
+		testsupport.AssertEqual(t, "version of a new host", sendAndRead("b", 1), 1)
+		testsupport.AssertEqual(t, "version within the snapshot's lifetime", sendAndRead("b", 2), 1)
+		time.Sleep(maxSnapshotAge)
+		testsupport.AssertEqual(t, "version after it", sendAndRead("b", 2), 2)
+	})
+}
