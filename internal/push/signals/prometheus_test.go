@@ -108,20 +108,68 @@ func TestOnlySamplesFromAfterTheApplyAreEvidence(t *testing.T) {
 	assertCurrentEvidence(t, url, appliedAt, promQLQueries...)
 }
 
+// assertFallbackNeedsAbsence reads queries whose errors come from a job that has sampled a just before the apply, and b long ago.
+func assertFallbackNeedsAbsence(t *testing.T, url string, appliedAt time.Time, queries ...string) {
+	t.Helper()
+	for _, errorRate := range queries {
+		query := newQuery(spec.Signals{Prometheus: url, ErrorRate: strings.ReplaceAll(errorRate, "REQUESTS", "sum by (instance) (rate(served_total[5m]))")})
+		query.BaselineAt, query.AppliedAt, query.Now, query.Bake = appliedAt, appliedAt.Add(time.Second), appliedAt.Add(121*time.Second), 2*time.Minute
+		testsupport.AssertEqual(t, errorRate+": missing hosts", testsupport.RequireValue(query.ReadSignals(t.Context())).IsMissing, map[string]bool{"a": true})
+	}
+}
+
+// listSlowErrorSeries also has host c, whose errors have ended before the apply and whose samples go on.
+func listSlowErrorSeries() (series []testSeries) {
+	for host, endSecond := range map[string]int{"a": 0, "b": -450, "c": 120} {
+		labels := fmt.Sprintf(`{instance="%s:80"}`, host)
+		series = append(series,
+			testSeries{"served_total" + labels, 120, func(second int) float64 { return float64(2 * (600 + second)) }},
+			testSeries{"logged_total" + labels, endSecond, func(second int) float64 { return float64(600 + min(0, second)) }},
+		)
+	}
+	return series
+}
+
+var fallbackQueries = []string{
+	`(sum by (instance) (rate(logged_total[5m])) or 0 * REQUESTS) / REQUESTS`,
+	`sum by (instance) (rate(logged_total[5m])) / REQUESTS > 0 or on (instance) 0 * REQUESTS`,
+}
+
+func TestFallbackReplacesNoSeriesThatAwaitsItsSample(t *testing.T) {
+	url, appliedAt := startPrometheus(t, listSlowErrorSeries())
+	assertFallbackNeedsAbsence(t, url, appliedAt, fallbackQueries...)
+}
+
+func TestMatcherOfARuleNeedsNoRecordedSample(t *testing.T) {
+	// The rule has not been evaluated since the apply, and has never seen a failure.
+	series := listFailingSeries()
+	for _, host := range []string{"a", "b", "c"} {
+		series = append(series, testSeries{fmt.Sprintf(`rate{instance="%s:80",kind="all"}`, host), 0, func(int) float64 { return 2 }})
+	}
+	url, appliedAt := startPrometheus(t, series,
+		`{record: rate, expr: 'label_replace(rate(failures_total[10m]), "kind", "5.0", "", "") or label_replace(rate(requests_total[10m]), "kind", "all", "", "")'}`,
+	)
+	for _, matcher := range []string{`kind="5.0"`, `kind=~"5.."`, `kind!="all"`, `kind!~"a.*", instance!=""`} {
+		assertCurrentEvidence(t, url, appliedAt,
+			`(sum by (instance) (rate{`+matcher+`}) or 0 * sum by (instance) (rate)) / sum by (instance) (rate{kind="all"})`)
+	}
+}
+
 func TestVictoriaMetricsGivesTheSameEvidence(t *testing.T) {
 	if _, err := exec.LookPath("victoria-metrics"); err != nil {
 		t.Skip("this test needs Debian's victoria-metrics package")
 	}
 	// The store moves a query within latencyOffset of the present back by up to as much.
 	url, appliedAt := startStore(t, "victoria-metrics", "-httpListenAddr", "-storageDataPath", t.TempDir(), "-search.latencyOffset=5m"), time.Now().Add(-6*time.Minute).Truncate(time.Second)
-	response, err := http.Post(url+"/api/v1/import/prometheus", "text/plain", strings.NewReader(formatSeries(listFailingSeries(), appliedAt, 1000)))
+	series := append(listFailingSeries(), listSlowErrorSeries()...)
+	response, err := http.Post(url+"/api/v1/import/prometheus", "text/plain", strings.NewReader(formatSeries(series, appliedAt, 1000)))
 	testsupport.RequireNoError(t, err)
 	testsupport.RequireNoError(t, response.Body.Close())
 	testsupport.WaitUntil(t, "the samples are searchable", func() bool {
 		source := testsupport.RequireValue(newStore(url))
 		source.isVictoriaMetrics = true
 		vector, _ := source.fetchVector(t.Context(), `last_over_time({instance!=""}[1h])`, appliedAt, nil)
-		return len(vector) == len(listFailingSeries())
+		return len(vector) == len(series)
 	})
 	assertCurrentEvidence(t, url, appliedAt, promQLQueries...)
 	assertCurrentEvidence(t, url, appliedAt,
@@ -130,6 +178,8 @@ func TestVictoriaMetricsGivesTheSameEvidence(t *testing.T) {
 		`median_over_time(errors:ratio[1h:5m]) if requests_total`,
 		`min_over_time(sum(errors:ratio) by (instance))`,
 	)
+	assertFallbackNeedsAbsence(t, url, appliedAt, fallbackQueries...)
+	assertFallbackNeedsAbsence(t, url, appliedAt, `WITH (r = REQUESTS) (sum(rate(logged_total[5m])) by (instance) or 0 * r) / r if served_total`)
 }
 
 func TestRecordedSamplesAreOnlyAsCurrentAsTheirInputs(t *testing.T) {

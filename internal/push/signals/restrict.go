@@ -67,25 +67,33 @@ func isAbsenceFunction(name string) bool { return strings.EqualFold(name, "absen
 type promQLRestriction struct {
 	sampleLimits
 	isInSubquery bool
+	// keepsUnsampled makes a series that exists, but lacks the samples within the limits, keep its unrestricted result.
+	keepsUnsampled bool
 }
 
 // restrict modifies expression, and returns its replacement.
 func (r promQLRestriction) restrict(expression parser.Expr) parser.Expr {
 	switch node := expression.(type) {
 	case *parser.VectorSelector:
-		return r.requireRecentSample(node, node)
+		return r.addUnsampled(r.requireRecentSample(node, node), node, node)
 	case *parser.Call:
 		return r.restrictCall(node)
 	case *parser.SubqueryExpr:
 		if node.OriginalOffset < historicOffset && node.Timestamp == nil {
-			inner := promQLRestriction{isInSubquery: true}
+			inner := promQLRestriction{isInSubquery: true, keepsUnsampled: r.keepsUnsampled}
 			node.Range, node.Step, inner.sampleLimits = r.splitSubquery(node.Range, node.Step, node.OriginalOffset)
 			node.Expr = inner.restrict(node.Expr)
 		}
 	case *parser.AggregateExpr:
 		node.Expr = r.restrict(node.Expr)
 	case *parser.BinaryExpr:
-		node.LHS, node.RHS = r.restrict(node.LHS), r.restrict(node.RHS)
+		node.RHS = r.restrict(node.RHS)
+		// The right side of `or`, such as a rate of 0, stands for series that do not exist, and not for those that the limits have removed.
+		if node.Op == parser.LOR && !r.keepsUnsampled {
+			existing := promQLRestriction{r.sampleLimits, r.isInSubquery, true}.restrict(copyPromQL(node.LHS))
+			node.RHS = combineSets(node.RHS, parser.LUNLESS, existing, node.VectorMatching)
+		}
+		node.LHS = r.restrict(node.LHS)
 	case *parser.ParenExpr:
 		node.Expr = r.restrict(node.Expr)
 	case *parser.UnaryExpr:
@@ -101,8 +109,9 @@ func (r promQLRestriction) restrictCall(call *parser.Call) parser.Expr {
 		case *parser.MatrixSelector:
 			selector, _ := node.VectorSelector.(*parser.VectorSelector) // The parser accepts nothing else.
 			if !isHistoricSelector(selector) && !isAbsenceFunction(call.Func.Name) {
+				unrestricted := copyPromQL(call)
 				node.Range = min(node.Range, r.subtractOffset(selector.OriginalOffset).maxRange)
-				result = r.requireRecentSample(call, selector)
+				result = r.addUnsampled(r.requireRecentSample(call, selector), unrestricted, selector)
 			}
 		case *parser.VectorSelector:
 			if call.Func.Name == "timestamp" { // It returns a sample's own time only for a bare selector.
@@ -116,6 +125,25 @@ func (r promQLRestriction) restrictCall(call *parser.Call) parser.Expr {
 		}
 	}
 	return result
+}
+
+// addUnsampled returns `restricted or (unrestricted and selector)` if r.keepsUnsampled is true. A series that the store has marked as stale has ended.
+func (r promQLRestriction) addUnsampled(restricted, unrestricted parser.Expr, selector *parser.VectorSelector) parser.Expr {
+	if !r.keepsUnsampled {
+		return restricted
+	}
+	return combineSets(restricted, parser.LOR, combineSets(unrestricted, parser.LAND, selector, nil), nil)
+}
+
+func combineSets(left parser.Expr, operator parser.ItemType, right parser.Expr, matching *parser.VectorMatching) parser.Expr {
+	return &parser.ParenExpr{Expr: &parser.BinaryExpr{Op: operator, LHS: &parser.ParenExpr{Expr: left}, RHS: &parser.ParenExpr{Expr: right}, VectorMatching: matching}}
+}
+
+func copyPromQL(expression parser.Expr) parser.Expr {
+	if copied, err := parsePromQL(expression.String()); err == nil {
+		return copied
+	}
+	return expression
 }
 
 func isHistoricSelector(selector *parser.VectorSelector) bool {
@@ -155,10 +183,11 @@ func (e rawExpression) AppendString(text []byte) []byte { return append(text, e.
 func (r metricsQLRestriction) restrict(expression metricsql.Expr) metricsql.Expr {
 	switch node := expression.(type) {
 	case *metricsql.MetricExpr, *metricsql.RollupExpr:
+		unrestricted := string(node.AppendString(nil))
 		restricted, filter := r.restrictRollup(node, 0)
-		return appendFilter(restricted, filter)
+		return r.appendFilter(restricted, filter, unrestricted)
 	case *metricsql.FuncExpr:
-		filter, rollupIndex := "", metricsql.GetRollupArgIdx(node)
+		filter, rollupIndex, unrestricted := "", metricsql.GetRollupArgIdx(node), string(node.AppendString(nil))
 		for index, argument := range node.Args {
 			if index != rollupIndex {
 				node.Args[index] = r.restrict(argument)
@@ -166,13 +195,20 @@ func (r metricsQLRestriction) restrict(expression metricsql.Expr) metricsql.Expr
 				node.Args[index], filter = r.restrictRollup(argument, maxSampleAge)
 			}
 		}
-		return appendFilter(node, filter)
+		return r.appendFilter(node, filter, unrestricted)
 	case *metricsql.AggrFuncExpr:
 		for index, argument := range node.Args {
 			node.Args[index] = r.restrict(argument)
 		}
 	case *metricsql.BinaryOpExpr:
-		node.Left, node.Right = r.restrict(node.Left), r.restrict(node.Right)
+		node.Right = r.restrict(node.Right)
+		if strings.EqualFold(node.Op, "or") && !r.keepsUnsampled {
+			if left, err := metricsql.Parse(string(node.Left.AppendString(nil))); err == nil {
+				existing := metricsQLRestriction{r.sampleLimits, r.isInSubquery, true}.restrict(left)
+				node.Right = &metricsql.BinaryOpExpr{Op: "unless", GroupModifier: node.GroupModifier, Left: node.Right, Right: existing}
+			}
+		}
+		node.Left = r.restrict(node.Left)
 	}
 	return expression
 }
@@ -191,7 +227,7 @@ func (r metricsQLRestriction) restrictRollup(expression metricsql.Expr, defaultW
 	if _, isSelector := rollup.Expr.(*metricsql.MetricExpr); !isSelector || rollup.ForSubquery() {
 		window, step, inner := r.splitSubquery(window, convertMetricsQLDuration(rollup.Step), offset)
 		rollup.Window, rollup.Step = newMetricsQLDuration(window), newMetricsQLDuration(step)
-		rollup.Expr = metricsQLRestriction{inner, true}.restrict(rollup.Expr)
+		rollup.Expr = metricsQLRestriction{inner, true, r.keepsUnsampled}.restrict(rollup.Expr)
 		return rollup, ""
 	}
 	limits := r.subtractOffset(offset)
@@ -219,9 +255,12 @@ func newMetricsQLDuration(duration time.Duration) *metricsql.DurationExpr {
 	return result
 }
 
-func appendFilter(expression metricsql.Expr, filter string) metricsql.Expr {
+func (r metricsQLRestriction) appendFilter(expression metricsql.Expr, filter, unrestricted string) metricsql.Expr {
 	if filter == "" {
 		return expression
+	}
+	if r.keepsUnsampled {
+		return rawExpression(fmt.Sprintf("((%s and %s) or %s)", expression.AppendString(nil), filter, unrestricted))
 	}
 	return rawExpression(fmt.Sprintf("(%s and %s)", expression.AppendString(nil), filter))
 }

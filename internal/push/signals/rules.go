@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -108,9 +109,9 @@ func (rules ruleSet) expandQuery(query string, depth int) string {
 	return expanded.String() + query[copiedLength:]
 }
 
-// expandSelector returns an expression in parentheses for the series of selector without its offset, or "" if no rule records them.
+// expandSelector returns an operand for the series of selector without its offset, or "" if no rule records them.
 func (rules ruleSet) expandSelector(selector *parser.VectorSelector, depth int) string {
-	var alternatives, matchedLabels []string
+	var alternatives []string
 	for _, rule := range rules[selector.Name] {
 		isExcluded := slices.ContainsFunc(selector.LabelMatchers, func(matcher *labels.Matcher) bool {
 			value, isConstant := rule.Labels[matcher.Name]
@@ -136,13 +137,21 @@ func (rules ruleSet) expandSelector(selector *parser.VectorSelector, depth int) 
 	text := "(" + strings.Join(slices.Compact(alternatives), " or ") + ")"
 	for _, matcher := range selector.LabelMatchers {
 		if matcher.Name != model.MetricNameLabel {
-			matchedLabels = append(matchedLabels, matcher.Name)
+			text = applyMatcher(text, matcher)
 		}
 	}
-	if len(matchedLabels) == 0 {
-		return text
+	return text
+}
+
+// applyMatcher returns the series of expression that matcher accepts. Only a selector takes matchers, so a temporary label marks the matches.
+func applyMatcher(expression string, matcher *labels.Matcher) string {
+	pattern, operator := matcher.Value, "and"
+	if matcher.Type == labels.MatchEqual || matcher.Type == labels.MatchNotEqual {
+		pattern = regexp.QuoteMeta(pattern)
 	}
-	// Matchers apply only to a selector, so the recorded series supply the label values that they accept.
-	recorded := parser.VectorSelector{Name: selector.Name, LabelMatchers: selector.LabelMatchers}
-	return fmt.Sprintf("(%s and on (%s) %s)", text, strings.Join(matchedLabels, ", "), recorded.String())
+	if matcher.Type == labels.MatchNotEqual || matcher.Type == labels.MatchNotRegexp {
+		operator = "unless"
+	}
+	const format = `label_replace(label_replace(%s, "twin_match", "1", %q, %q) %s on (twin_match) label_replace(vector(1), "twin_match", "1", "twin_match", ""), "twin_match", "", "twin_match", ".*")`
+	return fmt.Sprintf(format, expression, matcher.Name, pattern, operator)
 }
