@@ -143,7 +143,12 @@ func (t *fileTarget) prepareWrite(permit *twinv1.Permit) error {
 		if err != nil {
 			return fmt.Errorf("save the value of key %q: %w", key, err)
 		}
-		for _, original := range originals {
+		// Once a mapping is managed, its permit restores members whose own permits have saved them.
+		memberOriginals, err := t.loadMemberOriginals(key)
+		if err != nil {
+			return fmt.Errorf("load the values of the members of key %q: %w", key, err)
+		}
+		for _, original := range append(originals, memberOriginals...) {
 			// A host that has moved gets back what it had before its previous service's rollouts.
 			if rollout.IsRevert(permit) || original.Service != t.service {
 				t.originals = append(t.originals, original)
@@ -185,6 +190,18 @@ func (t *fileTarget) loadOriginals(key string) (originals []configfile.Original,
 	encoded, err := t.store.getValue(spellingKeyPrefix + key)
 	if encoded != nil {
 		err = json.Unmarshal(encoded, &originals)
+	}
+	return originals, err
+}
+
+func (t *fileTarget) loadMemberOriginals(key string) (originals []configfile.Original, err error) {
+	storeKeys, err := t.store.listKeys(spellingKeyPrefix + key + ".")
+	for _, storeKey := range storeKeys {
+		loaded, err := t.loadOriginals(strings.TrimPrefix(storeKey, spellingKeyPrefix))
+		if err != nil {
+			return nil, err
+		}
+		originals = append(originals, loaded...)
 	}
 	return originals, err
 }

@@ -135,6 +135,19 @@ func (s *store) getValue(key string) ([]byte, error) {
 	return bytes.Clone(value), nil
 }
 
+// listKeys returns the keys that start with prefix, in order.
+func (s *store) listKeys(prefix string) (keys []string, err error) {
+	// UTF-8 has no byte 0xff.
+	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte(prefix), UpperBound: []byte(prefix + "\xff")})
+	if err != nil {
+		return nil, err
+	}
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		keys = append(keys, string(iterator.Key()))
+	}
+	return keys, iterator.Close()
+}
+
 func (s *store) putValue(key string, value []byte) error {
 	return s.commitValues("", map[string][]byte{key: value})
 }

@@ -170,6 +170,9 @@ func (d *Document) applyValues(values map[string]string, originals []Original) (
 			if err = d.setValueFromOriginals(key, values[key], originals); err == nil && missingPath != nil {
 				d.restorePosition(missingPath, previous)
 			}
+			if err == nil {
+				err = d.restoreMemberOriginals(key, originals, previous)
+			}
 		}
 		if err != nil {
 			return nil, fmt.Errorf("set key %q of %s: %w", key, d.path, err)

@@ -173,7 +173,34 @@ func hasEqualJSON(a, b *yaml.Node) bool {
 	return aErr == nil && bErr == nil && isEqualValue(string(aText), string(bText))
 }
 
+// restoreMemberOriginals gives each member of key that has changed since previous, to the value of one of originals, its spelling.
+func (d *Document) restoreMemberOriginals(key string, originals []Original, previous *Document) error {
+	hasValue := func(document *Document, original Original) bool {
+		value, err := document.GetValue(original.Key)
+		return err == nil && isEqualValue(value, original.Value)
+	}
+	restored := slices.DeleteFunc(slices.Clone(originals), func(original Original) bool {
+		return !strings.HasPrefix(original.Key, key+".") || !hasValue(d, original) || hasValue(previous, original)
+	})
+	// Only an entry that is added again takes its position, and so does a mapping that the removals have emptied.
+	var err error
+	for _, original := range restored {
+		err = cmp.Or(err, d.removePaths([][]string{d.resolvePath(original.Key)}))
+	}
+	for _, original := range restored {
+		err = cmp.Or(err, d.restoreOriginal(original))
+	}
+	return err
+}
+
 func (d *Document) restoreOriginal(original Original) error {
+	// The dotted names beside a value are no part of it, unless the key's removal or a mapping has replaced them.
+	path := d.resolvePath(original.Key)
+	if current := d.findNode(path); current != nil && current.Kind != yaml.MappingNode && !strings.HasPrefix(original.Value, "{") {
+		if index := slices.IndexFunc(original.Entries, func(entry originalEntry) bool { return slices.Equal(entry.Path, path) }); index >= 0 {
+			return d.restoreEntry(original.Entries[index])
+		}
+	}
 	addedPaths := slices.DeleteFunc(d.listPaths(original.Key), func(path []string) bool {
 		return slices.ContainsFunc(original.Entries, func(entry originalEntry) bool { return slices.Equal(entry.Path, path) })
 	})
@@ -192,6 +219,10 @@ func (d *Document) restoreEntry(entry originalEntry) error {
 	parsed, err := entry.parseText()
 	if err != nil {
 		return err
+	}
+	if entry.IsJSON == d.isYAML() { // The host's file has had another format, whose comments this one cannot hold.
+		visitNodes(parsed, func(node *yaml.Node) { node.HeadComment, node.LineComment, node.FootComment = "", "", "" })
+		entry.ParentComments = nil
 	}
 	key, value := parsed.Content[0].Content[0], parsed.Content[0].Content[1]
 	existingDepth := len(entry.Path)

@@ -63,3 +63,29 @@ func TestPlainScalarOfAnotherTypeDiffersFromItsString(t *testing.T) {
 	value := testsupport.RequireValue(testsupport.RequireValue(parseContent("a.yaml", []byte("country: NO\n"))).GetValue("country"))
 	knownbug.Expect(t, "pushed-string-stays-unquoted", value == `"NO"`, "a host with the plain NO reports the pushed string, so it gets no write")
 }
+
+func TestRevertKeepsEditsOfADottedNameBesideItsKey(t *testing.T) {
+	document := testsupport.RequireValue(parseContent("a.yaml", []byte("log:\n  org.a: info\n  org.a.sql: debug\n")))
+	originals := testsupport.RequireValue(document.AddOriginal(nil, "log.org.a", "api"))
+	document = testsupport.RequireValue(parseContent("a.yaml", []byte("log:\n  org.a: warn\n  org.a.sql: edited\n  org.a.type: added\n")))
+	reverted := testsupport.RequireValue(document.applyValues(map[string]string{"log.org.a": `"info"`}, originals))
+	testsupport.AssertEqual(t, "content", string(reverted), "log:\n  org.a: info\n  org.a.sql: edited\n  org.a.type: added\n")
+}
+
+func TestRevertOfAMappingRestoresTheOriginalsOfItsMembers(t *testing.T) {
+	const content = "sites:\n  public: off # never on\n  mode: 0640\n  url: !ENV URL\n  www.example.com: 80\nlast: 1\n"
+	document := testsupport.RequireValue(parseContent("a.yaml", []byte(content)))
+	var originals []Original
+	for _, key := range []string{"sites.mode", "sites.public", "sites.url", "sites.www.example.com"} {
+		originals = append(originals, testsupport.RequireValue(document.AddOriginal(nil, key, "api"))...)
+	}
+	document = testsupport.RequireValue(parseContent("a.yaml", []byte("last: 1\n")))
+	values := map[string]string{"sites": `{"mode":416,"public":"off","url":"URL","www":{"example":{"com":80}}}`}
+	testsupport.AssertEqual(t, "content", string(testsupport.RequireValue(document.applyValues(values, originals))), content)
+}
+
+func TestRevertWritesNoCommentOfAnotherFormat(t *testing.T) {
+	originals := testsupport.RequireValue(testsupport.RequireValue(parseContent("a.yaml", []byte("# \"Pool\"\npool: # \"x\"\n  size: 5 # see \"Sizing\"\n"))).AddOriginal(nil, "pool.size", "api"))
+	reverted := testsupport.RequireValue(testsupport.RequireValue(parseContent("a.json", nil)).applyValues(map[string]string{"pool.size": "5"}, originals))
+	testsupport.AssertEqual(t, "content", string(reverted), "{\n  \"pool\": {\n    \"size\": 5\n  }\n}\n")
+}
