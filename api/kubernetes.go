@@ -69,7 +69,7 @@ type Review struct {
 	// Gate is the gate's answer in words.
 	Gate          string `json:"gate"`
 	NeedsApproval bool   `json:"needs_approval"`
-	// Changed lists the objects and files that differ. NotReviewed lists the changed documents that nothing renders, and the sources that were skipped.
+	// Changed lists the objects and files that differ. NotReviewed lists the edits that need an approval because no rehearsal shows them, and the unchanged sources that do not render.
 	Changed     []string `json:"changed"`
 	NotReviewed []string `json:"not_reviewed"`
 	// HasManifests is true if a Kubernetes object differs.

@@ -45,7 +45,14 @@ func ReadDocument(path string) ([]byte, error) {
 	if err != nil {
 		return nil, Errorf("", 0, "%v", err)
 	}
-	return data, nil
+	return data, checkDocumentSize(path, data)
+}
+
+func checkDocumentSize(file string, data []byte) error {
+	if len(data) > maxDocumentBytes {
+		return Errorf(file, 0, "the document exceeds the limit of %d MiB", maxDocumentBytes>>20)
+	}
+	return nil
 }
 
 // loadDocument reads the file at path and passes it to parse.
@@ -99,8 +106,8 @@ func ParseValues(file string, data []byte) (documents []any, err error) {
 
 // visitDocuments passes the roots of the non-empty documents of data to visit, and returns its decoder's error.
 func visitDocuments(file string, data []byte, valueLimit int, visit func(d *decoder, roots []*yaml.Node)) error {
-	if len(data) > maxDocumentBytes {
-		return Errorf(file, 0, "the document exceeds the limit of %d MiB", maxDocumentBytes>>20)
+	if err := checkDocumentSize(file, data); err != nil {
+		return err
 	}
 	valueCount := estimateValueCount(data)
 	if valueCount > valueLimit {

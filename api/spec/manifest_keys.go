@@ -12,7 +12,7 @@ const (
 	MemoryRequestKey = "pod.memory_request"
 	// AppliedReplicasKey holds the count to which an apply resets a workload that has an autoscaler.
 	AppliedReplicasKey = "pod.applied_replicas"
-	// WorkloadChangeKey starts with WorkloadAdded, WorkloadRemoved or WorkloadUnrecorded. Its service need not be in the fleet.
+	// WorkloadChangeKey starts with WorkloadAdded, WorkloadRemoved, WorkloadUnrecorded or WorkloadUnreviewed. Its service need not be in the fleet.
 	WorkloadChangeKey = "pod.workload_change"
 )
 
@@ -21,6 +21,8 @@ const (
 	WorkloadAdded      = "added"
 	WorkloadRemoved    = "removed"
 	WorkloadUnrecorded = "unrecorded"
+	// WorkloadUnreviewed stands for the parts of a pull request that twin cannot rehearse. A digest of the revisions and their names follow it.
+	WorkloadUnreviewed = "unreviewed"
 )
 
 // InertMetadataPrefix starts the key of a pod's label or annotation that no process or selector reads. Such a key is inert.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -86,18 +87,26 @@ func reviewRevisions(command *cobra.Command, judge reviewer, base, head string, 
 		return review, err
 	}
 	review.Changed = append(review.Changed, selection.ChangedObjects...)
-	for _, path := range comparison.SkippedSources {
-		review.NotReviewed = append(review.NotReviewed, path+", which is unchanged and does not render")
-	}
 	for name, text := range flagFields {
 		if text != "" {
 			comparison.ChangeFields[name], _ = json.Marshal(text) // A string always encodes.
 		}
 	}
-	fileChanges, err := diffReviewedFiles(command.Context(), judge, comparison.Files, &review)
+	fileChanges, unknownFiles, err := diffReviewedFiles(command.Context(), judge, comparison.Files, &review)
+	if err != nil {
+		return review, err
+	}
+	omissions := slices.Concat(comparison.Omissions, unknownFiles, selection.Omissions)
+	for _, omission := range omissions {
+		review.NotReviewed = append(review.NotReviewed, omission.Name+", "+omission.Reason)
+	}
+	for _, path := range comparison.SkippedSources {
+		review.NotReviewed = append(review.NotReviewed, path+", which is unchanged and does not render")
+	}
 	var request api.RehearsalRequest
+	omissionChange, err := manifest.BuildOmissionChange(omissions, comparison.Digest)
 	if err == nil {
-		request.Change, err = manifest.MergeChanges(comparison.ChangeFields, fileChanges...)
+		request.Change, err = manifest.MergeChanges(comparison.ChangeFields, append(fileChanges, omissionChange)...)
 	}
 	if review.HasManifests = len(selection.ChangedObjects) > 0; review.HasManifests {
 		request.Manifests = &api.Manifests{Base: selection.Base, Head: selection.Head, ChangeFields: comparison.ChangeFields}
@@ -108,33 +117,30 @@ func reviewRevisions(command *cobra.Command, judge reviewer, base, head string, 
 	return review, judge.judgeRequest(command, request, &review)
 }
 
-// diffReviewedFiles returns the change of each application's file, which has a stated service or the name of one. It adds each file to review.
-func diffReviewedFiles(ctx context.Context, judge reviewer, files []render.File, review *api.Review) (changes []*spec.Change, err error) {
+// diffReviewedFiles returns the change of each application's file, which has a stated service or the name of one, and adds it to review.
+// Every other file is an omission.
+func diffReviewedFiles(ctx context.Context, judge reviewer, files []render.File, review *api.Review) (changes []*spec.Change, omissions []manifest.Omission, err error) {
 	for _, file := range files {
-		if file.Service == "" && file.Chart != "" {
-			return nil, spec.Errorf(file.Path, 0, "the file may hold values of the chart %s, but no source reads it; in %s, add it to a source's `values`, or to `ignore`",
-				file.Chart, render.ConfigFileName)
-		}
 		service := cmp.Or(file.Service, strings.TrimSuffix(filepath.Base(file.Path), filepath.Ext(file.Path)))
 		isKnown := file.Service != ""
 		if !isKnown {
 			if isKnown, err = judge.hasService(ctx, service); err != nil {
-				return nil, fmt.Errorf("find out whether %s configures a service: %w", file.Path, err)
+				return nil, nil, fmt.Errorf("find out whether %s configures a service: %w", file.Path, err)
 			}
 		}
 		if !isKnown {
-			review.NotReviewed = append(review.NotReviewed, file.Path+", which is no manifest and has no service")
+			omissions = append(omissions, manifest.Omission{Name: file.Path, Reason: "which no source renders, and which has no service; state its source, or ignore it, in " + render.ConfigFileName})
 			continue
 		}
 		change, err := diffFiles(file.OldPath, file.NewPath, service)
 		if err != nil {
-			return nil, spec.Errorf("", 0, "%s", strings.NewReplacer(file.OldPath, file.Path+" (base)", file.NewPath, file.Path).Replace(err.Error()))
+			return nil, nil, spec.Errorf("", 0, "%s", strings.NewReplacer(file.OldPath, file.Path+" (base)", file.NewPath, file.Path).Replace(err.Error()))
 		}
 		if change != nil {
 			changes, review.Changed = append(changes, change), append(review.Changed, file.Path)
 		}
 	}
-	return changes, nil
+	return changes, omissions, nil
 }
 
 func printReview(command *cobra.Command, review api.Review, markdownPath string) (err error) {

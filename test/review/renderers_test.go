@@ -63,13 +63,13 @@ func TestChartIsRenderedWithItsValues(t *testing.T) {
 	r := newChartRepository(t)
 	r.Replace("charts/web/templates/deployment.yaml", ".Values.replicaCount", `dig "sizing" "pods" .Values.replicaCount .Values.AsMap`)
 	r.Write("charts/web/production.yaml", "sizing: {pods: 8}")
-	reviewEdit(r, 2, "charts/web/production.yaml", "no source reads it")
+	reviewEdit(r, 1, "NEEDS AN APPROVAL", "charts/web/production.yaml", "no source reads it")
 	r.Write("twin-review.yaml", "sources: [{path: charts/web, namespace: shop, values: [charts/web/production.yaml]}]")
 	r.Commit()
 	r.Replace("charts/web/production.yaml", "8", "2")
 	reviewEdit(r, 1, "## FAIL: web: replicas", "Deployment shop/web")
 	r.Write("environments/eu.yaml", "replicaCount: 1")
-	reviewEdit(r, 2, "environments/eu.yaml", "no source reads it")
+	reviewEdit(r, 1, "NEEDS AN APPROVAL", "environments/eu.yaml", "no source reads it")
 }
 
 func TestChartIsRenderedWithItsDependencies(t *testing.T) {

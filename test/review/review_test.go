@@ -46,7 +46,7 @@ func TestAllFilesAreOneChange(t *testing.T) {
 	var review api.Review
 	testsupport.RequireNoError(t, json.Unmarshal([]byte(r.Expect(0, reviewLocally+" --json --markdown comment.md")), &review))
 	testsupport.AssertEqual(t, "changed", review.Changed, []string{"ConfigMap shop/api-settings", "Deployment shop/web"})
-	testsupport.AssertEqual(t, "not reviewed", review.NotReviewed, []string{"package.json, which is no manifest and has no service"})
+	testsupport.AssertEqual(t, "not reviewed", review.NotReviewed, []string{})
 	testsupport.AssertEqual(t, "edit count", review.Rehearsal.EditCount, 2)
 	r.Expect(0, "cat comment.md; git status --short", "## PASS", "web:1", "web:2", "debug", "### Gate", " M deploy/web.yaml")
 }

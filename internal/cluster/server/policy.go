@@ -73,6 +73,9 @@ func (s *Server) applyPolicy(r *http.Request) (spec.Policy, error) {
 	if err != nil {
 		return document, err
 	}
+	if err := document.CheckPatterns(); err != nil {
+		return document, api.Errorf(api.CodeInvalidInput, "%v", err)
+	}
 	encoded, err := json.Marshal(document)
 	if err != nil {
 		return document, fmt.Errorf("encode the policy: %w", err)

@@ -2,7 +2,6 @@ package manifest
 
 import (
 	"cmp"
-	"fmt"
 	"reflect"
 	"regexp"
 	"slices"
@@ -77,11 +76,7 @@ func (d *difference) addApprovals(before, after *Workload) {
 			names = append(names, name)
 		}
 	}
-	const maxNameCount = 50
-	if names = append(d.addContext(before, after), names...); len(names) > maxNameCount {
-		names = append(names[:maxNameCount], fmt.Sprintf("and %d more", len(names)-maxNameCount))
-	}
-	if len(names) > 0 {
+	if names = abbreviateNames(append(d.addContext(before, after), names...)); len(names) > 0 {
 		d.Set[spec.UnmodelledFieldsKey] = spec.EncodeValue(strings.Join(names, ", "))
 	}
 }
@@ -102,6 +97,8 @@ func describeUncovered(before, after *Workload, key string) string {
 		return "the new " + source.formatName()
 	case existed && !exists && (!isConfig || len(after.listReferrers(source.objectID)) > 0):
 		return "the removed " + source.formatName()
+	case existed && oldObject.hasGuessedOwner:
+		return source.formatName() + ", which no workload of the manifests is known to use"
 	case existed != exists:
 	case !isCovered(before, after, key, source) && (!isConfig || !isConfigFieldCovered(after, oldObject, newObject, source.path)):
 		return key

@@ -84,7 +84,7 @@ func DiffFiles(oldPath, newPath, service string, checkEdit EditChecker) (*spec.C
 
 // diffObjects returns the change from one set of objects to another. It does not matter which file has an object.
 func diffObjects(oldObjects, newObjects []object, service string) (*spec.Change, error) {
-	before, after, err := groupObjects(oldObjects, newObjects, service != "", func(WorkloadID) bool { return false })
+	before, after, err := groupObjects(oldObjects, newObjects, service != "", nil)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +92,7 @@ func diffObjects(oldObjects, newObjects []object, service string) (*spec.Change,
 }
 
 // groupObjects returns both versions of each workload, with the objects that belong to it. It fills in omitted namespaces of its arguments.
-// isRecorded reports whether the fleet has a workload that the objects may lack.
+// isRecorded reports whether the fleet has a workload that the objects may lack. It is nil except in a review.
 func groupObjects(oldObjects, newObjects []object, hasService bool, isRecorded func(WorkloadID) bool) (before, after Workloads, err error) {
 	fillOmittedNamespaces(oldObjects, newObjects)
 	fillOmittedNamespaces(newObjects, oldObjects)
@@ -176,13 +176,14 @@ func assignObjects(before, after Workloads, oldObjects, newObjects []object, has
 		users.addWorkload(id, []any{before.findOrAdd(id).source.getTemplate(), after.findOrAdd(id).source.getTemplate()})
 	}
 	for _, other := range slices.Concat(oldObjects, newObjects) { // such as a HelmRelease, whose workload a controller renders
-		if id := (WorkloadID{other.Namespace, cmp.Or(other.getTargetName(), other.Name)}); len(users.listUsers(other)) == 0 && isRecorded(id) {
+		if id := (WorkloadID{other.Namespace, cmp.Or(other.getTargetName(), other.Name)}); len(users.listUsers(other)) == 0 && isRecorded != nil && isRecorded(id) {
 			ids = append(ids, id)
 			users.addWorkload(id, nil)
 		}
 	}
+	isUsed := map[objectID]bool{}
 	for _, other := range slices.Concat(oldObjects, newObjects) {
-		if len(ids) == 1 {
+		if isUsed[other.objectID] = isUsed[other.objectID] || len(users.listUsers(other)) > 0; len(ids) == 1 {
 			ownersByObject[other.objectID] = ids
 		} else {
 			ownersByObject[other.objectID] = append(ownersByObject[other.objectID], users.listUsers(other)...)
@@ -200,6 +201,7 @@ func assignObjects(before, after Workloads, oldObjects, newObjects []object, has
 				owners = []WorkloadID{{}}
 			}
 			for _, id := range owners {
+				other.hasGuessedOwner = isRecorded != nil && !isUsed[other.objectID] && !other.runsImagesOf(before.findOrAdd(id).source)
 				err = cmp.Or(err, workloads.findOrAdd(id).addOtherObject(other, prefixes[other.objectID]))
 			}
 		}
@@ -207,6 +209,18 @@ func assignObjects(before, after Workloads, oldObjects, newObjects []object, has
 	assignVersion(before, oldObjects)
 	assignVersion(after, newObjects)
 	return err
+}
+
+// runsImagesOf reports whether the object has pods, and those have only images of workload, as its migration does.
+func (o object) runsImagesOf(workload object) bool {
+	listImages := func(owner object) (images []string) {
+		for _, item := range getMember[[]any](owner.getPodOwner(), "spec", "template", "spec", "containers") {
+			images = append(images, getMember[string](item, "image"))
+		}
+		return images
+	}
+	own := listImages(o)
+	return len(own) > 0 && len(intersectNames(own, listImages(workload))) == len(own)
 }
 
 func diffWorkloads(before, after Workloads, service string) (*spec.Change, error) {

@@ -31,7 +31,7 @@ func newObjectSet(objects []object) *objectSet {
 		getReferrers: sync.OnceValue(func() map[reference][]object {
 			referrers := map[reference][]object{}
 			for _, current := range objects {
-				for _, target := range listReferenced(current.tree["spec"]) {
+				for _, target := range listReferenced(current.getBody()) {
 					referrers[target] = append(referrers[target], current)
 				}
 			}

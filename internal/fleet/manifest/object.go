@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"reflect"
 	"regexp"
 	"slices"
@@ -30,6 +31,8 @@ type object struct {
 	hasWorkloadName bool
 	// omitsNamespace is true if Namespace comes from the other version of the file.
 	omitsNamespace bool
+	// hasGuessedOwner is true in a review if nothing links the object to the workload that has its fields.
+	hasGuessedOwner bool
 	// isChartValues is true for the input of a tool that renders objects. It has no other fields.
 	isChartValues bool
 }
@@ -73,7 +76,7 @@ func (o object) newFieldSet() *fieldSet {
 	}
 	for _, section := range []string{"labels", "annotations"} {
 		for name, value := range getMember[map[string]any](o.tree, "metadata", section) {
-			if prefix, suffix, hasPrefix := strings.Cut(name, "/"); !plainNamePattern.MatchString(name) || !hasPrefix && section == "labels" && o.isSelectedBy(name) {
+			if prefix, suffix, _ := strings.Cut(name, "/"); !plainNamePattern.MatchString(name) || section == "labels" && o.isSelectedBy(name) {
 				// With its dots, router.tls.options would be a member of router.tls. No such name has a colon.
 				tree["metadata."+section+"."+strings.TrimSuffix(prefix+"/"+strings.ReplaceAll(suffix, ".", ":"), "/")] = value
 			}
@@ -105,9 +108,24 @@ func (o object) newFieldSet() *fieldSet {
 	return newFieldSet(tree, true)
 }
 
-// isSelectedBy reports whether a controller may select the object by a label without a prefix, as meshes do with namespaces, and routers with routes.
+// isSelectedBy reports whether a controller may select the object by a plain label, as meshes do with namespaces, and routers with routes.
 func (o object) isSelectedBy(label string) bool {
-	return o.kind == "Namespace" || (o.kind == "Ingress" || strings.HasSuffix(o.kind, "Route")) && !descriptiveLabelPattern.MatchString(label)
+	if o.kind == "Namespace" {
+		return label != "helm.sh/chart" && label != "app.kubernetes.io/version"
+	}
+	return (o.kind == "Ingress" || strings.HasSuffix(o.kind, "Route")) && !descriptiveLabelPattern.MatchString(label)
+}
+
+// getBody returns the members of the object that may select or name another: all but its data, its status, and its metadata except annotations.
+func (o object) getBody() map[string]any {
+	body := maps.Clone(o.tree)
+	for _, name := range []string{"metadata", "kind", "status", "data", "stringData", "binaryData"} {
+		delete(body, name)
+	}
+	if annotations := getMember[any](o.tree, "metadata", "annotations"); annotations != nil {
+		body["annotations"] = annotations
+	}
+	return body
 }
 
 // patchDirective is the field with which a strategic merge patch deletes or replaces one of its base, as null does.

@@ -38,7 +38,7 @@ var labelNamePattern = regexp.MustCompile(`[\w./-]+`)
 func listSelectedLabels(objects []object) labelSet {
 	labels := labelSet{}
 	for _, current := range objects {
-		visitMappings(current.tree["spec"], "", func(field string, members map[string]any) {
+		visitMappings(current.getBody(), "", func(field string, members map[string]any) {
 			// A selector can also be an expression, as in Calico's policies. Any of its words may name a label.
 			for _, name := range labelNamePattern.FindAllString(getMember[string](members, "selector")+" "+getMember[string](members, "labelSelector"), -1) {
 				labels[[2]any{name, nil}] = true
@@ -108,7 +108,7 @@ func hasReference(tree any, id objectID) bool { return len(listReferences(tree, 
 // listReferrers returns the objects that name the ConfigMap or Secret id.
 func (w *Workload) listReferrers(id objectID) (referrers []object) {
 	for _, other := range slices.AppendSeq(slices.Clone(w.neighbors.getReferrers()[reference{id.kind, id.Name}]), maps.Values(w.otherObjects)) {
-		if mayShareNamespace(other.WorkloadID, id.WorkloadID) && hasReference(other.tree["spec"], id) {
+		if mayShareNamespace(other.WorkloadID, id.WorkloadID) && hasReference(other.getBody(), id) {
 			referrers = append(referrers, other)
 		}
 	}
@@ -138,7 +138,7 @@ func listRequiredKeys(reference map[string]any) (keys []string) {
 // requiresKey reports whether an object has a reference to a key of the ConfigMap or Secret id that is not optional.
 func (w *Workload) requiresKey(id objectID, key string) bool {
 	return slices.ContainsFunc(w.listReferrers(id), func(referrer object) bool {
-		return slices.ContainsFunc(listReferences(referrer.tree["spec"], id), func(reference map[string]any) bool {
+		return slices.ContainsFunc(listReferences(referrer.getBody(), id), func(reference map[string]any) bool {
 			return slices.Contains(listRequiredKeys(reference), key)
 		})
 	})

@@ -134,13 +134,13 @@ func TestObjectBelongsToTheServiceOfItsName(t *testing.T) {
 func TestSelectionHasTheContextOfAnEditAndNoOtherWorkload(t *testing.T) {
 	const flags = "{apiVersion: v1, kind: ConfigMap, metadata: {name: flags}, data: {search: a}}"
 	other := strings.NewReplacer("cart", "blog", "flags", "other", "version", "build").Replace(reviewedDeployment)
-	context := Rendering{"context", convertToJSON(reviewedDeployment, other,
+	context := Rendering{Source: "context", Objects: convertToJSON(reviewedDeployment, other,
 		formatObject("v1", "ResourceQuota", "hard: {pods: 9}"), formatObject("autoscaling/v2", "HorizontalPodAutoscaler", "scaleTargetRef: {name: cart}, maxReplicas: 9"),
 		"{apiVersion: v1, kind: Service, metadata: {name: blog}, spec: {selector: {app: blog}}}",
 		"{apiVersion: v1, kind: Service, metadata: {name: pinned}, spec: {selector: {version: v1}}}",
 		"{apiVersion: v1, kind: Secret, metadata: {name: unused}, data: {a: b}}")}
-	selection := testsupport.RequireValue(SelectObjects([]Rendering{context, {"flags", convertToJSON(flags)}},
-		[]Rendering{context, {"flags", convertToJSON(strings.Replace(flags, "search: a", "search: b", 1))}}))
+	selection := testsupport.RequireValue(SelectObjects([]Rendering{context, {Source: "flags", Objects: convertToJSON(flags)}},
+		[]Rendering{context, {Source: "flags", Objects: convertToJSON(strings.Replace(flags, "search: a", "search: b", 1))}}))
 	var names []string
 	for _, selected := range testsupport.RequireValue(decodeJSONObjects("", selection.Head)) {
 		names = append(names, selected.formatName())
@@ -197,8 +197,29 @@ func BenchmarkWideReview(b *testing.B) {
 	}
 	head := strings.NewReplacer(`:1"`, `:2"`, `"version":"v1"`, `"version":"v2"`).Replace(base)
 	for b.Loop() {
-		selection := testsupport.RequireValue(SelectObjects([]Rendering{{"all", base}}, []Rendering{{"all", head}}))
+		selection := testsupport.RequireValue(SelectObjects([]Rendering{{Source: "all", Objects: base}}, []Rendering{{Source: "all", Objects: head}}))
 		_, _, err := ReviewObjects(selection.Base, selection.Head, nil, nil, fleet)
 		testsupport.RequireNoError(b, err)
+	}
+}
+
+func TestGuessedOwnerAndUsedSecretNeedAnApproval(t *testing.T) {
+	const (
+		application = "{apiVersion: argoproj.io/v1alpha1, kind: Application, metadata: {name: search, namespace: argocd}, spec: {source: {helm: {valuesObject: {image: {tag: old}}}}}}"
+		job         = `{apiVersion: batch/v1, kind: Job, metadata: {name: a}, spec: {template: {spec: {containers: [{name: a, image: "cart:1", args: [old]}]}}}}`
+		account     = "{apiVersion: v1, kind: ServiceAccount, metadata: {name: a}, imagePullSecrets: [{name: cart}]}"
+	)
+	for _, test := range []struct {
+		base, head    string
+		needsApproval bool
+	}{
+		{application, strings.Replace(application, "old", "new", 1), true},
+		{job, strings.Replace(job, "old", "new", 1), false},
+		{strings.Replace(job, "cart:1", "other:1", 1), strings.Replace(job, "cart:1", "other:2", 1), true},
+		{account + "\n---\n{apiVersion: v1, kind: Secret, metadata: {name: cart}, data: {a: b}}", account, true},
+	} {
+		change, _, err := ReviewObjects(convertToJSON(reviewedDeployment, test.base), convertToJSON(reviewedDeployment, test.head), nil, nil, newFleet(t, map[string]string{"cart": "shop"}))
+		testsupport.RequireNoError(t, err)
+		testsupport.AssertEqual(t, "approval of "+test.head, slices.Contains(change.ListKeys(), spec.UnmodelledFieldsKey), test.needsApproval)
 	}
 }

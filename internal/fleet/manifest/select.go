@@ -1,7 +1,9 @@
 package manifest
 
 import (
+	"cmp"
 	"encoding/json"
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -13,6 +15,8 @@ import (
 type Rendering struct {
 	// Source names it in errors. Objects holds a sequence of JSON documents.
 	Source, Objects string
+	// Unit names the group of sources that is applied together, if both revisions have it. An object may move freely only within one.
+	Unit string
 }
 
 // Selection is the part of two revisions that a review needs.
@@ -21,10 +25,12 @@ type Selection struct {
 	Base, Head string
 	// ChangedObjects describes each object that differs.
 	ChangedObjects []string
+	// Omissions holds what only all objects show, sorted.
+	Omissions []Omission
 }
 
 // SelectObjects returns the objects that differ between two revisions, with the workloads that they belong to and the context of those.
-// It is empty if nothing that runs differs.
+// It has no objects if nothing that runs differs.
 func SelectObjects(base, head []Rendering) (selection Selection, err error) {
 	var versions [2][]object
 	for index, renderings := range [][]Rendering{base, head} {
@@ -36,28 +42,37 @@ func SelectObjects(base, head []Rendering) (selection Selection, err error) {
 			versions[index] = append(versions[index], objects...)
 		}
 	}
-	changedObjects, descriptions := listChangedObjects(versions[0], versions[1])
-	isSelected := selectRelatedObjects(slices.Concat(versions[0], versions[1]), changedObjects)
-	for index, target := range []*string{&selection.Base, &selection.Head} {
-		if versions[index], err = keepSelectedObjects(versions[index], isSelected); err != nil {
-			return selection, err
-		}
-		var text strings.Builder
-		for _, current := range versions[index] {
-			_ = json.NewEncoder(&text).Encode(current.tree) // A parsed document always encodes.
-		}
-		*target = text.String()
+	versionsByID := groupVersions(versions[0], versions[1])
+	omissions := slices.Concat(listMovedObjects(base, head, versionsByID), listUnresolvedReferences(versions[0], versions[1]),
+		listReselectedObjects(slices.Concat(versions[0], versions[1]), versionsByID))
+	changedObjects, descriptions := listChangedObjects(versionsByID)
+	if err := checkDefinitions(changedObjects, versionsByID); err != nil {
+		return selection, err
 	}
-	// Any error recurs in ReviewObjects, unless that can resolve it with the fleet.
-	if change, err := diffObjects(versions[0], versions[1], ""); change == nil && err == nil {
-		return Selection{}, nil
+	if len(changedObjects) > 0 {
+		isSelected := selectRelatedObjects(slices.Concat(versions[0], versions[1]), changedObjects)
+		for index, target := range []*string{&selection.Base, &selection.Head} {
+			var conflicts []Omission
+			versions[index], conflicts = keepSelectedObjects(versions[index], isSelected, changedObjects)
+			var text strings.Builder
+			for _, current := range versions[index] {
+				_ = json.NewEncoder(&text).Encode(current.tree) // A parsed document always encodes.
+			}
+			*target, omissions = text.String(), append(omissions, conflicts...)
+		}
+		// Any error recurs in ReviewObjects, unless that can resolve it with the fleet.
+		selection.ChangedObjects = descriptions
+		if change, err := diffObjects(versions[0], versions[1], ""); change == nil && err == nil {
+			selection = Selection{}
+		}
 	}
-	selection.ChangedObjects = descriptions
+	slices.SortFunc(omissions, func(a, b Omission) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Reason, b.Reason)) })
+	selection.Omissions = slices.Compact(omissions)
 	return selection, nil
 }
 
-// listChangedObjects returns all versions of the objects that differ, and a description of each difference that is more than plain metadata.
-func listChangedObjects(oldObjects, newObjects []object) (changed []object, descriptions []string) {
+// groupVersions returns the definitions of each object in the base and in the head.
+func groupVersions(oldObjects, newObjects []object) map[objectID][2][]object {
 	versions := map[objectID][2][]object{}
 	for index, objects := range [][]object{oldObjects, newObjects} {
 		for _, current := range objects {
@@ -66,10 +81,50 @@ func listChangedObjects(oldObjects, newObjects []object) (changed []object, desc
 			versions[current.objectID] = pair
 		}
 	}
+	return versions
+}
+
+// isEquivalent reports whether two definitions differ at most in plain metadata.
+func (o object) isEquivalent(other object) bool {
+	return reflect.DeepEqual(o.tree, other.tree) || reflect.DeepEqual(o.newFieldSet().values, other.newFieldSet().values)
+}
+
+// hasSameDefinitions pairs those of one source, and otherwise any that are equivalent.
+func hasSameDefinitions(oldObjects, newObjects []object) bool {
+	isKept := func(objects, others []object) bool {
+		return !slices.ContainsFunc(objects, func(current object) bool {
+			candidates := slices.DeleteFunc(slices.Clone(others), func(other object) bool { return other.file != current.file })
+			if len(candidates) == 0 {
+				candidates = others
+			}
+			return !slices.ContainsFunc(candidates, current.isEquivalent)
+		})
+	}
+	return isKept(oldObjects, newObjects) && (len(oldObjects) == 1 && len(newObjects) == 1 || isKept(newObjects, oldObjects))
+}
+
+const remedyConflict = "in twin-review.yaml, add the sources of other clusters to `ignore`, or state each source's `namespace`"
+
+// checkDefinitions refuses a changed object that the head defines in several ways. The API server gives each one with a generateName its own name.
+func checkDefinitions(changedObjects []object, versions map[objectID][2][]object) error {
+	var messages []string
+	for _, changed := range changedObjects {
+		definitions := versions[changed.objectID][1]
+		position := slices.IndexFunc(definitions, func(other object) bool { return !other.isEquivalent(definitions[0]) })
+		if position > 0 && getMember[any](changed.tree, "metadata", "name") != nil {
+			messages = append(messages, fmt.Sprintf("%s and %s both define %s", definitions[0].file, definitions[position].file, changed.formatName()))
+		}
+	}
+	if len(messages) == 0 {
+		return nil
+	}
+	return spec.Errorf("", 0, "%s; %s", slices.Min(messages), remedyConflict)
+}
+
+// listChangedObjects returns all versions of the objects that differ, and a description of each difference that is more than plain metadata.
+func listChangedObjects(versions map[objectID][2][]object) (changed []object, descriptions []string) {
 	for id, pair := range versions {
-		if slices.EqualFunc(pair[0], pair[1], func(a, b object) bool {
-			return reflect.DeepEqual(a.tree, b.tree) || reflect.DeepEqual(a.newFieldSet().values, b.newFieldSet().values)
-		}) {
+		if hasSameDefinitions(pair[0], pair[1]) {
 			continue
 		}
 		changed = append(append(changed, pair[0]...), pair[1]...)
@@ -139,13 +194,14 @@ func selectRelatedObjects(objects, changedObjects []object) map[objectID]bool {
 		}
 		isSelected[other.objectID] = isShared && (other.Namespace == "" || hasOwner[""] || hasOwner[other.Namespace]) ||
 			slices.ContainsFunc(owners, func(id WorkloadID) bool { return isOwner[id] }) ||
-			slices.ContainsFunc(listReferenced(other.tree["spec"]), func(target reference) bool { return isChanged[target] })
+			slices.ContainsFunc(listReferenced(other.getBody()), func(target reference) bool { return isChanged[target] })
 	}
 	return isSelected
 }
 
-// keepSelectedObjects returns the selected objects of one revision, each once.
-func keepSelectedObjects(objects []object, isSelected map[objectID]bool) (kept []object, err error) {
+// keepSelectedObjects returns the first definition of each selected object of one revision. Another one is a conflict if it may alter
+// the rehearsal: that of a changed object, a workload, a workload's controller, a core object such as a quota, or one with a selector.
+func keepSelectedObjects(objects []object, isSelected map[objectID]bool, changedObjects []object) (kept []object, conflicts []Omission) {
 	firsts := map[objectID]object{}
 	for _, current := range objects {
 		first, isDefined := firsts[current.objectID]
@@ -153,9 +209,11 @@ func keepSelectedObjects(objects []object, isSelected map[objectID]bool) (kept [
 		case !isSelected[current.objectID]:
 		case !isDefined:
 			firsts[current.objectID], kept = current, append(kept, current)
-		case !reflect.DeepEqual(first.tree, current.tree):
-			return nil, spec.Errorf("", 0, "%s and %s both define %s; list only the sources of this cluster in twin-review.yaml", first.file, current.file, current.formatName())
+		case first.isEquivalent(current):
+		case current.isWorkload() || current.getTargetName() != "" || current.group == "" || len(listSelectedLabels([]object{current})) > 0 ||
+			slices.ContainsFunc(changedObjects, func(changed object) bool { return changed.objectID == current.objectID }):
+			conflicts = append(conflicts, Omission{current.formatName(), fmt.Sprintf("which %s and %s define differently; %s", first.file, current.file, remedyConflict)})
 		}
 	}
-	return kept, nil
+	return kept, conflicts
 }

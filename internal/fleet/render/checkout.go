@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/kobaltline/twin/api/spec"
@@ -51,14 +52,20 @@ func (r repository) resolveTree(ctx context.Context, revision string) (string, e
 	return strings.TrimSpace(string(output)), err
 }
 
-// listChangedFiles returns the paths that differ between two trees, relative to the reviewed directory.
-func (r repository) listChangedFiles(ctx context.Context, oldTree, newTree string) (paths []string, err error) {
-	output, err := runProgram(ctx, r.root, nil, "git", "diff-tree", "-r", "-z", "--name-only", oldTree, newTree)
-	for name := range strings.FieldsFuncSeq(string(output), func(character rune) bool { return character == 0 }) {
-		relative, _ := filepath.Rel(filepath.Clean(r.prefix), name) // Both are relative to the root.
-		paths = append(paths, relative)
+// changedFile is an entry that differs between two trees. Its path is relative to the reviewed directory.
+type changedFile struct {
+	path                string
+	isSubmodule, isLink bool
+}
+
+func (r repository) listChangedFiles(ctx context.Context, oldTree, newTree string) (files []changedFile, err error) {
+	output, err := runProgram(ctx, r.root, nil, "git", "diff-tree", "-r", "-z", "--raw", "--ignore-submodules=none", oldTree, newTree)
+	for fields := strings.Split(string(output), "\x00"); len(fields) >= 2; fields = fields[2:] {
+		modes := strings.Fields(strings.TrimPrefix(fields[0], ":"))[:2]
+		relative, _ := filepath.Rel(filepath.Clean(r.prefix), fields[1]) // Both are relative to the root.
+		files = append(files, changedFile{relative, slices.Contains(modes, "160000"), slices.Contains(modes, "120000")})
 	}
-	return paths, err
+	return files, err
 }
 
 // checkOut writes a tree to the new directory target, and leaves the repository's index and working tree alone.

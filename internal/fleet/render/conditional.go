@@ -1,13 +1,10 @@
 package render
 
 import (
-	"bytes"
 	"compress/gzip"
 	"context"
 	"encoding/json"
 	"io"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -18,31 +15,46 @@ import (
 
 const (
 	upgradeFlag = "--is-upgrade"
-	// maxArchiveBytes bounds the text that is read of a packaged dependency.
-	maxArchiveBytes = 64 << 20
+	apiFlag     = "--api-versions="
+	// maxArchiveBytes is above the size of the largest packaged dependency that Helm loads.
+	maxArchiveBytes = 128 << 20
 )
 
-// conditionPattern's group is the API version that a template asks for. It is empty for a test of the release's operation.
-var conditionPattern = regexp.MustCompile(`APIVersions\.Has\s+"([^"]+)"|Release\.Is(?:Upgrade|Install)`)
+var (
+	operationPattern = regexp.MustCompile(`Release\.Is(Upgrade|Install)`)
+	// apiConditionPattern's group is the API version that a template asks for. It is empty if that is computed.
+	apiConditionPattern = regexp.MustCompile(`\.APIVersions\b(?:\.Has\s+"([^"]+)")?`)
+	// apiVersionPattern matches the version of an API group that a cluster may lack, with or without a kind.
+	apiVersionPattern = regexp.MustCompile(`\b([a-z][a-z0-9-]*\.)+[a-z]+/v\d+((alpha|beta)\d+)?(/[A-Z]\w+)?\b`)
+)
 
 // listConditionFlags returns the sorted flags of `helm template` that satisfy the conditions in a chart and its dependencies.
-func (t *tree) listConditionFlags(chart string) (flags []string) {
-	resolved, _ := filepath.EvalSymlinks(t.locate(chart)) // Helm has read the chart.
-	for _, directory := range []string{"templates", "charts"} {
-		_ = filepath.WalkDir(filepath.Join(resolved, directory), func(path string, _ fs.DirEntry, _ error) error {
-			text, _ := os.ReadFile(path) // A directory has no text.
-			if archive, err := gzip.NewReader(bytes.NewReader(text)); err == nil {
-				text, _ = io.ReadAll(io.LimitReader(archive, maxArchiveBytes))
+// If a template computes the API that it asks for, every API version that the chart names counts.
+func (t *tree) listConditionFlags(chart source) (flags []string) {
+	var texts []string
+	isComputed := false
+	for _, path := range slices.Concat(t.listFiles(filepath.Join(chart.Path, "templates")), t.listFiles(filepath.Join(chart.Path, "charts"))) {
+		text := t.readText(path)
+		if archive, err := gzip.NewReader(strings.NewReader(text)); err == nil {
+			data, _ := io.ReadAll(io.LimitReader(archive, maxArchiveBytes)) // Helm has read the archive.
+			text = string(data)
+		}
+		if texts = append(texts, text); operationPattern.MatchString(text) {
+			flags = append(flags, upgradeFlag)
+		}
+		for _, match := range apiConditionPattern.FindAllStringSubmatch(text, -1) {
+			if isComputed = isComputed || match[1] == ""; match[1] != "" {
+				flags = append(flags, apiFlag+match[1])
 			}
-			for _, match := range conditionPattern.FindAllSubmatch(text, -1) {
-				if len(match[1]) == 0 {
-					flags = append(flags, upgradeFlag)
-				} else {
-					flags = append(flags, "--api-versions="+string(match[1]))
-				}
-			}
-			return nil
-		})
+		}
+	}
+	if isComputed {
+		for _, path := range append([]string{filepath.Join(chart.Path, "values.yaml")}, chart.Values...) {
+			texts = append(texts, t.readText(path))
+		}
+		for _, version := range apiVersionPattern.FindAllString(strings.Join(texts, "\n"), -1) {
+			flags = append(flags, apiFlag+version)
+		}
 	}
 	slices.Sort(flags)
 	return slices.Compact(flags)
@@ -65,21 +77,40 @@ func (t *tree) renderConditions(ctx context.Context, chart source, flags []strin
 	return objects
 }
 
-// addConditionalObjects returns objects, followed by those that the chart has only if its conditions hold.
-func (t *tree) addConditionalObjects(ctx context.Context, chart source, objects string) (string, error) {
-	conditional := t.renderConditions(ctx, chart, t.listConditionFlags(chart.Path))
-	isRendered := map[objectIdentity]bool{}
-	for line := range strings.Lines(objects) {
-		isRendered[readIdentity(line)] = true
+// mergeObjects returns the objects, followed by those that the chart has only if its conditions hold.
+func (o output) mergeObjects() string {
+	if o.conditional == "" {
+		return o.objects
 	}
-	var output strings.Builder
-	output.WriteString(objects)
-	for line := range strings.Lines(conditional) {
-		if !isRendered[readIdentity(line)] {
-			output.WriteString(line)
+	versions, merged := indexObjects(o.objects), []string{o.objects}
+	for line := range strings.Lines(o.conditional) {
+		if versions[readIdentity(line)] == "" {
+			merged = append(merged, line)
 		}
 	}
-	return output.String(), ctx.Err()
+	return strings.Join(merged, "")
+}
+
+// listConditionalFields returns the fields that mergeObjects omits: those that an object has, or lacks, only if the conditions hold.
+func (o output) listConditionalFields() map[field]bool {
+	fields, versions := map[field]bool{}, indexObjects(o.objects)
+	for line := range strings.Lines(o.conditional) {
+		if plain := versions[readIdentity(line)]; plain != "" {
+			plainFields, conditionalFields := listFields(plain), listFields(line)
+			for _, current := range listDifferences(plainFields, conditionalFields) {
+				fields[current] = conditionalFields[current]
+			}
+		}
+	}
+	return fields
+}
+
+func indexObjects(objects string) map[objectIdentity]string {
+	versions := map[objectIdentity]string{}
+	for line := range strings.Lines(objects) {
+		versions[readIdentity(line)] = line
+	}
+	return versions
 }
 
 // objectIdentity omits the API version, which a condition may select.

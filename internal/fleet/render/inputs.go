@@ -2,81 +2,154 @@ package render
 
 import (
 	"cmp"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 )
 
-// This file finds the files that a chart or a kustomization reads.
+// This file finds the files that a chart or a kustomization reads. Both revisions are rendered whatever it finds, so an input that it
+// omits costs an approval, and hides nothing.
 
-// listReferences returns the files, charts and kustomizations that the kustomization or the chart of a directory names.
-func (t *tree) listReferences(directory string) (references []string) {
-	path := cmp.Or(t.findKustomization(directory), filepath.Join(directory, "Chart.yaml"))
-	fields := t.readMapping(path)
+// inputSet holds the inputs of a source, at any depth.
+type inputSet struct {
+	// isNamed holds the files and directories that the source names, and the targets of links among them. They need not exist.
+	isNamed map[string]bool
+	// isRead holds the files whose content reaches the renderer.
+	isRead map[string]bool
+	charts []string
+}
+
+func (t *tree) collectInputs(from source) *inputSet {
+	inputs := &inputSet{isNamed: map[string]bool{}, isRead: map[string]bool{}}
+	if t.isRenderedByHelm(from) {
+		inputs.addChart(t, from.Path)
+	} else {
+		inputs.addPath(t, from.Path)
+	}
+	return inputs
+}
+
+// addPath adds a file, or a kustomization with its inputs.
+func (s *inputSet) addPath(t *tree, path string) {
+	resolved := t.resolveLinks(path)
+	isVisited := s.isNamed[resolved]
+	s.isNamed[path], s.isNamed[resolved] = true, true
+	kustomization := t.findKustomization(resolved)
+	if kustomization == "" {
+		s.isRead[path], s.isRead[resolved] = true, true
+	}
+	if kustomization == "" || isVisited || !isWithin(t.locate(resolved), t.root) {
+		return
+	}
+	s.addPath(t, kustomization)
+	fields := t.readMapping(kustomization)
 	globals, _ := fields["helmGlobals"].(map[string]any)
 	chartHome, _ := globals["chartHome"].(string)
-	visitStrings(fields, func(text string) {
-		_, afterKey, _ := strings.Cut(text, "=") // as in a generator's KEY=FILE
-		for _, name := range []string{strings.TrimPrefix(text, "file://"), afterKey, filepath.Join(cmp.Or(chartHome, "charts"), text)} {
-			if reference := filepath.Join(directory, name); reference != directory && (t.hasFile(reference) || t.isChart(reference) || t.findKustomization(reference) != "") {
-				references = append(references, reference)
+	visitScalars("", fields, func(field string, scalar any) {
+		text, _ := scalar.(string)
+		if strings.HasSuffix(field, ".files") { // KEY=FILE
+			text = text[strings.IndexByte(text, '=')+1:]
+		}
+		if field == ".helmCharts.name" {
+			s.addChart(t, filepath.Join(resolved, cmp.Or(chartHome, "charts"), text))
+		} else if text != "" && pathFieldPattern.MatchString(field) {
+			s.addPath(t, filepath.Join(resolved, text))
+		}
+	})
+}
+
+var (
+	// pathFieldPattern matches the fields of a kustomization that hold a path.
+	pathFieldPattern = regexp.MustCompile(`^\.(resources|bases|components|crds|configurations|generators|transformers|validators|patchesStrategicMerge|` +
+		`(patches|patchesJson6902|replacements|openapi)\.path|\w+Generator\.(files|envs?)|helmCharts\.(valuesFile|additionalValuesFiles))$`)
+	chartInputPattern = regexp.MustCompile(`^(charts/[^/]+/)*((templates|crds)/|(charts/[^/]+|(Chart|requirements)\.(yaml|lock)|values\.yaml|values\.schema\.json|\.helmignore)$)`)
+)
+
+// addChart adds the parts of a chart, the files that its templates name, and its local dependencies.
+func (s *inputSet) addChart(t *tree, chart string) {
+	resolved := t.resolveLinks(chart)
+	s.isNamed[chart], s.isNamed[resolved] = true, true
+	if slices.Contains(s.charts, resolved) || !t.isChart(resolved) || !isWithin(t.locate(resolved), t.root) {
+		return
+	}
+	s.charts = append(s.charts, resolved)
+	var readers string
+	for _, path := range t.listFiles(filepath.Join(resolved, "templates")) {
+		if text := t.readText(path); strings.Contains(text, ".Files") {
+			readers += text
+		}
+	}
+	for _, path := range t.listFiles(resolved) {
+		relative, _ := filepath.Rel(resolved, path) // The chart encloses it.
+		topDirectory, _, isNested := strings.Cut(relative, "/")
+		if !chartInputPattern.MatchString(relative) && !strings.Contains(readers, `"`+relative+`"`) && (!isNested || !strings.Contains(readers, `"`+topDirectory+"/")) {
+			continue
+		}
+		if s.isRead[path] = true; t.resolveLinks(path) == path {
+			continue
+		} else if t.isChart(path) {
+			s.addChart(t, path)
+			continue
+		}
+		for _, target := range t.listFiles(path) {
+			s.isNamed[target], s.isRead[target] = true, true
+		}
+	}
+	missing := t.listMissingDependencies(resolved)
+	t.missingDependencies[chart], t.missingDependencies[resolved] = missing, missing
+	for _, required := range missing {
+		if path, isLocal := required.findLocalPath(resolved); isLocal {
+			s.addChart(t, path)
+		}
+	}
+}
+
+// includes reports whether file is an input, or a link or submodule above one. A nil set is empty.
+func (s *inputSet) includes(file changedFile) bool {
+	if s == nil {
+		return false
+	}
+	if file.isLink || file.isSubmodule {
+		for path := range s.isNamed {
+			if isWithin(path, file.path) {
+				return true
+			}
+		}
+	}
+	return s.isRead[file.path]
+}
+
+// readsOnlyRepository reports whether no text in a kustomization, or in those that it names, is a path outside the repository.
+// It is false if one has plugins, whose configurations name further files.
+func (t *tree) readsOnlyRepository(directory string, isVisited map[string]bool) bool {
+	if directory = t.resolveLinks(directory); isVisited[directory] {
+		return true
+	}
+	isVisited[directory] = true
+	fields := t.readMapping(t.findKustomization(directory))
+	isConfined := fields != nil
+	visitScalars("", fields, func(field string, scalar any) {
+		text, _ := scalar.(string)
+		isConfined = isConfined && !pluginFieldPattern.MatchString(field)
+		for _, name := range []string{text, text[strings.IndexByte(text, '=')+1:]} {
+			// A path through a link may leave the repository, although its cleaned form does not.
+			resolved, err := filepath.EvalSymlinks(t.locate(directory) + "/" + name)
+			isConfined = isConfined && (err != nil || isWithin(resolved, t.root)) && isWithin(t.locate(filepath.Join(directory, name)), t.root) &&
+				(!filepath.IsAbs(name) || !isExistingPath(name))
+			if path := filepath.Join(directory, name); isConfined && t.findKustomization(path) != "" {
+				isConfined = t.readsOnlyRepository(path, isVisited)
 			}
 		}
 	})
-	return references
+	return isConfined
 }
 
-// addInputs adds to isInput what a directory's kustomization or chart names, directly or through others.
-func (t *tree) addInputs(directory string, isInput map[string]bool) {
-	for _, reference := range t.listReferences(directory) {
-		if !isInput[reference] {
-			if isInput[reference] = true; !t.hasFile(reference) {
-				t.addInputs(reference, isInput)
-			}
-		}
-	}
-}
+var pluginFieldPattern = regexp.MustCompile(`(?i)^\.(generators|transformers|validators|helmChartInflationGenerator)`)
 
-func visitStrings(value any, visit func(text string)) {
-	switch value := value.(type) {
-	case string:
-		visit(value)
-	case []any:
-		for _, item := range value {
-			visitStrings(item, visit)
-		}
-	case map[string]any:
-		for _, member := range value {
-			visitStrings(member, visit)
-		}
-	}
-}
-
-// mayDependOn reports whether the rendering of a source may read one of paths.
-func (t *tree) mayDependOn(from source, paths []string) bool {
-	isInput := map[string]bool{}
-	t.addInputs(from.Path, isInput)
-	for _, path := range append([]string{from.Path}, from.Values...) {
-		isInput[path] = true
-	}
-	for input := range isInput {
-		if slices.ContainsFunc(paths, func(path string) bool { return isWithin(t.locate(path), t.locate(input)) }) || t.hasSymbolicLink(input) {
-			return true
-		}
-	}
-	return false
-}
-
-func (t *tree) hasSymbolicLink(path string) (found bool) {
-	resolved, _ := filepath.EvalSymlinks(t.locate(path))
-	_ = filepath.WalkDir(resolved, func(_ string, entry fs.DirEntry, err error) error { // The renderer reports what cannot be read.
-		found = found || err == nil && entry.Type()&fs.ModeSymlink != 0
-		return nil
-	})
-	return found || resolved != t.locate(path)
+func isExistingPath(path string) bool {
+	_, err := filepath.EvalSymlinks(path)
+	return err == nil
 }
 
 // findEnclosingChart returns the outermost chart of the reviewed directory that has path, or "".
@@ -89,44 +162,28 @@ func (t *tree) findEnclosingChart(path string) (chart string) {
 	return chart
 }
 
-var chartInputPattern = regexp.MustCompile(`^((templates|charts|crds)/|(Chart\.yaml|values\.yaml|values\.schema\.json|requirements\.yaml)$)`)
-
-// isReadByChart reports whether path is a part of a chart, or a file that one of its templates names.
-func (t *tree) isReadByChart(path string) (isRead bool) {
-	chart := t.findEnclosingChart(path)
-	if chart == "" {
-		return false
+// mayHoldValues reports whether a document is in chart, or the chart's values have half of its top-level names.
+func (t *tree) mayHoldValues(path, chart string) bool {
+	if enclosing := t.findEnclosingChart(path); enclosing != "" && (enclosing != "." || strings.Contains(path, "values")) {
+		return enclosing == chart
 	}
-	relative, _ := filepath.Rel(chart, path) // The chart encloses it.
-	topDirectory, _, isNested := strings.Cut(relative, "/")
-	_ = filepath.WalkDir(t.locate(filepath.Join(chart, "templates")), func(template string, _ fs.DirEntry, _ error) error {
-		data, _ := os.ReadFile(template) // A directory has no text.
-		text := string(data)
-		isRead = isRead || strings.Contains(text, ".Files") && (strings.Contains(text, `"`+relative+`"`) || isNested && strings.Contains(text, `"`+topDirectory+"/"))
-		return nil
-	})
-	return isRead || chartInputPattern.MatchString(relative)
+	fields, commonCount := t.readMapping(path), 0
+	for name := range t.readMapping(filepath.Join(chart, "values.yaml")) {
+		if _, isCommon := fields[name]; isCommon {
+			commonCount++
+		}
+	}
+	return len(fields) > 0 && 2*commonCount >= len(fields)
 }
 
-// findChartOfValues returns a chart that has path, or whose values have half of the file's top-level names, or "".
-func (t *tree) findChartOfValues(path string) string {
-	fields := t.readMapping(path)
-	if chart := t.findEnclosingChart(path); chart != "" && (chart != "." || strings.Contains(path, "values")) {
-		return chart
-	}
+// findChartOfValues returns a chart of which a document may hold values, or "".
+func (t *tree) findChartOfValues(path string) (chart string) {
 	for _, candidate := range t.sources {
-		if len(fields) == 0 || !t.isChart(candidate.Path) {
-			continue
-		}
-		commonCount := 0
-		for name := range t.readMapping(filepath.Join(candidate.Path, "values.yaml")) {
-			if _, isCommon := fields[name]; isCommon {
-				commonCount++
-			}
-		}
-		if 2*commonCount >= len(fields) || strings.Contains(path, "values") {
+		if t.isChart(candidate.Path) && t.mayHoldValues(path, candidate.Path) {
 			return candidate.Path
+		} else if t.isChart(candidate.Path) && strings.Contains(path, "values") {
+			chart = cmp.Or(chart, candidate.Path)
 		}
 	}
-	return ""
+	return chart
 }

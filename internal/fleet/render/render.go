@@ -5,14 +5,17 @@ package render
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,12 +26,16 @@ import (
 // Comparison holds both revisions of a directory.
 type Comparison struct {
 	Base, Head []manifest.Rendering
-	// Files holds the documents that differ, and that neither hold objects nor are read by a chart or a kustomization.
+	// Files holds the documents that differ, and that may be an application's: they neither hold objects nor are read by a chart or a kustomization.
 	Files []File
+	// Omissions holds the other changed files and sources whose effect the renderings do not show.
+	Omissions []manifest.Omission
 	// SkippedSources holds those that render at neither revision, and of which no file differs.
 	SkippedSources []string
 	// ChangeFields is the member `change` of the head's ConfigFileName. It is not nil.
 	ChangeFields map[string]json.RawMessage
+	// Digest identifies the content of both revisions.
+	Digest string
 }
 
 // File is a document of which both versions are on disk. One that a revision lacks is empty.
@@ -36,40 +43,66 @@ type File struct {
 	Path, OldPath, NewPath string
 	// Service is empty unless ConfigFileName states it.
 	Service string
-	// Chart is a chart of which the file may hold values, or empty.
-	Chart string
+}
+
+// revisions is the state of one comparison. Both trees have the head's config.
+type revisions struct {
+	base, head *tree
+	// oldConfig is the base's own. It is empty if that is invalid.
+	oldConfig    config
+	changedFiles []changedFile
+	// headFiles lists the head's reviewed directory before any renderer has written to it. unreadFiles caches listUnreadFiles.
+	headFiles, unreadFiles []string
+	results                map[*tree][]*renderedSource
+	deployers              map[*tree][]deployer
 }
 
 // CompareRevisions renders the part of two revisions that is in directory. It checks them out below temporaryDirectory, which must
 // be empty. An error of a renderer is a *spec.InputError with its message.
 func CompareRevisions(ctx context.Context, directory, base, head, temporaryDirectory string) (*Comparison, error) {
-	trees, changedPaths, err := checkOutRevisions(ctx, directory, base, head, temporaryDirectory)
+	r, err := checkOutRevisions(ctx, directory, base, head, temporaryDirectory)
 	if err != nil {
 		return nil, err
 	}
-	comparison := &Comparison{ChangeFields: map[string]json.RawMessage{}}
-	maps.Copy(comparison.ChangeFields, trees[1].config.Change)
-	if len(changedPaths) == 0 {
-		return comparison, nil
-	}
-	if err := comparison.renderSources(ctx, trees, changedPaths); err != nil {
+	c := &Comparison{ChangeFields: map[string]json.RawMessage{}, Digest: computeDigest(r.base.id + r.head.id)}
+	if err := c.discoverSources(r); err != nil {
 		return nil, err
 	}
-	for _, path := range changedPaths {
-		comparison.addFile(trees, path)
+	maps.Copy(c.ChangeFields, r.head.config.Change)
+	if !slices.ContainsFunc(r.changedFiles, func(file changedFile) bool {
+		return !r.isInertEdit(file) || r.isInput(file) || r.head.findEnclosingChart(file.path) != ""
+	}) {
+		return c, nil
 	}
-	return comparison, nil
+	if r.results, err = r.renderSources(ctx, r.base.sources, r.head.sources); err != nil {
+		return nil, err
+	}
+	for t, results := range r.results {
+		for _, result := range results {
+			r.deployers[t] = append(r.deployers[t], t.listDeployers(result.objects)...)
+		}
+	}
+	if err := cmp.Or(c.addRenderings(r), c.checkIncludedSources(ctx, r)); err != nil {
+		return nil, err
+	}
+	c.checkDeployerInputs(r)
+	for _, file := range r.changedFiles {
+		c.addFile(r, file)
+	}
+	return c, nil
 }
 
-func checkOutRevisions(ctx context.Context, directory, base, head, temporaryDirectory string) (trees [2]*tree, changedPaths []string, err error) {
+func computeDigest(text string) string { return fmt.Sprintf("%.16x", sha256.Sum256([]byte(text))) }
+
+func checkOutRevisions(ctx context.Context, directory, base, head, temporaryDirectory string) (*revisions, error) {
 	repo, err := openRepository(ctx, directory)
 	if err == nil {
 		temporaryDirectory, err = filepath.EvalSymlinks(temporaryDirectory)
 	}
 	if err != nil {
-		return trees, nil, err
+		return nil, err
 	}
-	var ids [2]string
+	var trees [2]*tree
 	var errs [2]error
 	var group errgroup.Group
 	for index, revision := range []string{base, head} {
@@ -77,109 +110,173 @@ func checkOutRevisions(ctx context.Context, directory, base, head, temporaryDire
 		t := &tree{revision: revision, root: root, directory: filepath.Join(root, repo.prefix)}
 		trees[index] = t
 		group.Go(func() error {
-			if ids[index], errs[index] = repo.resolveTree(ctx, revision); errs[index] == nil {
-				errs[index] = t.load(ctx, repo, ids[index])
+			if t.id, errs[index] = repo.resolveTree(ctx, revision); errs[index] == nil {
+				errs[index] = repo.checkOut(ctx, t.id, t.root)
 			}
 			return nil
 		})
 	}
 	if err := cmp.Or(group.Wait(), errs[1], errs[0]); err != nil {
-		return trees, nil, err
+		return nil, err
 	}
-	trees[0].removeIncludedSources(trees[1])
-	trees[1].removeIncludedSources(trees[0])
-	changedPaths, err = repo.listChangedFiles(ctx, ids[0], ids[1])
-	return trees, changedPaths, err
+	r := &revisions{base: trees[0], head: trees[1], headFiles: trees[1].listFiles("."), deployers: map[*tree][]deployer{}}
+	r.changedFiles, err = repo.listChangedFiles(ctx, r.base.id, r.head.id)
+	return r, err
 }
 
-func (t *tree) load(ctx context.Context, repo repository, id string) error {
-	if err := repo.checkOut(ctx, id, t.root); err != nil {
+// discoverSources finds those of both revisions under the head's config, and adds an omission if an edit of that alters the review.
+func (c *Comparison) discoverSources(r *revisions) (err error) {
+	if r.head.config, err = r.head.readConfig(); err != nil {
+		return spec.Errorf("", 0, "at %s: %v", r.head.revision, err)
+	}
+	if r.oldConfig, err = r.base.readConfig(); err != nil {
+		c.addOmission(ConfigFileName, "which is invalid at %s", r.base.revision)
+	} else if !reflect.DeepEqual(r.oldConfig, r.head.config) {
+		if description := describeConfigEdit(r.base, r.head, r.oldConfig); description != "" {
+			c.addOmission(ConfigFileName, "whose edit %s", description)
+		}
+	}
+	r.base.config = adaptConfig(r.base, r.head, r.oldConfig)
+	if err := cmp.Or(r.head.discoverSources(), r.base.discoverSources()); err != nil {
 		return err
 	}
-	if err := t.loadConfig(); err != nil {
-		return spec.Errorf("", 0, "at %s: %v", t.revision, err)
-	}
-	return t.discoverSources()
+	separateIncludedSources(r.base, r.head)
+	return nil
 }
 
 // renderedSource is the result of one source in one revision.
 type renderedSource struct {
 	source
-	objects string
-	err     error
+	output
+	err error
 }
 
-func (c *Comparison) renderSources(ctx context.Context, trees [2]*tree, changedPaths []string) error {
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	var results [2][]*renderedSource
-	headResults := map[string][]*renderedSource{}
-	for _, index := range []int{1, 0} {
-		for _, from := range trees[index].sources {
-			// One rendering serves both revisions, so that a chart with random values does not differ in every review.
-			position := slices.IndexFunc(headResults[from.Path], func(other *renderedSource) bool { return reflect.DeepEqual(other.source, from) })
-			if index == 0 && position >= 0 && !trees[1].mayDependOn(from, changedPaths) {
-				results[0] = append(results[0], headResults[from.Path][position])
-				continue
-			}
-			result := &renderedSource{source: from}
-			if results[index] = append(results[index], result); index == 1 {
-				headResults[from.Path] = append(headResults[from.Path], result)
-			}
-			group.Go(func() error {
-				result.objects, result.err = trees[index].renderSource(ctx, from)
-				return ctx.Err()
-			})
+// findResult returns the version of a source in another revision, or nil.
+func findResult(results []*renderedSource, from source) (found *renderedSource) {
+	for _, result := range results {
+		if result.Path == from.Path && (found == nil || result.getKey() == from.getKey() && !found.isEqual(from)) {
+			found = result
 		}
 	}
-	if err := group.Wait(); err != nil {
-		return context.Cause(ctx)
-	}
-	for index, target := range []*[]manifest.Rendering{&c.Base, &c.Head} {
-		for _, result := range results[index] {
-			switch isShared := result.err != nil && slices.Contains(results[1-index], result); {
-			case result.err != nil && !isShared:
-				return cmp.Or(findError(results[1], result.Path), result.err)
-			case result.err != nil && index == 1:
-				c.SkippedSources = append(c.SkippedSources, result.Path)
-			case result.objects != "":
-				*target = append(*target, manifest.Rendering{Source: result.Path, Objects: result.objects})
-			}
+	return found
+}
+
+// renderSources returns the results by revision.
+func (r *revisions) renderSources(ctx context.Context, oldSources, newSources []source) (map[*tree][]*renderedSource, error) {
+	results := map[*tree][]*renderedSource{}
+	for t, sources := range map[*tree][]source{r.base: oldSources, r.head: newSources} {
+		for _, from := range sources {
+			results[t] = append(results[t], &renderedSource{source: from})
 		}
 	}
+	forEachResult := func(visit func(t, other *tree, result *renderedSource) func()) {
+		var tasks []func()
+		for t, other := range map[*tree]*tree{r.base: r.head, r.head: r.base} {
+			for _, result := range results[t] {
+				tasks = append(tasks, visit(t, other, result))
+			}
+		}
+		var group errgroup.Group
+		group.SetLimit(runtime.GOMAXPROCS(0))
+		for _, task := range tasks {
+			if task != nil && ctx.Err() == nil {
+				group.Go(func() error { task(); return nil })
+			}
+		}
+		_ = group.Wait() // Each result has its error.
+	}
+	forEachResult(func(t, _ *tree, result *renderedSource) func() {
+		return func() { result.output, result.err = t.renderSource(ctx, result.source) }
+	})
+	forEachResult(func(t, other *tree, result *renderedSource) func() {
+		if paired := findResult(results[other], result.source); result.err != nil || len(t.inputs[result.Path].charts) == 0 && t.findKustomization(result.Path) == "" ||
+			paired != nil && paired.output == result.output && !t.readsClock(result.Path) {
+			return nil
+		}
+		return func() { r.removeRandomness(ctx, t, result) }
+	})
+	return results, context.Cause(ctx)
+}
+
+var clockPattern = regexp.MustCompile(`\{\{[^}"]*\bnow\b|\{\{[^}]*[ (]now\s*(\||\)|-?\}\})`)
+
+// readsClock reports whether a template of the source at path calls `now`.
+func (t *tree) readsClock(path string) bool {
+	for input := range t.inputs[path].isRead {
+		if strings.Contains("/"+input, "/templates/") && clockPattern.MatchString(t.readText(input)) {
+			return true
+		}
+	}
+	return false
+}
+
+// removeRandomness renders a source again, and replaces the values that differ, so that a repeated review has the same change and its approval.
+// They still differ between the revisions if an input does.
+func (r *revisions) removeRandomness(ctx context.Context, t *tree, result *renderedSource) {
+	if t.readsClock(result.Path) {
+		time.Sleep(time.Second)
+	}
+	placeholder := "random"
+	if len(r.listChangedInputs(result.Path)) > 0 {
+		placeholder += "-" + computeDigest(t.id)[:12]
+	}
+	if repeated, err := t.renderSource(ctx, result.source); err == nil {
+		result.objects = replaceRandomValues(result.objects, repeated.objects, placeholder)
+		result.conditional = replaceRandomValues(result.conditional, repeated.conditional, placeholder)
+	}
+}
+
+// addRenderings compares the results source by source. Only a source that the head breaks is an error.
+func (c *Comparison) addRenderings(r *revisions) error {
+	for _, after := range r.results[r.head] {
+		before, changedInputs := findResult(r.results[r.base], after.source), r.listChangedInputs(after.Path)
+		switch {
+		case after.err == nil && len(changedInputs) > 0:
+			c.checkDeployment(r, cmp.Or(before, &renderedSource{}), after, changedInputs)
+		case after.err == nil:
+		case before == nil || before.err == nil:
+			return after.err
+		case len(changedInputs) > 0:
+			c.addOmission(after.Path, "which renders at neither revision: %v", after.err)
+		default:
+			c.SkippedSources = append(c.SkippedSources, after.Path)
+		}
+	}
+	for _, before := range r.results[r.base] {
+		if after := findResult(r.results[r.head], before.source); before.err != nil && (after == nil || after.err == nil) {
+			c.addOmission(before.Path, "whose old objects are unknown, because it does not render at %s", r.base.revision)
+		}
+	}
+	c.Base, c.Head = r.listRenderings(r.base, r.head), r.listRenderings(r.head, r.base)
 	return nil
 }
 
-// findError returns the first error of the sources at path.
-func findError(results []*renderedSource, path string) (err error) {
-	for _, result := range results {
-		if result.Path == path {
-			err = cmp.Or(err, result.err)
+func (r *revisions) listRenderings(t, other *tree) (renderings []manifest.Rendering) {
+	for _, result := range r.results[t] {
+		rendering := manifest.Rendering{Source: result.Path, Objects: result.mergeObjects()}
+		if result.err != nil || rendering.Objects == "" {
+			continue
+		}
+		if position := slices.IndexFunc(r.deployers[t], func(current deployer) bool { return current.applies(t, result.Path) }); position >= 0 {
+			rendering.Unit = r.deployers[t][position].name
+		} else if !t.hasFile(result.Path) && other.inputs[result.Path] != nil {
+			rendering.Unit = result.Path
+		}
+		renderings = append(renderings, rendering)
+	}
+	return renderings
+}
+
+// checkIncludedSources renders those that may be deployed, and whose inputs differ.
+func (c *Comparison) checkIncludedSources(ctx context.Context, r *revisions) error {
+	sources := slices.DeleteFunc(slices.Clone(r.head.includedSources), func(included source) bool {
+		return r.base.inputs[included.Path] == nil || len(r.listChangedInputs(included.Path)) == 0 || !r.mayBeDeployed(included)
+	})
+	results, err := r.renderSources(ctx, sources, sources)
+	for index := range sources {
+		if before, after := results[r.base][index], results[r.head][index]; before.err == nil && after.err == nil {
+			c.checkIncludedSource(r, before, after)
 		}
 	}
 	return err
-}
-
-// addFile adds a changed path to Files, unless a source renders it or it is no document of the reviewed directory.
-func (c *Comparison) addFile(trees [2]*tree, path string) {
-	file := File{Path: path, OldPath: os.DevNull, NewPath: os.DevNull}
-	for index, target := range []*string{&file.OldPath, &file.NewPath} {
-		t := trees[index]
-		if !t.hasFile(path) {
-			continue
-		}
-		*target = t.locate(path)
-		if position := slices.IndexFunc(t.config.Sources, func(stated source) bool { return stated.Path == path }); position >= 0 {
-			file.Service = t.config.Sources[position].Service
-		}
-		hasObjects := slices.ContainsFunc([][]manifest.Rendering{c.Base, c.Head}[index], func(rendering manifest.Rendering) bool { return rendering.Source == path })
-		if hasObjects || t.isReferenced[path] && file.Service == "" || t.isReadByChart(path) {
-			return
-		}
-		file.Chart = cmp.Or(file.Chart, t.findChartOfValues(path))
-	}
-	isHidden := strings.HasPrefix(path, ".") || strings.Contains(path, "/.")
-	if file.Service != "" || !isHidden && hasDocumentExtension(path) && !trees[1].config.isIgnored(path) {
-		c.Files = append(c.Files, file)
-	}
 }

@@ -27,49 +27,70 @@ var objectPattern = regexp.MustCompile(`(?s)\bapiVersion"?\s*:.*\b(metadata|item
 // unstatedNamespace is what a chart gets if its source has no namespace. An object of it has none.
 const unstatedNamespace = "default"
 
-// renderSource returns the objects of a source as a sequence of JSON documents. It is empty for a file that is no manifest.
-func (t *tree) renderSource(ctx context.Context, from source) (objects string, err error) {
-	var output []byte
-	switch {
-	case t.findKustomization(from.Path) != "":
-		output, err = t.runKustomize(ctx, from.Path)
-	case t.isChart(from.Path):
-		if objects, err = t.renderChart(ctx, from); err == nil {
-			objects, err = t.addConditionalObjects(ctx, from, objects)
-		}
-	default:
-		if output, err = spec.ReadDocument(t.locate(from.Path)); err == nil && (from.Service != "" || !objectPattern.Match(output)) {
-			return "", nil
-		}
-	}
-	if err == nil && output != nil {
-		objects, err = convertObjects(output, from.Namespace, "")
-	}
-	if err != nil && ctx.Err() == nil {
-		err = spec.Errorf("", 0, "%s does not render at %s: %s", from.Path, t.revision, strings.ReplaceAll(err.Error(), t.directory+"/", ""))
-	}
-	return objects, err
+// output holds the objects of a source, one JSON document on each line.
+type output struct {
+	objects string
+	// conditional holds those of a chart in an upgrade, on a cluster with the APIs that it asks for. It is empty without such conditions.
+	conditional string
 }
 
-func (t *tree) runKustomize(ctx context.Context, directory string) ([]byte, error) {
-	if _, err := exec.LookPath("kustomize"); err != nil {
-		if _, err := exec.LookPath("kubectl"); err == nil {
-			return runProgram(ctx, t.locate(directory), offlineEnvironment, "kubectl", "kustomize", "--enable-helm", ".")
+// renderSource returns no objects for a file that is no manifest.
+func (t *tree) renderSource(ctx context.Context, from source) (rendered output, err error) {
+	var data []byte
+	switch {
+	case t.isRenderedByHelm(from):
+		if rendered.objects, err = t.renderChart(ctx, from); err == nil {
+			rendered.conditional = t.renderConditions(ctx, from, t.listConditionFlags(from))
+		}
+	case t.findKustomization(from.Path) != "":
+		data, err = t.runKustomize(ctx, from.Path)
+	default:
+		if data, err = spec.ReadDocument(t.locate(from.Path)); err == nil && (from.Service != "" || !objectPattern.Match(data)) {
+			return output{}, nil
 		}
 	}
-	return runProgram(ctx, t.locate(directory), offlineEnvironment, "kustomize", "build", "--enable-helm", ".")
+	if err == nil && data != nil {
+		rendered.objects, err = convertObjects(data, from.Namespace, "")
+	}
+	if err != nil && ctx.Err() == nil {
+		remedy := "correct it, or edit `sources` or `ignore`"
+		if strings.Contains(err.Error(), "kubeVersion") {
+			remedy = "state the cluster's `kube_version`"
+		}
+		err = spec.Errorf("", 0, "%s does not render at %s: %s; %s in %s", from.Path, t.revision,
+			strings.NewReplacer(t.directory+"/", "", t.root+"/", "").Replace(err.Error()), remedy, ConfigFileName)
+	}
+	return rendered, err
+}
+
+// runKustomize lets a kustomization read any file of the repository, as Flux does.
+func (t *tree) runKustomize(ctx context.Context, directory string) ([]byte, error) {
+	program, arguments := "kustomize", []string{"build", "--enable-helm", "."}
+	if _, err := exec.LookPath(program); err != nil {
+		if _, err := exec.LookPath("kubectl"); err == nil {
+			program, arguments[0] = "kubectl", "kustomize"
+		}
+	}
+	if t.config.KubeVersion != "" {
+		arguments = append(arguments, "--helm-kube-version="+t.config.KubeVersion)
+	}
+	data, err := runProgram(ctx, t.locate(directory), offlineEnvironment, program, arguments...)
+	if err != nil && strings.Contains(err.Error(), "is not in or below") && t.readsOnlyRepository(directory, map[string]bool{}) {
+		return runProgram(ctx, t.locate(directory), offlineEnvironment, program, append(arguments, "--load-restrictor=LoadRestrictionsNone")...)
+	}
+	return data, err
 }
 
 // renderChart is renderSource for one run of `helm template`, with further flags.
 func (t *tree) renderChart(ctx context.Context, chart source, flags ...string) (string, error) {
-	output, err := t.runHelm(ctx, chart, flags)
+	data, err := t.runHelm(ctx, chart, flags)
 	if err != nil {
 		return "", err
 	}
 	if chart.Namespace == "" {
-		return convertObjects(output, "", unstatedNamespace)
+		return convertObjects(data, "", unstatedNamespace)
 	}
-	return convertObjects(output, chart.Namespace, "")
+	return convertObjects(data, chart.Namespace, "")
 }
 
 func (t *tree) runHelm(ctx context.Context, chart source, flags []string) ([]byte, error) {
@@ -78,17 +99,14 @@ func (t *tree) runHelm(ctx context.Context, chart source, flags []string) ([]byt
 		name, _ = t.readMapping("Chart.yaml")["name"].(string)
 	}
 	arguments := append([]string{"template", "--skip-tests", "--include-crds", "--namespace=" + cmp.Or(chart.Namespace, unstatedNamespace)}, flags...)
+	if t.config.KubeVersion != "" {
+		arguments = append(arguments, "--kube-version="+t.config.KubeVersion)
+	}
 	for _, path := range chart.Values {
 		arguments = append(arguments, "--values="+t.locate(path))
 	}
 	arguments = append(arguments, "--", cmp.Or(chart.Release, strings.ToLower(strings.ReplaceAll(name, "_", "-"))), ".")
-	output, err := runProgram(ctx, t.locate(chart.Path), offlineEnvironment, "helm", arguments...)
-	if err == nil || !strings.Contains(err.Error(), "missing in charts/") {
-		return output, err
-	}
-	t.dependencyMutex.Lock()
-	defer t.dependencyMutex.Unlock()
-	if _, err := runProgram(ctx, t.locate(chart.Path), offlineEnvironment, "helm", "dependency", "build"); err != nil {
+	if err := t.buildDependencies(ctx, chart.Path); err != nil {
 		return nil, err
 	}
 	return runProgram(ctx, t.locate(chart.Path), offlineEnvironment, "helm", arguments...)
@@ -97,12 +115,12 @@ func (t *tree) runHelm(ctx context.Context, chart source, flags []string) ([]byt
 // convertObjects reads YAML or JSON as kubectl does. An object without a namespace, or with omittedNamespace, gets namespace.
 func convertObjects(data []byte, namespace, omittedNamespace string) (string, error) {
 	const sniffedBytes = 4096
-	var output strings.Builder
+	var objects strings.Builder
 	stream := kubernetesyaml.NewYAMLOrJSONDecoder(bytes.NewReader(bytes.ReplaceAll(data, []byte("\n\ufeff"), []byte("\n"))), sniffedBytes)
 	for {
 		var document json.RawMessage
 		if err := stream.Decode(&document); errors.Is(err, io.EOF) {
-			return output.String(), nil
+			return objects.String(), nil
 		} else if err != nil {
 			return "", err
 		}
@@ -117,7 +135,7 @@ func convertObjects(data []byte, namespace, omittedNamespace string) (string, er
 			return "", errors.New("a document lacks apiVersion or kind")
 		}
 		setNamespace(fields, namespace, omittedNamespace)
-		_ = json.NewEncoder(&output).Encode(fields) // Decoded JSON always encodes.
+		_ = json.NewEncoder(&objects).Encode(fields) // Decoded JSON always encodes.
 	}
 }
 

@@ -74,6 +74,9 @@ func (e *Evaluation) addWorkloadChanges(unverified *unverifiedList) {
 			}
 			callerList := cmp.Or(strings.Join(truncate(callers, maxRepeatedEditCount), ", "), "none")
 			reason = formatReason("the workload is removed, and its recorded callers are: "+callerList, "from then on, every request to it fails", "none; check that it has no users left")
+		case spec.WorkloadUnreviewed:
+			_, names, _ := strings.Cut(string(e.run.Change.GetEdit(name, "").Set[spec.WorkloadChangeKey]), ": ")
+			reason = formatReason("the rehearsal lacks the effect of these parts of the pull request: "+names, riskUntested, "see the review's list under Not reviewed")
 		default:
 			reason = formatReason("the recording lacks the workload that these objects belong to", risk, "import it, and review again")
 		}

@@ -1,0 +1,231 @@
+package render
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/fleet/manifest"
+)
+
+// This file accounts for each changed file: a source renders it as it is deployed, the base ignores it, it is inert, or it needs an approval.
+
+const remedyStateSource = "state its source, or ignore it, in " + ConfigFileName
+
+func (c *Comparison) addOmission(path, format string, arguments ...any) {
+	c.Omissions = append(c.Omissions, manifest.Omission{Name: path, Reason: fmt.Sprintf(format, arguments...)})
+}
+
+// listChangedInputs returns the changed files that the source at path reads in either revision.
+func (r *revisions) listChangedInputs(path string) (paths []string) {
+	for _, file := range r.changedFiles {
+		if r.base.inputs[path].includes(file) || r.head.inputs[path].includes(file) {
+			paths = append(paths, file.path)
+		}
+	}
+	return paths
+}
+
+// isRead reports whether a source of t has file as an input. A plain file is its own source only if it has objects, or fails to parse.
+func (r *revisions) isRead(t *tree, file changedFile) bool {
+	return slices.ContainsFunc(r.results[t], func(result *renderedSource) bool {
+		return t.inputs[result.Path].includes(file) && (result.objects != "" || result.err != nil || !t.hasFile(result.Path))
+	})
+}
+
+// listUnreadFiles returns the head's files that are neither inputs, ignored nor inert.
+func (r *revisions) listUnreadFiles() []string {
+	if r.unreadFiles == nil {
+		r.unreadFiles = slices.DeleteFunc(r.headFiles, func(path string) bool {
+			return path == ConfigFileName || r.head.config.isIgnored(path) || r.isRead(r.head, changedFile{path: path}) || r.head.isInert(path)
+		})
+	}
+	return r.unreadFiles
+}
+
+// mayAffectDirectory is false for a file outside the reviewed directory to which nothing in that leads.
+func (r *revisions) mayAffectDirectory(file changedFile) bool {
+	roots := slices.Concat(r.base.linkTargets, r.head.linkTargets, []string{"."})
+	for _, current := range r.deployers[r.head] {
+		roots = append(append(roots, current.path), current.inputs...)
+	}
+	return slices.ContainsFunc(roots, func(root string) bool { return isWithin(r.head.locate(file.path), r.head.locate(root)) }) || r.isInput(file)
+}
+
+// isInput also counts the sources that are not rendered, such as a component that no kustomization includes.
+func (r *revisions) isInput(file changedFile) bool {
+	for _, t := range []*tree{r.base, r.head} {
+		for _, inputs := range t.inputs {
+			if inputs.includes(file) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// addFile adds a changed file that no source renders to Files or Omissions.
+func (c *Comparison) addFile(r *revisions, changed changedFile) {
+	path, latest := changed.path, r.head
+	if _, err := os.Lstat(r.head.locate(path)); err != nil && !changed.isLink {
+		latest = r.base
+	}
+	file := File{Path: path, OldPath: os.DevNull, NewPath: os.DevNull}
+	for index, target := range []*string{&file.OldPath, &file.NewPath} {
+		if t := []*tree{r.base, r.head}[index]; t.hasFile(path) {
+			*target = t.locate(path)
+			if position := slices.IndexFunc(t.config.Sources, func(stated source) bool { return t.resolveLinks(stated.Path) == t.resolveLinks(path) }); position >= 0 {
+				file.Service = t.config.Sources[position].Service
+			}
+		}
+	}
+	switch {
+	case file.Service != "":
+		c.Files = append(c.Files, file)
+	case path == ConfigFileName, r.oldConfig.isIgnored(path) && !r.isRead(latest, changed), !r.mayAffectDirectory(changed):
+	case changed.isSubmodule:
+		c.addOmission(path, "which is a submodule; review its commits in its own repository, and ignore it in %s", ConfigFileName)
+	case r.isRead(latest, changed) && latest.hasPath(path), r.isInertEdit(changed) && !r.isInput(changed), hasEqualValues(file):
+	case !hasDocumentExtension(path) || changed.isLink || programPattern.MatchString(path):
+		c.addOmission(path, "which twin does not render; %s", remedyStateSource)
+	case latest.findChartOfValues(path) != "":
+		c.addOmission(path, "which may hold values of the chart %s, but no source reads it; in %s, add it to a source's `values`, or to `ignore`",
+			latest.findChartOfValues(path), ConfigFileName)
+	case !filepath.IsLocal(path) || strings.HasPrefix(path, ".") || strings.Contains(path, "/.") || r.head.config.isIgnored(path) ||
+		slices.ContainsFunc(latest.components, func(component string) bool { return latest.inputs[component].includes(changed) }):
+		c.addOmission(path, "which no source includes; %s", remedyStateSource)
+	default:
+		c.Files = append(c.Files, file)
+	}
+}
+
+// hasEqualValues reports whether two versions of a document differ only in comments or layout. A comment with a template's action is neither.
+func hasEqualValues(file File) bool {
+	var versions [2][]any
+	for index, path := range []string{file.OldPath, file.NewPath} {
+		if path == os.DevNull || !hasDocumentExtension(path) {
+			return false
+		}
+		data, err := spec.ReadDocument(path)
+		if err == nil {
+			versions[index], err = spec.ParseValues(path, data)
+		}
+		if err != nil || templateActionPattern.Match(data) {
+			return false
+		}
+	}
+	return reflect.DeepEqual(versions[0], versions[1])
+}
+
+var templateActionPattern = regexp.MustCompile(`\{[{%]|#@`)
+
+// checkDeployment adds an omission if a source with changed inputs is deployed otherwise than it is rendered.
+func (c *Comparison) checkDeployment(r *revisions, before, after *renderedSource, changedInputs []string) {
+	t, path := r.head, after.Path
+	isChart, isDifferent := t.isRenderedByHelm(after.source), before.output != after.output
+	for _, current := range r.deployers[t] {
+		if !current.applies(t, path) {
+			continue
+		}
+		if current.hasOverrides && (isChart && len(after.Values) == 0 || !isChart && isDifferent) {
+			c.addOmission(path, "which %s deploys with values or patches that twin does not apply; move them to a source's `values` in %s, or to a kustomization",
+				current.name, ConfigFileName)
+			return
+		}
+		if current.hasVariables && slices.ContainsFunc(listDifferences(listFields(before.objects), listFields(after.objects)),
+			func(edited field) bool { return strings.Contains(edited.value, "${") }) {
+			c.addOmission(path, "in whose edited fields %s substitutes variables", current.name)
+			return
+		}
+	}
+	if isChart && !t.isStated(path) {
+		if other := r.findOtherValues(path); other != "" {
+			c.addOmission(path, "which is rendered with its default values, although %s may give it others; %s", other, remedyStateSource)
+			return
+		}
+	}
+	if !maps.Equal(before.listConditionalFields(), after.listConditionalFields()) {
+		c.addOmission(path, "in which a field differs that depends on an upgrade or on the cluster's APIs")
+	} else if template := r.findUnrenderedTemplate(path, changedInputs, isDifferent); template != "" {
+		c.addOmission(template, "whose result depends on the cluster, and may differ")
+	}
+}
+
+var (
+	lookupPattern  = regexp.MustCompile(`\{\{[^}]*\blookup\s+[("$.]`)
+	versionPattern = regexp.MustCompile(`Capabilities\.KubeVersion`)
+)
+
+// findUnrenderedTemplate returns a template of a source that calls `lookup`, and that differs or names values that do, or "". Without
+// kube_version, one that tests the cluster's version counts too, unless the rendering shows an edit.
+func (r *revisions) findUnrenderedTemplate(path string, changedInputs []string, isDifferent bool) string {
+	editedNames := map[string]bool{}
+	for _, input := range changedInputs {
+		oldValues, newValues := r.base.readMapping(input), r.head.readMapping(input)
+		for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(oldValues)), maps.Keys(newValues)) {
+			editedNames[name] = editedNames[name] || !reflect.DeepEqual(oldValues[name], newValues[name])
+		}
+	}
+	for _, input := range slices.Sorted(maps.Keys(r.head.inputs[path].isRead)) {
+		if !strings.Contains("/"+input, "/templates/") {
+			continue
+		}
+		text := r.head.readText(input)
+		if !lookupPattern.MatchString(text) && (isDifferent || r.head.config.KubeVersion != "" || !versionPattern.MatchString(text)) {
+			continue
+		}
+		if slices.Contains(changedInputs, input) ||
+			slices.ContainsFunc(valueNamePattern.FindAllStringSubmatch(text, -1), func(match []string) bool { return editedNames[match[1]] }) {
+			return input
+		}
+	}
+	return ""
+}
+
+var valueNamePattern = regexp.MustCompile(`\.Values\.(\w+)`)
+
+// checkDeployerInputs adds an omission for each changed component that a deployer adds, even if a kustomization includes it too.
+func (c *Comparison) checkDeployerInputs(r *revisions) {
+	for _, current := range r.deployers[r.head] {
+		for _, path := range current.inputs {
+			if r.head.findKustomization(path) != "" && len(r.listChangedInputs(path)) > 0 {
+				c.addOmission(path, "which %s adds to %s; twin applies only the components of a kustomization", current.name, current.path)
+			}
+		}
+	}
+}
+
+var basePattern = regexp.MustCompile(`(?i)(^|[/_.-])(bases?|common|shared)($|[/_.-])`)
+
+// mayBeDeployed reports whether a source that another includes may also be applied on its own, as production is beside a preview that extends it.
+func (r *revisions) mayBeDeployed(included source) bool {
+	return slices.ContainsFunc(r.deployers[r.head], func(current deployer) bool { return current.path == included.Path }) ||
+		!r.head.isChart(included.Path) && !basePattern.MatchString(included.Path)
+}
+
+// checkIncludedSource adds an omission if a field of an included source differs, and no source that includes it shows that.
+func (c *Comparison) checkIncludedSource(r *revisions, before, after *renderedSource) {
+	type location struct{ kind, namespace, path string }
+	isShown := map[location]bool{}
+	for _, includer := range r.results[r.head] {
+		if slices.Contains(r.head.includers[after.Path], includer.Path) {
+			previous := cmp.Or(findResult(r.results[r.base], includer.source), &renderedSource{})
+			for _, edited := range listDifferences(listFields(previous.objects), listFields(includer.objects)) {
+				isShown[location{edited.object.Kind, edited.object.Metadata.Namespace, edited.path}] = true
+				isShown[location{edited.object.Kind, "", edited.path}] = true
+			}
+		}
+	}
+	if slices.ContainsFunc(listDifferences(listFields(before.objects), listFields(after.objects)), func(edited field) bool {
+		return !isShown[location{edited.object.Kind, edited.object.Metadata.Namespace, edited.path}]
+	}) {
+		c.addOmission(after.Path, "whose edit no source that includes it shows; state it in %s if it is deployed on its own, or else ignore it", ConfigFileName)
+	}
+}

@@ -1,0 +1,61 @@
+package render
+
+import (
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// This file lists the files that no renderer or GitOps tool reads, unless a chart or a kustomization names them.
+
+var (
+	prosePattern = regexp.MustCompile(`(?i)\.(md|mdx|markdown|rst|adoc|pdf|png|jpe?g|gif|webp|svg|ico|drawio|excalidraw|woff2?|ttf)$|` +
+		`(^|/)(readme|licen[cs]e|copying|notice|authors|contributors|maintainers|changelog|codeowners|owners(_aliases)?|dco)(\.txt|\.md\.gotmpl)?$`)
+	// toolFilePattern matches the settings of editors, linters, bots and package managers.
+	toolFilePattern = regexp.MustCompile(`(^|/)(\.(git(ignore|attributes|keep)|editorconfig|dockerignore|mailmap|\w*lint[\w.-]*|prettier[\w.]*|pre-commit-config\.yaml|` +
+		`golangci\.\w+|goreleaser\.ya?ml|readthedocs\.ya?ml|tool-versions|nvmrc|python-version)|\.?mise\.(toml|lock)|\.?renovate(rc)?(\.json5?)?|catalog-info\.yaml|mkdocs\.ya?ml|` +
+		`go\.(mod|sum|work)|package(-lock)?\.json|tsconfig\.json|(yarn|Cargo|poetry|uv|Gemfile|flake)\.lock|pnpm-lock\.yaml|(Cargo|pyproject)\.toml|Gemfile|pom\.xml|` +
+		`[\w-]*requirements[\w-]*\.(txt|in)|gradle(w|w\.bat|-wrapper\.\w+)|\.terraform\.lock\.hcl)$|(^|/)\.(vscode|idea|devcontainer|renovate)/|` +
+		`(^|/)\.github/([^/]+|(ISSUE_TEMPLATE|renovate)/.*)$`)
+	// programPattern matches source code, scripts and pipelines.
+	programPattern = regexp.MustCompile(`\.(go|py|rb|rs|java|kts?|scala|cs|csproj|sln|c|cc|cpp|h|php|[cm]?[jt]sx?|vue|proto|html|s?css|sql|gradle|(ba|z)?sh|ps1|mk|tf)$|` +
+		`(^|/)((Docker|Container)file[\w.-]*|Makefile|[Jj]ustfile|Jenkinsfile|Taskfile\.ya?ml|\.gitlab-ci\.yml|\.travis\.yml|cloudbuild\.yaml)$|(^|/)\.(github|circleci)/`)
+	// deploymentPattern matches a program that deploys, or defines objects.
+	deploymentPattern = regexp.MustCompile(`\b(helm\b.{0,80}\b(upgrade|install|template)|kubectl\b.{0,80}\b(apply|create|replace|patch|set|scale|delete)|` +
+		`kustomize\W+edit|argocd\W+app|helmfile|skaffold\W+(run|deploy))\b|\b(helm_release|kubectl_manifest|cdk8s|pulumi)|resource "kubernetes_|apiVersion"?:`)
+	// inertLinePattern matches a blank line, a comment, and the version of a pipeline's action.
+	inertLinePattern = regexp.MustCompile(`^\s*($|#|//|(- )?uses:)`)
+)
+
+// isInert reports whether path is prose, a tool's settings, or a program that does not deploy.
+func (t *tree) isInert(path string) bool {
+	if prosePattern.MatchString(path) || toolFilePattern.MatchString(path) {
+		return true
+	}
+	return programPattern.MatchString(path) && !deploymentPattern.MatchString(t.readText(path)) && !t.isInGenerator(path)
+}
+
+// isInGenerator reports whether path is part of a project of Pulumi or cdk8s.
+func (t *tree) isInGenerator(path string) bool {
+	for filepath.IsLocal(path) && path != "." {
+		if path = filepath.Dir(path); t.hasFile(filepath.Join(path, "Pulumi.yaml")) || t.hasFile(filepath.Join(path, "cdk8s.yaml")) {
+			return true
+		}
+	}
+	return false
+}
+
+// isInertEdit reports whether a file is inert, or a program of which only inert lines differ.
+func (r *revisions) isInertEdit(file changedFile) bool {
+	if file.isSubmodule || file.isLink && !prosePattern.MatchString(file.path) {
+		return false
+	}
+	if r.base.isInert(file.path) && r.head.isInert(file.path) {
+		return true
+	}
+	listLines := func(t *tree) []string {
+		return slices.DeleteFunc(strings.Split(t.readText(file.path), "\n"), inertLinePattern.MatchString)
+	}
+	return programPattern.MatchString(file.path) && slices.Equal(listLines(r.base), listLines(r.head))
+}

@@ -1,0 +1,276 @@
+package review
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/fleet/manifest"
+	"github.com/kobaltline/twin/internal/fleet/render"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
+	"github.com/kobaltline/twin/test/testsupport/reviewtest"
+)
+
+// files maps paths to contents. An empty content deletes the file, and one that starts with linkPrefix makes it a link.
+type files map[string]string
+
+const linkPrefix = "-> "
+
+func mergeFiles(sets ...files) files {
+	merged := files{}
+	for _, set := range sets {
+		maps.Copy(merged, set)
+	}
+	return merged
+}
+
+func commitFiles(t *testing.T, r *reviewtest.Repository, set files) {
+	for path, content := range set {
+		located := filepath.Join(r.Directory, path)
+		r.Write(path, content)
+		target, isLink := strings.CutPrefix(content, linkPrefix)
+		if content == "" || isLink {
+			testsupport.RequireNoError(t, os.Remove(located))
+		}
+		if isLink {
+			testsupport.RequireNoError(t, os.Symlink(target, located))
+		}
+	}
+	r.Commit()
+}
+
+// describeLastCommit lists all that a review of a directory would rehearse, refuse or ask an approval for. It is empty if nothing differs.
+func describeLastCommit(t *testing.T, directory string) string {
+	comparison, err := render.CompareRevisions(t.Context(), directory, "HEAD^", "HEAD", t.TempDir())
+	var selection manifest.Selection
+	if err == nil {
+		selection, err = manifest.SelectObjects(comparison.Base, comparison.Head)
+	}
+	if err != nil {
+		return "error: " + err.Error()
+	}
+	var parts []string
+	for _, description := range selection.ChangedObjects {
+		parts = append(parts, "changed: "+description)
+	}
+	for _, file := range comparison.Files {
+		parts = append(parts, "file: "+file.Path)
+	}
+	for _, omission := range append(comparison.Omissions, selection.Omissions...) {
+		parts = append(parts, "approval: "+omission.Name)
+	}
+	return strings.Join(parts, "; ")
+}
+
+func formatWeb(replicas, podFields string) string {
+	return "apiVersion: apps/v1\nkind: Deployment\nmetadata: {name: web, namespace: shop}\nspec:\n  replicas: " + replicas +
+		"\n  selector: {matchLabels: {app: web}}\n  template:\n    metadata: {labels: {app: web}}\n    spec:\n      containers: [{name: web, image: 'web:1'}]\n      " + podFields + "\n"
+}
+
+func formatObject(apiVersion, kind, name, members string) string {
+	return fmt.Sprintf("{apiVersion: %s, kind: %s, metadata: {name: %s}, %s}\n", apiVersion, kind, name, members)
+}
+
+func newChart(directory, replicas string) files {
+	return files{
+		directory + "/Chart.yaml":         "{apiVersion: v2, name: " + filepath.Base(directory) + ", version: 1.0.0}",
+		directory + "/values.yaml":        "count: 6",
+		directory + "/templates/web.yaml": formatWeb(replicas, ""),
+	}
+}
+
+type commitCase struct {
+	base, head files
+	// expected is the result of describeLastCommit, or the start of an error.
+	expected string
+}
+
+func checkCommits(t *testing.T, cases map[string]commitCase) {
+	reviewtest.RequirePrograms(t, "helm", "kustomize")
+	for _, name := range []string{"CACHE", "CONFIG", "DATA"} {
+		t.Setenv("HELM_"+name+"_HOME", t.TempDir())
+	}
+	for name, test := range cases {
+		t.Run(name, func(t *testing.T) {
+			r := reviewtest.NewRepository(t)
+			commitFiles(t, r, test.base)
+			commitFiles(t, r, test.head)
+			if actual := describeLastCommit(t, r.Directory); actual != test.expected && (!strings.HasPrefix(test.expected, "error") || !strings.HasPrefix(actual, test.expected)) {
+				t.Errorf("got %q; expected %q", actual, test.expected)
+			}
+		})
+	}
+}
+
+const changedWeb = "changed: Deployment shop/web"
+
+var (
+	chartFiles = newChart("charts/web", "{{ .Values.count }}")
+	chartCut   = files{"charts/web/values.yaml": "count: 1"}
+	baseFiles  = files{"base/kustomization.yaml": "resources: [web.yaml]", "base/web.yaml": formatWeb("6", "")}
+)
+
+func formatOverlay(count int) string {
+	return fmt.Sprintf("{resources: [../base], replicas: [{name: web, count: %d}]}", count)
+}
+
+func TestEveryChangedFileIsAccountedFor(t *testing.T) {
+	formatComponent := func(count int) string {
+		return fmt.Sprintf("{apiVersion: kustomize.config.k8s.io/v1alpha1, kind: Component, replicas: [{name: web, count: %d}]}", count)
+	}
+	formatFlux := func(fields string) string {
+		return formatObject("kustomize.toolkit.fluxcd.io/v1", "Kustomization", "web", "spec: {path: ./base, "+fields+"}")
+	}
+	const dependencies = "dependencies: [{name: %s, version: 1.0.0, repository: 'file://../%[1]s'}]"
+	checkCommits(t, map[string]commitCase{
+		"inert files":      {chartFiles, files{"charts/web/README.md": "a", "main.go": "package main", ".github/workflows/ci.yaml": "on: push", "package.json": "{}"}, ""},
+		"unknown types":    {nil, files{"a.jsonnet": "{}", "b.yaml.gotmpl": "a: 1", ".env": "A=1"}, "approval: .env; approval: a.jsonnet; approval: b.yaml.gotmpl"},
+		"hidden directory": {nil, files{".deploy/web.yaml": formatWeb("1", "")}, "approval: .deploy/web.yaml"},
+		"deploying script": {files{"up.sh": "helm upgrade web --set count=6"}, files{"up.sh": "helm upgrade web --set count=1"}, "approval: up.sh"},
+		"comments":         {files{"up.sh": "helm upgrade web\n", "a.yaml": "a: 1"}, files{"up.sh": "# Deploys.\nhelm upgrade web\n", "a.yaml": "a: 1 # one"}, ""},
+		"ignored":          {files{"twin-review.yaml": "ignore: [tools]"}, files{"tools/a.jsonnet": "{}"}, ""},
+		"prose in a generator": {files{"kustomization.yaml": "configMapGenerator: [{name: a, files: [key=a.md], options: {disableNameSuffixHash: true}}]", "a.md": "a"},
+			files{"a.md": "b"}, "changed: ConfigMap a"},
+		"link that leaves the repository": {nil, files{"web.yaml": linkPrefix + "/nonexistent"}, "approval: web.yaml"},
+		"linked manifest":                 {files{"web.yaml": linkPrefix + "text", "text": formatWeb("6", "")}, files{"text": formatWeb("1", "")}, changedWeb},
+		"component of Flux": {mergeFiles(baseFiles, files{"flux.yaml": formatFlux("components: [../size]"), "size/kustomization.yaml": formatComponent(6)}),
+			files{"size/kustomization.yaml": formatComponent(1)}, "approval: size; approval: size/kustomization.yaml"},
+		"patches of Flux": {mergeFiles(baseFiles, files{"flux.yaml": formatFlux("patches: [{patch: a}]")}), files{"base/web.yaml": formatWeb("7", "")}, changedWeb + "; approval: base"},
+		"plain Flux":      {mergeFiles(baseFiles, files{"flux.yaml": formatFlux("postBuild: {substitute: {a: b}}")}), files{"base/web.yaml": formatWeb("7", "")}, changedWeb},
+		"values of Argo CD": {mergeFiles(chartFiles, files{"argo.yaml": formatObject("argoproj.io/v1alpha1", "Application", "web", "spec: {source: {path: charts/web, helm: {values: 'a: 1'}}}")}),
+			chartCut, changedWeb + "; approval: charts/web"},
+		"values of Helmfile":    {mergeFiles(chartFiles, files{"helmfile.yaml": "releases: [{chart: ./charts/web, values: [{a: 1}]}]"}), chartCut, changedWeb + "; approval: charts/web"},
+		"unread values":         {mergeFiles(chartFiles, files{"charts/web/eu.yaml": "a: 1"}), chartCut, changedWeb + "; approval: charts/web"},
+		"values of a test":      {mergeFiles(chartFiles, files{"charts/web/ci/values.yaml": "count: 1"}), chartCut, changedWeb},
+		"namespace like a path": {mergeFiles(chartFiles, files{"kustomization.yaml": "{namespace: web, resources: []}"}), chartCut, changedWeb},
+		"kustomization beside a chart": {mergeFiles(chartFiles, files{"charts/web/kustomization.yaml": "resources: []", "eu.yaml": "count: 6",
+			"twin-review.yaml": "sources: [{path: charts/web, values: [eu.yaml]}]"}), files{"eu.yaml": "count: 1"}, changedWeb},
+		"dependency of a dependency": {mergeFiles(chartFiles, files{
+			"charts/top/Chart.yaml": "{apiVersion: v1, name: top, version: 1.0.0}", "charts/top/requirements.yaml": fmt.Sprintf(dependencies, "middle"),
+			"charts/middle/Chart.yaml": "{apiVersion: v2, name: middle, version: 1.0.0, " + fmt.Sprintf(dependencies, "web") + "}"}), chartCut, changedWeb},
+		"extended overlay": {mergeFiles(baseFiles, files{"eu/kustomization.yaml": formatOverlay(6), "preview/kustomization.yaml": "{resources: [../eu], replicas: [{name: web, count: 1}]}"}),
+			files{"eu/kustomization.yaml": formatOverlay(2)}, "approval: eu"},
+		"intermediate overlay": {mergeFiles(baseFiles, files{"eu/kustomization.yaml": formatOverlay(6), "paris/kustomization.yaml": "resources: [../eu]"}),
+			files{"eu/kustomization.yaml": formatOverlay(2)}, changedWeb},
+		"field of an upgrade": {newChart("charts/web", "{{ if .Release.IsInstall }}1{{ else }}{{ .Values.count }}{{ end }}"), chartCut, "approval: charts/web"},
+		"field after lookup":  {newChart("charts/web", `{{ if lookup "v1" "Secret" "a" "b" }}{{ .Values.count }}{{ else }}1{{ end }}`), chartCut, "approval: charts/web/templates/web.yaml"},
+		"computed API": {mergeFiles(newChart("charts/web", "6"), files{"charts/web/templates/scaler.yaml": `{{ $api := "keda.sh/v1alpha1" }}{{ if .Capabilities.APIVersions.Has $api }}---` + "\n" +
+			formatObject("keda.sh/v1alpha1", "ScaledObject", "web", "spec: {max: {{ .Values.count }} }") + "{{ end }}"}), chartCut, "changed: ScaledObject web"},
+		"oversized file": {files{"all.yaml": strings.Repeat("\n", 33<<20) + formatWeb("6", "")}, files{"all.yaml": strings.Repeat("\n", 33<<20) + formatWeb("1", "")}, "approval: all.yaml"},
+	})
+}
+
+func TestRevisionsAreComparedSourceBySource(t *testing.T) {
+	environments := mergeFiles(baseFiles, files{"eu/kustomization.yaml": formatOverlay(6), "staging/kustomization.yaml": formatOverlay(2)})
+	const including, empty = "resources: [../base]", "{namespace: a, resources: []}"
+	checkCommits(t, map[string]commitCase{
+		"new ignore pattern": {environments, files{"twin-review.yaml": "ignore: [staging]"}, "approval: twin-review.yaml"},
+		"ignored prose":      {files{"docs/a.md": "a"}, files{"twin-review.yaml": "ignore: [docs]"}, ""},
+		"negated pattern":    {environments, files{"twin-review.yaml": "ignore: ['*', '!eu']"}, "error: at HEAD: twin-review.yaml: ignore"},
+		"repaired config":    {files{"twin-review.yaml": "ignore: ['**']"}, files{"twin-review.yaml": "ignore: []"}, "approval: twin-review.yaml"},
+		"newly stated values": {mergeFiles(chartFiles, files{"eu.yaml": "count: 9"}),
+			files{"eu.yaml": "count: 6", "twin-review.yaml": "sources: [{path: charts/web, values: [eu.yaml]}]"}, changedWeb + "; approval: twin-review.yaml"},
+		"moved chart": {mergeFiles(chartFiles, files{"twin-review.yaml": "sources: [{path: charts/web, release: a}]"}), mergeFiles(newChart("web", "{{ .Values.count }}"),
+			files{"charts/web/Chart.yaml": "", "charts/web/values.yaml": "", "charts/web/templates/web.yaml": "", "twin-review.yaml": "sources: [{path: web, release: a}]"}), ""},
+		"first overlay":         {baseFiles, files{"eu/kustomization.yaml": formatOverlay(7)}, changedWeb},
+		"removed overlay":       {mergeFiles(baseFiles, files{"eu/kustomization.yaml": including}), files{"eu/kustomization.yaml": ""}, changedWeb + " (removed)"},
+		"removal from one":      {mergeFiles(baseFiles, files{"eu/kustomization.yaml": including, "us/kustomization.yaml": including}), files{"eu/kustomization.yaml": empty}, "approval: Deployment web"},
+		"move between clusters": {mergeFiles(baseFiles, files{"eu/kustomization.yaml": including, "us/kustomization.yaml": empty}), files{"eu/kustomization.yaml": empty, "us/kustomization.yaml": including}, "approval: Deployment web"},
+		"two definitions":       {environments, files{"eu/kustomization.yaml": formatOverlay(7)}, "error: eu and staging both define Deployment web; in twin-review.yaml, add the sources of other clusters to `ignore`"},
+		"broken by a removal":   {mergeFiles(baseFiles, files{"eu/kustomization.yaml": including}), files{"base/web.yaml": ""}, "error: eu does not render at HEAD"},
+	})
+}
+
+func TestOnlyTheHeadsEditsRefuseAReview(t *testing.T) {
+	formatHook := func(image string) string {
+		return "{apiVersion: batch/v1, kind: Job, metadata: {generateName: a-}, spec: {template: {spec: {containers: [{name: a, image: " + image + "}]}}}}"
+	}
+	outside := filepath.Join(t.TempDir(), "private.yaml")
+	testsupport.RequireNoError(t, os.WriteFile(outside, []byte(formatWeb("6", "")), 0o600))
+	bounded := mergeFiles(chartFiles, files{"charts/web/Chart.yaml": "{apiVersion: v2, name: web, version: 1.0.0, kubeVersion: '<1.21.0'}"})
+	checkCommits(t, map[string]commitCase{
+		"equal hooks": {files{"a.yaml": formatHook("a"), "b.yaml": formatHook("b"), "web.yaml": formatWeb("6", "")}, files{"web.yaml": formatWeb("7", "")}, changedWeb},
+		"repair": {mergeFiles(baseFiles, files{"eu/kustomization.yaml": "resources: [../bases]"}), files{"eu/kustomization.yaml": formatOverlay(6)},
+			changedWeb + " (new); approval: eu"},
+		"file outside the kustomization": {files{"web.yaml": formatWeb("6", ""), "eu/kustomization.yaml": "resources: [../web.yaml]"}, files{"web.yaml": formatWeb("7", "")}, changedWeb},
+		"file outside the repository":    {nil, files{"eu/kustomization.yaml": "resources: [" + outside + "]"}, "error: eu does not render"},
+		"relative path to that file":     {nil, files{"eu/kustomization.yaml": "resources: [" + strings.Repeat("../", 20) + outside + "]"}, "error: eu does not render"},
+		"unknown version":                {bounded, chartCut, "approval: charts/web"},
+		"stated version":                 {mergeFiles(bounded, files{"twin-review.yaml": "kube_version: 1.20.0"}), chartCut, changedWeb},
+	})
+}
+
+func TestReferencesAreResolvedOverWholeObjects(t *testing.T) {
+	const volume = "volumes: [{name: a, secret: {secretName: key}}]"
+	web := files{"web.yaml": formatWeb("6", "")}
+	formatLabeled := func(kind, value string) string {
+		return "{apiVersion: v1, kind: " + kind + ", metadata: {name: a, labels: {app.kubernetes.io/name: " + value + "}}}"
+	}
+	checkCommits(t, map[string]commitCase{
+		"unresolved":       {web, files{"web.yaml": formatWeb("6", volume)}, changedWeb + "; approval: Secret key"},
+		"already external": {files{"web.yaml": formatWeb("6", volume)}, files{"web.yaml": formatWeb("7", volume)}, changedWeb},
+		"of a controller": {mergeFiles(web, files{"key.yaml": formatObject("cert-manager.io/v1", "Certificate", "a", "spec: {secretName: key}")}),
+			files{"web.yaml": formatWeb("6", volume)}, changedWeb},
+		"label of a namespace": {files{"a.yaml": formatLabeled("Namespace", "a")}, files{"a.yaml": formatLabeled("Namespace", "b")}, "changed: Namespace a"},
+		"selected label": {files{"a.yaml": formatLabeled("Secret", "a"), "b.yaml": formatObject("example.com/v1", "Bundle", "b", "sources: [{selector: {matchLabels: {app.kubernetes.io/name: a}}}]")},
+			files{"a.yaml": formatLabeled("Secret", "b")}, "approval: Secret a"},
+	})
+}
+
+func TestSubmoduleNeedsAnApproval(t *testing.T) {
+	r := reviewtest.NewRepository(t)
+	r.Run("git update-index --add --cacheinfo 160000,$(git rev-parse HEAD),vendor.md && git commit --quiet --message Add")
+	testsupport.AssertEqual(t, "review", describeLastCommit(t, r.Directory), "approval: vendor.md")
+}
+
+func TestLockedDependencyIsBuilt(t *testing.T) {
+	reviewtest.RequirePrograms(t, "helm")
+	r, packages := reviewtest.NewRepository(t), t.TempDir()
+	server := httptest.NewServer(http.FileServer(http.Dir(packages)))
+	defer server.Close()
+	commitFiles(t, r, mergeFiles(chartFiles, files{"shop/Chart.yaml": "{apiVersion: v2, name: shop, version: 1.0.0, dependencies: [{name: web, version: 1.0.0, repository: '" + server.URL + "'}]}"}))
+	r.Run(fmt.Sprintf("helm package charts/web -d %s && helm repo index %[1]s && helm dependency update shop && rm -r charts shop/charts", packages))
+	r.Commit()
+	commitFiles(t, r, files{"shop/values.yaml": "web: {count: 7}"})
+	t.Setenv("HOME", t.TempDir())
+	testsupport.AssertEqual(t, "review", describeLastCommit(t, r.Directory), changedWeb)
+}
+
+func TestRandomValuesRenderEquallyInEachReview(t *testing.T) {
+	reviewtest.RequirePrograms(t, "helm")
+	r := reviewtest.NewRepository(t)
+	commitFiles(t, r, mergeFiles(chartFiles, files{"charts/web/templates/key.yaml": formatObject("v1", "Secret", "web", `stringData: {a: a{{ randAlpha 20 }}, b: "{{ now | unixEpoch }}" }`)}))
+	commitFiles(t, r, chartCut)
+	compare := func() []manifest.Rendering {
+		return testsupport.RequireValue(render.CompareRevisions(t.Context(), r.Directory, "HEAD^", "HEAD", t.TempDir())).Head
+	}
+	if first, second := compare(), compare(); !reflect.DeepEqual(first, second) {
+		t.Errorf("two reviews render %v and %v", first, second)
+	}
+}
+
+func TestApprovalOfAnUnrenderedFileBindsToTheRevisions(t *testing.T) {
+	r := newPlainRepository(t)
+	cluster := clustertest.Start(t, localcluster.Options{ServerCount: 1, WorkerCount: 2})
+	r.Environment = append(r.Environment, "TWIN_CONFIG="+cluster.ClientConfigPath)
+	r.Expect(2, `twin policy apply <(echo 'teams: {platform: {services: ["*", "!web"]}}')`, `"!web" is not a pattern`)
+	r.Run(`twin policy apply <(echo '` + reviewtest.AnyAge + `'); twin snapshot create "$FLEET"`)
+	commitFiles(t, r, files{"web.jsonnet": "{replicas: 6}"})
+	var review api.Review
+	testsupport.RequireNoError(t, json.Unmarshal([]byte(r.Expect(1, "twin review HEAD^ HEAD --json")), &review))
+	r.Expect(0, "twin rehearsal show "+review.Rehearsal.ID, "web.jsonnet")
+	r.Run("twin approve --reason read " + review.Rehearsal.ID)
+	r.Expect(0, "twin review HEAD^ HEAD", "Open:", "web.jsonnet")
+	commitFiles(t, r, files{"web.jsonnet": "{replicas: 1}"})
+	r.Expect(1, "twin review HEAD~2 HEAD", "## NEEDS AN APPROVAL", "web.jsonnet")
+}
