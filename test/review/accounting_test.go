@@ -136,7 +136,7 @@ func TestEveryChangedFileIsAccountedFor(t *testing.T) {
 		"inert files":      {chartFiles, files{"charts/web/README.md": "a", "main.go": "package main", ".github/workflows/ci.yaml": "on: push", "package.json": "{}"}, ""},
 		"unknown types":    {nil, files{"a.jsonnet": "{}", "b.yaml.gotmpl": "a: 1", ".env": "A=1"}, "approval: .env; approval: a.jsonnet; approval: b.yaml.gotmpl"},
 		"hidden directory": {nil, files{".deploy/web.yaml": formatWeb("1", "")}, "approval: .deploy/web.yaml"},
-		"deploying script": {files{"up.sh": "helm upgrade web --set count=6"}, files{"up.sh": "helm upgrade web --set count=1"}, "approval: up.sh"},
+		"deploying script": {files{"up.sh": "n=6\nhelm upgrade web --set count=$n"}, files{"up.sh": "n=1\nhelm upgrade web --set count=$n"}, "approval: up.sh"},
 		"comments":         {files{"up.sh": "helm upgrade web\n", "a.yaml": "a: 1"}, files{"up.sh": "# Deploys.\nhelm upgrade web\n", "a.yaml": "a: 1 # one"}, ""},
 		"ignored":          {files{"twin-review.yaml": "ignore: [tools]"}, files{"tools/a.jsonnet": "{}"}, ""},
 		"prose in a generator": {files{"kustomization.yaml": "configMapGenerator: [{name: a, files: [key=a.md], options: {disableNameSuffixHash: true}}]", "a.md": "a"},

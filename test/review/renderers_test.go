@@ -123,7 +123,7 @@ func TestChartReadsNoFileOutsideTheRepository(t *testing.T) {
 	r.Run(`echo private-text >"$HOME/private" && ln -s "$HOME/private" charts/web/text && echo public-text >shared && ln -s ../../shared charts/web/other`)
 	r.Write("charts/web/templates/config.yaml", `{apiVersion: v1, kind: ConfigMap, metadata: {name: web}, data: {a: {{ print (.Files.Get "text") (.Files.Get "other") | quote }} }}`)
 	r.Commit()
-	if comment := r.Expect(0, reviewLocally, "public-text"); strings.Contains(comment, "private-text") {
+	if comment := r.Expect(1, reviewLocally, "public-text", "NEEDS AN APPROVAL", "charts/web/text"); strings.Contains(comment, "private-text") {
 		t.Errorf("the comment has the content of a file outside the repository:\n%s", comment)
 	}
 }

@@ -183,10 +183,16 @@ func assignObjects(before, after Workloads, oldObjects, newObjects []object, has
 	}
 	isUsed := map[objectID]bool{}
 	for _, other := range slices.Concat(oldObjects, newObjects) {
-		if isUsed[other.objectID] = isUsed[other.objectID] || len(users.listUsers(other)) > 0; len(ids) == 1 {
+		owners := users.listUsers(other)
+		if len(owners) == 0 && isRecorded != nil && len(other.listImages()) > 0 { // such as a migration
+			owners = slices.DeleteFunc(slices.Clone(ids), func(id WorkloadID) bool {
+				return !mayShareNamespace(id, other.WorkloadID) || len(intersectNames(other.listImages(), before.findOrAdd(id).source.listImages())) == 0
+			})
+		}
+		if isUsed[other.objectID] = isUsed[other.objectID] || len(owners) > 0; len(ids) == 1 {
 			ownersByObject[other.objectID] = ids
 		} else {
-			ownersByObject[other.objectID] = append(ownersByObject[other.objectID], users.listUsers(other)...)
+			ownersByObject[other.objectID] = append(ownersByObject[other.objectID], owners...)
 		}
 	}
 	assignVersion := func(workloads Workloads, objects []object) {
@@ -201,7 +207,7 @@ func assignObjects(before, after Workloads, oldObjects, newObjects []object, has
 				owners = []WorkloadID{{}}
 			}
 			for _, id := range owners {
-				other.hasGuessedOwner = isRecorded != nil && !isUsed[other.objectID] && !other.runsImagesOf(before.findOrAdd(id).source)
+				other.hasGuessedOwner = isRecorded != nil && !isUsed[other.objectID]
 				err = cmp.Or(err, workloads.findOrAdd(id).addOtherObject(other, prefixes[other.objectID]))
 			}
 		}
@@ -211,16 +217,11 @@ func assignObjects(before, after Workloads, oldObjects, newObjects []object, has
 	return err
 }
 
-// runsImagesOf reports whether the object has pods, and those have only images of workload, as its migration does.
-func (o object) runsImagesOf(workload object) bool {
-	listImages := func(owner object) (images []string) {
-		for _, item := range getMember[[]any](owner.getPodOwner(), "spec", "template", "spec", "containers") {
-			images = append(images, getMember[string](item, "image"))
-		}
-		return images
+func (o object) listImages() (images []string) {
+	for _, item := range getMember[[]any](o.getPodOwner(), "spec", "template", "spec", "containers") {
+		images = append(images, getMember[string](item, "image"))
 	}
-	own := listImages(o)
-	return len(own) > 0 && len(intersectNames(own, listImages(workload))) == len(own)
+	return images
 }
 
 func diffWorkloads(before, after Workloads, service string) (*spec.Change, error) {

@@ -259,7 +259,7 @@ func (r *revisions) listRenderings(t, other *tree) (renderings []manifest.Render
 		}
 		if position := slices.IndexFunc(r.deployers[t], func(current deployer) bool { return current.applies(t, result.Path) }); position >= 0 {
 			rendering.Unit = r.deployers[t][position].name
-		} else if !t.hasFile(result.Path) && other.inputs[result.Path] != nil {
+		} else if !t.hasFile(result.Path) && findResult(r.results[other], result.source) != nil {
 			rendering.Unit = result.Path
 		}
 		renderings = append(renderings, rendering)
