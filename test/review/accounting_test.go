@@ -146,7 +146,7 @@ func TestEveryChangedFileIsAccountedFor(t *testing.T) {
 		"component of Flux": {mergeFiles(baseFiles, files{"flux.yaml": formatFlux("components: [../size]"), "size/kustomization.yaml": formatComponent(6)}),
 			files{"size/kustomization.yaml": formatComponent(1)}, "approval: size; approval: size/kustomization.yaml"},
 		"patches of Flux": {mergeFiles(baseFiles, files{"flux.yaml": formatFlux("patches: [{patch: a}]")}), files{"base/web.yaml": formatWeb("7", "")}, changedWeb + "; approval: base"},
-		"plain Flux":      {mergeFiles(baseFiles, files{"flux.yaml": formatFlux("postBuild: {substitute: {a: b}}")}), files{"base/web.yaml": formatWeb("7", "")}, changedWeb},
+		"plain Flux":      {mergeFiles(baseFiles, files{"flux.yaml": formatFlux("postBuild: {substitute: {a: b}}, patches: [{patch: a, target: {kind: Service}}]")}), files{"base/web.yaml": formatWeb("7", "")}, changedWeb},
 		"values of Argo CD": {mergeFiles(chartFiles, files{"argo.yaml": formatObject("argoproj.io/v1alpha1", "Application", "web", "spec: {source: {path: charts/web, helm: {values: 'a: 1'}}}")}),
 			chartCut, changedWeb + "; approval: charts/web"},
 		"values of Helmfile":    {mergeFiles(chartFiles, files{"helmfile.yaml": "releases: [{chart: ./charts/web, values: [{a: 1}]}]"}), chartCut, changedWeb + "; approval: charts/web"},

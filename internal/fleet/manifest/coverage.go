@@ -97,11 +97,10 @@ func describeUncovered(before, after *Workload, key string) string {
 		return "the new " + source.formatName()
 	case existed && !exists && (!isConfig || len(after.listReferrers(source.objectID)) > 0):
 		return "the removed " + source.formatName()
+	case existed == exists && !isCovered(before, after, key, source) && (!isConfig || !isConfigFieldCovered(after, oldObject, newObject, source.path)):
+		return key
 	case existed && oldObject.hasGuessedOwner:
 		return source.formatName() + ", which no workload of the manifests is known to use"
-	case existed != exists:
-	case !isCovered(before, after, key, source) && (!isConfig || !isConfigFieldCovered(after, oldObject, newObject, source.path)):
-		return key
 	}
 	return ""
 }

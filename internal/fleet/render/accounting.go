@@ -134,13 +134,13 @@ func (c *Comparison) checkDeployment(r *revisions, before, after *renderedSource
 		if !current.applies(t, path) {
 			continue
 		}
-		if current.hasOverrides && (isChart && len(after.Values) == 0 || !isChart && isDifferent) {
+		editedFields := listDifferences(listFields(before.objects), listFields(after.objects))
+		if isChart && len(current.alteredKinds) > 0 && len(after.Values) == 0 || !isChart && slices.ContainsFunc(editedFields, current.altersObject) {
 			c.addOmission(path, "which %s deploys with values or patches that twin does not apply; move them to a source's `values` in %s, or to a kustomization",
 				current.name, ConfigFileName)
 			return
 		}
-		if current.hasVariables && slices.ContainsFunc(listDifferences(listFields(before.objects), listFields(after.objects)),
-			func(edited field) bool { return strings.Contains(edited.value, "${") }) {
+		if current.hasVariables && slices.ContainsFunc(editedFields, func(edited field) bool { return strings.Contains(edited.value, "${") }) {
 			c.addOmission(path, "in whose edited fields %s substitutes variables", current.name)
 			return
 		}

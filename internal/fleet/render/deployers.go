@@ -2,6 +2,7 @@ package render
 
 import (
 	"encoding/json"
+	"maps"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -11,8 +12,10 @@ import (
 // deployer is an object of Argo CD or Flux that applies a directory of the repository.
 type deployer struct {
 	name, path string
-	// hasOverrides is true if it alters the directory's objects, and hasVariables if it substitutes ${NAME} in them.
-	hasOverrides, hasVariables bool
+	// alteredKinds holds patterns of the kinds of the directory's objects that it alters. An empty one matches all.
+	alteredKinds []string
+	// hasVariables is true if it substitutes ${NAME} in them.
+	hasVariables bool
 	// inputs holds the components and the files of values that it adds.
 	inputs []string
 }
@@ -75,14 +78,23 @@ func (t *tree) readDeployer(from deployerSource) (found deployer, isLocal bool) 
 		return relative
 	}
 	found.path, found.hasVariables = locate(from.Path+chart.Spec.Chart), len(from.PostBuild) > 0
-	found.hasOverrides = len(slices.Concat(from.Patches, from.PatchesStrategicMerge, from.PatchesJSON6902, from.Images, from.ValuesFrom, from.PostRenderers))+
-		len(from.Components)+len(from.Values)+len(chart.Spec.ValuesFiles) > 0 || from.Plugin != nil ||
-		slices.ContainsFunc(overrideNames, func(name string) bool { return from.Helm[name] != nil || from.Kustomize[name] != nil })
+	if len(slices.Concat(from.PatchesStrategicMerge, from.PatchesJSON6902, from.Images, from.ValuesFrom, from.PostRenderers))+len(from.Values)+len(chart.Spec.ValuesFiles) > 0 ||
+		from.Plugin != nil || slices.ContainsFunc(overrideNames, func(name string) bool { return from.Helm[name] != nil || from.Kustomize[name] != nil }) {
+		found.alteredKinds = []string{""}
+	}
+	found.addPatches(from.Patches)
 	for _, path := range chart.Spec.ValuesFiles {
 		found.inputs = append(found.inputs, locate(path))
 	}
 	for _, path := range from.Components {
 		found.inputs = append(found.inputs, filepath.Join(found.path, path))
+		fields := t.readMapping(t.findKustomization(filepath.Join(found.path, path)))
+		patches, _ := fields["patches"].([]any)
+		if found.addPatches(patches); fields == nil || slices.ContainsFunc(slices.Collect(maps.Keys(fields)), func(name string) bool {
+			return !slices.Contains([]string{"apiVersion", "kind", "metadata", "resources", "patches"}, name)
+		}) {
+			found.alteredKinds = append(found.alteredKinds, "")
+		}
 	}
 	visitScalars("", []any{from.Helm["valueFiles"], from.Kustomize["components"]}, func(_ string, scalar any) {
 		path, _ := scalar.(string)
@@ -95,8 +107,25 @@ func (t *tree) readDeployer(from deployerSource) (found deployer, isLocal bool) 
 	return found, from.Path != "" && t.hasPath(found.path) || chart.Spec.Chart != "" && t.isChart(found.path)
 }
 
+func (d *deployer) addPatches(patches []any) {
+	for _, item := range patches {
+		patch, _ := item.(map[string]any)
+		target, _ := patch["target"].(map[string]any)
+		kind, _ := target["kind"].(string)
+		d.alteredKinds = append(d.alteredKinds, kind)
+	}
+}
+
+// altersObject reports whether the deployer may alter the object of a field.
+func (d *deployer) altersObject(edited field) bool {
+	return slices.ContainsFunc(d.alteredKinds, func(pattern string) bool {
+		isMatch, err := regexp.MatchString(pattern, edited.object.Kind)
+		return isMatch || err != nil
+	})
+}
+
 // applies reports whether the deployer applies the source at path.
-func (d deployer) applies(t *tree, path string) bool {
+func (d *deployer) applies(t *tree, path string) bool {
 	return path == d.path || t.findKustomization(d.path) == "" && !t.isChart(d.path) && !t.isChart(path) && isWithin(t.locate(path), t.locate(d.path))
 }
 
