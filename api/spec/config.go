@@ -84,6 +84,7 @@ type Config struct {
 	InjectedRequest      Ratio
 	AssumedCores         Ratio
 	RecordedCores        Ratio // the imported value of AssumedCores
+	MinAvailable         int   // the value of MinAvailableKey
 	SidecarRatio         Ratio
 	MissingCallShare     Ratio
 	Autoscaler           AutoscalerConfig

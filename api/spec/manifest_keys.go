@@ -14,6 +14,8 @@ const (
 	AppliedReplicasKey = "pod.applied_replicas"
 	// WorkloadChangeKey starts with WorkloadAdded, WorkloadRemoved, WorkloadUnrecorded or WorkloadUnreviewed. Its service need not be in the fleet.
 	WorkloadChangeKey = "pod.workload_change"
+	// WorkloadSecretKey accompanies it with the digest of the workload's secret fields. Its name makes it secret too.
+	WorkloadSecretKey = "pod.workload_secret"
 )
 
 // What happens to a workload that no rehearsal can show.
@@ -29,7 +31,7 @@ const (
 const InertMetadataPrefix = "pod.inert_metadata."
 
 // ContextKeys lists those keys. They are inert.
-var ContextKeys = []string{CPURequestKey, MemoryRequestKey, AppliedReplicasKey, WorkloadChangeKey}
+var ContextKeys = []string{CPURequestKey, MemoryRequestKey, AppliedReplicasKey, WorkloadChangeKey, WorkloadSecretKey}
 
 // With these opaque keys, an import states what a diff of one file cannot know about a service.
 const (
@@ -56,6 +58,8 @@ const (
 	SelectedLabelsKey = "pod.selected_labels"
 	// BulkUpdateKey is true if an update may stop more pods together than a stage.
 	BulkUpdateKey = "pod.has_bulk_update"
+	// MinAvailableKey holds the count of hosts that a PodDisruptionBudget keeps available, whatever the service's size.
+	MinAvailableKey = "pod.min_available"
 	// ManifestReplicasKey holds the count that the workload's manifest states.
 	ManifestReplicasKey = "pod.manifest_replicas"
 )

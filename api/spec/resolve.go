@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"strconv"
 	"sync"
 )
 
@@ -193,6 +194,9 @@ func (r *resolver) applyRemainingLayers(service string, layers []layer) (err err
 		err = r.applyLayer(&layers[index])
 	}
 	r.applyCustomSettings()
+	if count := r.explicit[MinAvailableKey]; count != "" {
+		r.config.MinAvailable, _ = strconv.Atoi(string(count)) // Another value is an application's own.
+	}
 	return wrapServiceError(service, cmp.Or(err, r.applyCPUFactors(), r.reconcileHostLimits()))
 }
 

@@ -47,7 +47,7 @@ func (v *ChangeValidator) ValidateChange(c *Change) error {
 	}
 	workloadChanges := c.ListWorkloadChanges()
 	recordedNames := slices.DeleteFunc(c.listNamedServices(), func(service string) bool { // No recording shows a new workload.
-		return workloadChanges[service] != "" && len(c.GetEdit(service, "").ListKeys()) == 1
+		return workloadChanges[service] != "" && !slices.ContainsFunc(c.GetEdit(service, "").ListKeys(), func(key string) bool { return key != WorkloadChangeKey && key != WorkloadSecretKey })
 	})
 	if service, cause := v.services.findUnknownService(recordedNames); cause != "" {
 		return &InputError{source.file, source.serviceLines[service], cause}

@@ -48,13 +48,19 @@ func (s *service) receiveNotice(slot int, received notice, lostUntil tick) {
 
 // followDrains precedes sendRequests in a fleet with machines.
 func (s *service) followDrains() {
-	budget := s.getImageConfig().DisruptionBudget
-	if isProtected := budget == 0; isProtected != s.isProtected {
+	config, presentCount := s.getImageConfig(), s.counts[classPresent]
+	limit := int32((config.DisruptionBudget*spec.Ratio(presentCount) + spec.One - 1) / spec.One)
+	isProtected := config.DisruptionBudget == 0
+	if config.MinAvailable > 0 {
+		limit = min(limit, int32(max(int(presentCount)-config.MinAvailable, 0)))
+		isProtected = limit == 0
+	}
+	if isProtected != s.isProtected {
 		s.isProtected = isProtected
 		s.sendToPlatform(messageProtection, 0, encodeBool(isProtected), 0)
 	}
 	if s.hasDrainingHosts {
-		s.evictDrainingHosts(int32((budget*spec.Ratio(s.counts[classPresent]) + spec.One - 1) / spec.One))
+		s.evictDrainingHosts(limit)
 	}
 }
 

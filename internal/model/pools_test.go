@@ -68,7 +68,7 @@ func TestPoolsLimitTheInstancesOfASurge(t *testing.T) {
 
 func TestDrainsKeepTheDisruptionBudget(t *testing.T) {
 	maintenance := model.Fault{Kind: spec.FaultMaintenance, Rate: spec.One / 2, At: 10 * minute}
-	for budget, expected := range map[string]int{"0.1": 5, "0.5": 3} {
+	for budget, expected := range map[string]int{"0.1": 5, "0.5": 3, "1, pod.min_available: 5": 5} {
 		run := newPooledFleet(t, 4, "node_autoscaler.min_utilization: 0, disruption_budget: "+budget).executeRun(model.RunSpec{Faults: []model.Fault{maintenance}, MeasureTicks: true})
 		lowest := slices.MinFunc(run.getReport("db").Ticks, func(a, b model.TickMetrics) int { return cmp.Compare(a.ReadyHosts, b.ReadyHosts) })
 		expectBetween(t, "fewest ready hosts with the budget "+budget, lowest.ReadyHosts, expected, expected)

@@ -62,8 +62,8 @@ func diffInFleet(before, after Workloads, fleet *snapshot.Fleet) (*spec.Change, 
 		if service == "" {
 			service, event = nameUnrecordedService(fleet, id), cmp.Or(event, spec.WorkloadUnrecorded)
 		}
-		if event != "" { // The digest keeps an approval from covering other objects.
-			found = &difference{Edit: spec.Edit{Set: spec.Settings{spec.WorkloadChangeKey: spec.Value(event + " " + computeDigest(id, newWorkload.fields))}}}
+		if event != "" {
+			found = &difference{Edit: spec.Edit{Set: describeWorkloadChange(event, id, newWorkload, &fleet.Config)}}
 		}
 		services[id], editsByService[service] = service, editsByService[service].Override(found.Edit)
 		if len(found.previous) > 0 {
@@ -72,6 +72,22 @@ func diffInFleet(before, after Workloads, fleet *snapshot.Fleet) (*spec.Change, 
 	}
 	change, err := buildChange(editsByService, previous)
 	return change, services, err
+}
+
+// describeWorkloadChange returns the keys of a workload that no rehearsal shows. Their digests keep an approval from covering other
+// objects. That of the secret fields has its own key, because a public one would confirm a guess.
+func describeWorkloadChange(event string, id WorkloadID, workload *Workload, config *spec.FleetConfig) spec.Settings {
+	publicFields, secretFields := maps.Clone(workload.fields), map[string]any{}
+	for name, value := range workload.fields {
+		if config.IsSecretValue(name, spec.EncodeValue(value)) {
+			publicFields[name], secretFields[name] = nil, value
+		}
+	}
+	settings := spec.Settings{spec.WorkloadChangeKey: spec.Value(event + " " + computeDigest(id, publicFields))}
+	if len(secretFields) > 0 {
+		settings[spec.WorkloadSecretKey] = spec.Value("digest " + computeDigest(secretFields))
+	}
+	return settings
 }
 
 // describeLifecycle returns "" if both versions are of one workload.

@@ -223,3 +223,19 @@ func TestGuessedOwnerAndUsedSecretNeedAnApproval(t *testing.T) {
 		testsupport.AssertEqual(t, "approval of "+test.head, slices.Contains(change.ListKeys(), spec.UnmodelledFieldsKey), test.needsApproval)
 	}
 }
+
+func TestOnlyASecretKeyDependsOnANewWorkloadsPassword(t *testing.T) {
+	var edits []spec.Edit
+	for _, password := range []string{"a", "b"} {
+		head := strings.Replace(reviewedDeployment, "envFrom:", "env: [{name: DB_PASSWORD, value: "+password+"}], envFrom:", 1)
+		fleet := newFleet(t, map[string]string{"web": "shop"})
+		change, _, err := ReviewObjects("", convertToJSON(head), nil, nil, fleet)
+		testsupport.RequireNoError(t, err)
+		testsupport.RequireNoError(t, fleet.NewChangeValidator().ValidateChange(change))
+		edits = append(edits, change.GetEdit("cart", ""))
+	}
+	differing := slices.DeleteFunc(edits[0].ListKeys(), func(key string) bool { return edits[0].Set[key] == edits[1].Set[key] })
+	if len(differing) != 1 || !new(spec.FleetConfig).IsSecret(differing[0]) {
+		t.Errorf("the keys %q depend on the password; expected one secret key", differing)
+	}
+}

@@ -130,8 +130,8 @@ type workload struct {
 	desiredCount int64
 	// scalingUncertainty, unless it is empty, says why autoscaler may not be what scales the workload.
 	scalingUncertainty string
-	// disruptionBudget is empty unless it is known.
-	disruptionBudget spec.Value
+	// disruptionSettings is nil unless the workload has a known PodDisruptionBudget.
+	disruptionSettings spec.Settings
 	// These are nil if --manifests lacks them.
 	manifest         *manifest.Workload
 	statedAutoscaler *autoscalingv2.HorizontalPodAutoscalerSpec

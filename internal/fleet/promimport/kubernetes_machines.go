@@ -1,7 +1,7 @@
 package promimport
 
 import (
-	"context"
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -19,9 +19,9 @@ const minMachineShare = spec.One / 1000
 type coreEquivalents map[model.LabelValue]float64
 
 // computeCoreEquivalents gives the nodes' total of each basic resource the value of their cores.
-func (s *scheduler) computeCoreEquivalents() coreEquivalents {
+func computeCoreEquivalents(nodes []*usableNode) coreEquivalents {
 	total, equivalents := resources{}, coreEquivalents{"cpu": 0.001}
-	for _, candidate := range s.usableNodes {
+	for _, candidate := range nodes {
 		total.addResources(candidate.allocatable, 1)
 	}
 	for _, name := range basicResources {
@@ -55,17 +55,19 @@ func (e coreEquivalents) convertFree(free resources) spec.Ratio {
 // addMachines makes the nodes the machines of fleet, and returns their free capacity. A machine holds the requests of its
 // current hosts, and what is free for any service. So the pods that are no hosts need no representation.
 func (s *scheduler) addMachines(fleet *snapshot.Fleet) (totalFree spec.Ratio) {
-	equivalents, machines := s.computeCoreEquivalents(), map[*node]*snapshot.Host{}
 	names, isUntolerated := map[*node]string{}, s.newTaintFilter()
 	for name, source := range s.nodes {
 		names[source] = string(name)
 	}
-	for _, candidate := range s.usableNodes {
-		machines[candidate.node] = &snapshot.Host{Name: names[candidate.node], Zone: candidate.zone}
-		if !slices.ContainsFunc(candidate.taints, isUntolerated) {
-			machines[candidate.node].Capacity = equivalents.convertFree(candidate.computeFree(s.sparePriority))
-			totalFree += machines[candidate.node].Capacity
-		}
+	sharedNodes := slices.DeleteFunc(slices.Clone(s.usableNodes), func(candidate *usableNode) bool { return slices.ContainsFunc(candidate.taints, isUntolerated) })
+	measuredNodes := sharedNodes
+	if len(measuredNodes) == 0 {
+		measuredNodes = s.usableNodes
+	}
+	equivalents, machines := computeCoreEquivalents(measuredNodes), map[*node]*snapshot.Host{}
+	for _, candidate := range sharedNodes {
+		machines[candidate.node] = &snapshot.Host{Name: names[candidate.node], Zone: candidate.zone, Capacity: equivalents.convertFree(candidate.computeFree(s.sparePriority))}
+		totalFree += machines[candidate.node].Capacity
 	}
 	for _, source := range s.listWorkloads() {
 		index, isRecorded := fleet.FindService(source.service)
@@ -76,15 +78,18 @@ func (s *scheduler) addMachines(fleet *snapshot.Fleet) (totalFree spec.Ratio) {
 		if service.Request = minMachineShare; source.id.kind != "DaemonSet" { // Every new node has room for that pod too.
 			service.Request = equivalents.convertRequest(s.demands[source].request)
 		}
+		// A pod that is no host, as one that was never ready, keeps its request, and gives its machine no capacity.
+		podCounts := maps.Clone(s.demands[source].podCounts)
+		lastSample := slices.MaxFunc(service.Slots, func(a, b snapshot.Slot) int { return cmp.Compare(a.LastSample, b.LastSample) }).LastSample
 		for _, slot := range service.Slots {
-			if host := s.nodes[s.nodesByHost[slot.Name]]; s.demands[source].podCounts[host] > 0 && machines[host] == nil {
+			host := s.nodes[s.nodesByHost[slot.Name]]
+			if podCounts[host] == 0 || slot.LastSample < lastSample {
+				continue
+			}
+			if podCounts[host]--; machines[host] == nil {
 				machines[host] = &snapshot.Host{Name: names[host], Zone: slot.Zone}
 			}
-		}
-		for host, count := range s.demands[source].podCounts {
-			if machines[host] != nil {
-				machines[host].Capacity += service.Request * spec.Ratio(count)
-			}
+			machines[host].Capacity += service.Request
 		}
 	}
 	s.placeHosts(fleet, slices.Collect(maps.Values(machines)))
@@ -116,21 +121,4 @@ func (s *scheduler) placeHosts(fleet *snapshot.Fleet, machines []*snapshot.Host)
 			}
 		}
 	}
-}
-
-// fetchDisruptionBudgets sets the budget of each workload that has a PodDisruptionBudget of its name. No metric has the selector.
-func (c *cluster) fetchDisruptionBudgets(ctx context.Context) error {
-	const expected, required = "kube_poddisruptionbudget_status_expected_pods", "kube_poddisruptionbudget_status_desired_healthy"
-	expression := "1 - (" + selectLatest(required, "", "poddisruptionbudget") + ") / ((" + selectLatest(expected, "", "poddisruptionbudget") + ") > 0)"
-	var unmatchedNames []string
-	err := fetchInventory(ctx, c.server, c.server.options.Selector, []inventoryQuery{{"poddisruptionbudget", expression, func(labels model.Metric, fraction float64) {
-		if target := c.findOnlyWorkload(getObjectID(labels, "poddisruptionbudget")); target != nil {
-			// The model rounds the count of hosts up, so the fraction is rounded down.
-			target.disruptionBudget = spec.Value(spec.Ratio(max(fraction, 0) * float64(spec.One)).String())
-		} else {
-			unmatchedNames = append(unmatchedNames, string(labels["namespace"]+"/"+labels["poddisruptionbudget"]))
-		}
-	}}})
-	c.server.warnAboutNames("PodDisruptionBudgets without a workload of their name (state disruption_budget in fleet.yaml)", unmatchedNames)
-	return err
 }

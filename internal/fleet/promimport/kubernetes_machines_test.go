@@ -21,6 +21,9 @@ func describeMachines(fleet *snapshot.Snapshot) string {
 			machine = fleet.Machines[index].Name
 		}
 		parts = append(parts, fmt.Sprintf("%s %v on %s, budget %s%s", service.Name, service.Request, machine, cmp.Or(settings["disruption_budget"], "none"), settings[spec.SparesPerPodKey]))
+		if count := settings[spec.MinAvailableKey]; count != "" {
+			parts = append(parts, "keeps "+string(count))
+		}
 	}
 	return strings.Join(parts, "; ")
 }
@@ -51,6 +54,27 @@ func TestNodesBecomeMachines(t *testing.T) {
 			budget + "expected_pods,poddisruptionbudget=web": 3, budget + "desired_healthy,poddisruptionbudget=web": 2,
 			budget + "expected_pods,poddisruptionbudget=db": 1, budget + "desired_healthy,poddisruptionbudget=db": 1,
 			budget + "expected_pods,poddisruptionbudget=other": 1, budget + "desired_healthy,poddisruptionbudget=other": 1,
-		}), "", "n1 has 8; db 1 on n1, budget 0; web 1 on n1, budget 0.333333"},
+		}), "", "n1 has 8; db 1 on n1, budget 0; keeps 1; web 1 on n1, budget 0.333333"},
+		"selector": {withSeries(map[string]float64{budget + "expected_pods,poddisruptionbudget=a": 1, budget + "desired_healthy,poddisruptionbudget=a": 1}),
+			"{apiVersion: apps/v1, kind: StatefulSet, metadata: {name: web}, spec: {template: {metadata: {labels: {a: b}}, spec: {containers: [{name: app}]}}}}\n---\n" +
+				"{apiVersion: policy/v1, kind: PodDisruptionBudget, metadata: {name: a}, spec: {minAvailable: 1, selector: {matchLabels: {a: b}}}}", "n1 has 8; " + services + "; keeps 1"},
+		"deleted": {func(s clusterScrape) {
+			if withSeries(nil)(s); s.minute < 300 {
+				s.addSeries(budget+"expected_pods,poddisruptionbudget=web", 1)
+				s.addSeries(budget+"desired_healthy,poddisruptionbudget=web", 1)
+			}
+		}, "", "n1 has 8; " + services},
+		"unready": {func(s clusterScrape) {
+			withSeries(nil, newSteadyPod("web-1", "StatefulSet/web", "n1", 1))(s)
+			for series := range s.values {
+				if strings.Contains(series, "condition=") && strings.Contains(series, "web-1") && strings.Contains(series, s.namespace) {
+					s.values[series] = 0
+				}
+			}
+		}, "", "n1 has 7; " + services},
+		"virtual": {withSeries(map[string]float64{
+			"kube_node_status_allocatable,node=n1,resource=pods": 110, "kube_node_labels,node=v,label_topology_kubernetes_io_zone=a": 1, "kube_node_spec_taint,node=v,key=a,effect=NoSchedule": 1,
+			"kube_node_status_allocatable,node=v,resource=cpu": 10000, "kube_node_status_allocatable,node=v,resource=pods": 100,
+		}), formatStatefulSet("web", "") + formatStatefulSet("db", ""), "n1 has 8; " + services},
 	}, describeMachines, func(o *Options) { o.ImportsMachines = true })
 }

@@ -58,9 +58,7 @@ func (r *recording) addFreeCapacity(scheduler *scheduler) (addSettings func(*wor
 		return func(source *workload, settings spec.Settings) {
 			service, _ := r.fleet.FindService(source.service)
 			scheduler.addPlacementSettings(source, settings, int(free/r.fleet.Services[service].Request))
-			if source.disruptionBudget != "" {
-				settings["disruption_budget"] = source.disruptionBudget
-			}
+			maps.Copy(settings, source.disruptionSettings)
 		}
 	}
 	spares := scheduler.addSpares(r.fleet)
