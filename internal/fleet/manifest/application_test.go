@@ -24,7 +24,7 @@ func assertDiffsContain(t *testing.T, tests []diffCase) {
 
 func TestDiffOfAnApplicationFileReproducesItOrFails(t *testing.T) {
 	assertDiffsContain(t, []diffCase{
-		{"level: {org.a: 1, org.a.sql: 2}", "level: {org.a.sql: 2}", "another spelling"},
+		{"level: {org.a: 1, org.a.sql: 2}", "level: {org.a.sql: 2}", `would lose the key "level.org.a.sql"`},
 		{"level: {org.a: 1, org.a.sql: 2}", "level: {org.a: 3, org.a.sql: 2}", `cannot set "level.org.a" and keep "level.org.a.sql"`},
 		{"level: {org.a: 1, org.a.sql: 2}", "level: {org.a: 1}", `"unset":["level.org.a.sql"]`},
 		{"{a.b: 1}", "{a.b: {c: 1}}", "another spelling"},
@@ -33,7 +33,7 @@ func TestDiffOfAnApplicationFileReproducesItOrFails(t *testing.T) {
 		{"cache: {size: 1}", "cache: false", `"set":{"cache":false}`},
 		{"pages: {404: a}", "pages: {404: b, 500: c}", `"set":{"pages.404":"b","pages.500":"c"}`},
 		{"pages: {other: a}", "pages: {other: a, 500: c}", `nested as ["pages" "500"] instead of ["pages" 500]`},
-		{"pages: {404: a}", `pages: {"404": a}`, "another spelling"},
+		{"pages: {404: a}", `pages: {"404": a}`, "alters only quotes or a tag"},
 		{"routes: [{500: 1}]", "routes: [{500: 2}]", "quote the names"},
 		{"{a: &x {k: 1, m: 2}, b: {<<: *x}}", "{a: &x {m: 2}, b: {<<: *x}}", `"unset":["a.k","b.k"]`},
 		{"{a: .nan, b: !Ref c, d: 1}", "{a: .nan, b: !Ref c, d: .5, e: [1.10, null]}", `"set":{"d":0.5,"e":[1.10,null]}`},
