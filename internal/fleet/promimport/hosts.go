@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 
@@ -47,6 +48,8 @@ type hostTable struct {
 	upOnly   []string                  // targets of those jobs that have no CPU series
 	included []*host                   // set by resolveTopology
 	isStale  map[int]bool              // by sample; see fetchStaleSamples
+	// mergedLabels holds those whose host is in byLabel with the port.
+	mergedLabels []model.LabelValue
 }
 
 func newHostTable(server *server) *hostTable {
@@ -82,7 +85,27 @@ func fetchHosts(ctx context.Context, server *server) (*hostTable, error) {
 		err = server.fetchRange(ctx, query, labelValues)
 	}
 	server.warnAboutNames("targets left out because they have no CPU samples", table.upOnly)
+	table.mergeRelabeledHosts()
 	return table, err
+}
+
+// mergeRelabeledHosts makes one host of the labels with and without the exporter's port, as a new relabeling rule leaves them.
+func (t *hostTable) mergeRelabeledHosts() {
+	for hostLabel, source := range t.byLabel {
+		target := t.byLabel[hostLabel+nodeExporterPortSuffix]
+		if target == nil {
+			continue
+		}
+		maps.Copy(target.series, source.series)
+		if target.peakMemory = max(target.peakMemory, source.peakMemory); target.up == nil {
+			target.up = source.up
+		}
+		for sample, up := range source.up {
+			target.up[sample] = max(target.up[sample], up)
+		}
+		t.mergedLabels = append(t.mergedLabels, hostLabel)
+		delete(t.byLabel, hostLabel)
+	}
 }
 
 // listFiniteValues yields the sample index and value of each finite point inside the window.

@@ -39,7 +39,9 @@ func TestStalenessResetsAndNaNInRealPrometheus(t *testing.T) {
 		{`instance="c-nan",service="web",zone="a"`, 0.3, scrapeNaN, 50, 52},
 		{`instance="d-moved",service="web",zone="a"`, 0.9, scrapeAbsent, 357, 360},
 		{`instance="d-moved",service="db",zone="a"`, 0.1, scrapeAbsent, -10, 357},
-		{labels: `instance="e",service="db",zone="a"`, cpu: 0.1},
+		{`instance="e:9100",service="db",zone="a"`, 0.1, scrapeAbsent, 200, 360},
+		{`instance="e",service="db",zone="a"`, 0.1, scrapeAbsent, -10, 200},
+		{labels: `instance="f",service="worker",zone="a"`, cpu: 0.1},
 	})
 	result, err := runImport(t, url, nil)
 	testsupport.RequireNoError(t, err)
@@ -47,6 +49,7 @@ func TestStalenessResetsAndNaNInRealPrometheus(t *testing.T) {
 	testsupport.AssertEqual(t, "last sample of the removed target", web.Slots[0].LastSample, 99)
 	testsupport.AssertEqual(t, "CPU during NaN samples", web.CPURow(51)[2], 3000)
 	testsupport.AssertEqual(t, "slot count of the service that a host joined in the last minutes", len(database.Slots), 2)
+	testsupport.AssertEqual(t, "samples of the relabeled target", []int{database.Slots[1].FirstSample, database.Slots[1].LastSample}, []int{0, 359})
 	if cpu := web.CPURow(202)[1]; cpu > 2000 || len(web.Failures) != 1 || web.Failures[0].FirstSample != 200 {
 		t.Errorf("CPU across a counter reset is %d with failures %+v; expected at most 2000 and one onset at 200", cpu, web.Failures)
 	}

@@ -78,6 +78,11 @@ func TestMachineCPUIsWhatItsProcessesUse(t *testing.T) {
 		testsupport.AssertEqual(t, "CPU of "+service.Name, service.CPURow(359), []uint16{2000})
 		testsupport.AssertEqual(t, "steal of "+service.Name, fleet.Config.GetUnmodelled(service.Name, spec.UnmodelledCPUKey) != "", service.Name == "virtual")
 	}
+	fleet = testsupport.RequireValue(runImport(t, address, func(o *Options) {
+		o.KeepHosts = true
+		writeTestFile(t, o.OutputDirectory, "hosts.csv", "host,service,zone\nVIRTUAL,web,a\n")
+	})).Snapshot
+	testsupport.AssertEqual(t, "steal of a kept host", fleet.Config.GetUnmodelled("web", spec.UnmodelledCPUKey) != "", true)
 }
 
 func TestCauseAfterARepeatedQueryClassifiesTheError(t *testing.T) {
