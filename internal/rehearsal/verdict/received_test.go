@@ -64,3 +64,24 @@ func TestTheBaselineHasTheControllersBeforeEveryUpgrade(t *testing.T) {
 	testsupport.AssertEqual(t, "controllers of the baseline", evaluation.NewRequest(verdict.PairKey{Kind: verdict.PairBaseline}).Run.Change.Controllers,
 		map[spec.ControllerName]spec.ControllerProcess{spec.Autoscaler: {}})
 }
+
+// Its restarts would excuse errors of db that the edit of its controller causes.
+func TestTheInertPushRestartsOnlyTheHostsThatTheChangeRestarts(t *testing.T) {
+	fleet := newStatedFleet(t, snapshottest.Fleet{
+		Services:   []snapshottest.Service{{Name: "db", HostCount: 1, CPU: 0.3}, {Name: "web", HostCount: 1, CPU: 0.3}},
+		ConfigYAML: "services: {db: {reload: restart}, web: {reload: restart}}",
+	})
+	for _, controlled := range []string{"[db]", "all"} {
+		change := parseChange(fleet, "edits: [{services: "+controlled+", set: {repair.backoff: 2m}}, {services: [web], multiply: {cpu_cost: 0.99}}]")
+		evaluation := testsupport.RequireValue(verdict.NewEvaluation(fleet.Prepared, scenario.NewResolver(&fleet.Snapshot.Fleet), change, &scenario.ListBuiltIn()[0]))
+		pair, _, err := rehearsal.Executor{}.ExecutePair(t.Context(), fleet, evaluation.NewRequest(verdict.PairKey{Kind: verdict.PairPlannedPush}).Run)
+		testsupport.RequireNoError(t, err)
+		var failing []string
+		for _, m := range pair.Measurements {
+			if m.Check == verdict.CheckFailedRequests && m.Candidate > m.Control {
+				failing = append(failing, fleet.Snapshot.Services[m.Service].Name)
+			}
+		}
+		testsupport.AssertEqual(t, "services with errors in the inert push", failing, []string{"web"})
+	}
+}
