@@ -8,3 +8,7 @@
   The failure is 0.3 points of errors on a service that both runs overload.
 - Loops: ../causal-chains.md has three designs, in which more recall costs false loops. Ablation inside each verdict has not been tried.
 - Test: `TestAFailureThatNeedsTwoControllersHasAChainThroughBoth`, an expected failure.
+- Measured under model version 8, because the benchmark's "0 of 1" says little: 192 changes of five keys by 30% to 300%, on 24 fleets from seed 813600, each in six random built-in scenarios.
+  55 failures needed two controllers, and 54 had a chain through both. The other had no chain at all, at 1.4 margins.
+- Failed attempt: A chain also named the action of a second controller that caused the same last step. That explained none of those 55 further, and not the test's failure either.
+  There the graph now has no action of the autoscaler before any overload of the violating service, and the control has nearly the same chains. I removed it.
