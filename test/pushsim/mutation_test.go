@@ -68,6 +68,9 @@ var mutations = []mutation{
 	newMutation("controllers-join-stages", "plan/desired.go", "if !host.IsController {\n\t\t\tsummary.connected", "if true {\n\t\t\tsummary.connected"),
 	newMutation("reimaged-hosts-join", "plan/report.go", "host.Own = previous.JoinNumber,", "host.Own = service.Number+1,"),
 	newMutation("stages-start-without-rehearsed-hosts", "plan/stage.go", "if len(builder.writes) < len(step.Writes) {", "if len(builder.writes) == 0 {"),
+	newMutation("mixes-omit-unconfirmed-writes", "plan/live.go", "len(hosts) > 0 && s.canAffectStep(", "false && s.canAffectStep("),
+	newMutation("rollbacks-void-no-rehearsal", "gate/queue.go", "e.rehearsal.hasMissedRollback = true", ""),
+	newMutation("adoptions-void-one-rehearsal", "gate/queue.go", " || done.modelDigest != g.state.DigestModel(e.step)", "").requireCase("adoption"),
 	newMutation("mixes-omit-earlier-stages", "gate/queue.go", "e.rehearsal.listAssumedSteps()...)", "e.rehearsal.listAssumedSteps()[:0]...)"),
 	newMutation("steps-rely-on-stages-that-never-started", "gate/pipeline.go", "return !predecessor.hasStartedStage })", "return false })").
 		addEdit("gate/pipeline.go", "return !predecessor.hasStartedStage && ", "return false && "),
@@ -79,7 +82,7 @@ var mutations = []mutation{
 		addEdit("../store/ledger/push_charge.go", "; charge.ActiveCount > 0 && ", "; false && "),
 	newMutation("new-scenarios-are-ignored", "../store/ledger/push_decision.go", "v.checkVerdicts(rehearsed.Change, rehearsed.Snapshot, required)",
 		"v.checkVerdicts(rehearsed.Change, rehearsed.Snapshot, nil)"),
-	newMutation("coupled-steps-are-rehearsed-side-by-side", "plan/footprint.go", "return sharesModel || ", "return false && sharesModel || "),
+	newMutation("coupled-steps-are-rehearsed-side-by-side", "plan/footprint.go", "return f.CanAffect(other) || other.CanAffect(f) || ", "return "),
 	newMutation("commits-of-one-service-are-rehearsed-side-by-side", "plan/footprint.go", "return (f.changesCommitted && ", "return false && (f.changesCommitted && ").
 		requireCase("completions-starve-no-revert"),
 	newMutation("recordings-void-rehearsals-without-a-bound", "gate/queue.go", "const maxRepeatCount = 1", "const maxRepeatCount = 1000").requireCase("slow-stage-blocks-all-rollouts"),

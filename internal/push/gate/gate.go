@@ -99,6 +99,8 @@ type Gate struct {
 
 	queue           []*entry
 	lastRehearsalID uint64
+	// lastRollbackID is that of the latest reverse stage that recordRollbacks has seen.
+	lastRollbackID string
 	// wasOutOfOrder holds the services whose last turn was out of order.
 	wasOutOfOrder map[string]bool
 	// isProposing is true until FinishProposal. proposed is the entry that the decision ends, if any, and proposesStage true if it starts its stage.
@@ -193,6 +195,7 @@ func (g *Gate) planDecision() *plan.Decision {
 		g.followedRecording = id
 	}
 	stages := g.state.ListStages()
+	g.recordRollbacks(stages)
 	if g.advanceStages(decision, stages); !decision.IsEmpty() || decision.StartRollback() {
 		return decision
 	}

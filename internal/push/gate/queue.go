@@ -9,8 +9,8 @@ import (
 	"github.com/kobaltline/twin/internal/push/plan"
 )
 
-// maxRepeatCount bounds the passed rehearsals of one step that a new recording or an intervention voids. Each of those could as
-// well have come directly after the step, so a further one does not hold it back.
+// maxRepeatCount bounds the passed rehearsals of one step that any new recording or intervention voids, because those never stop in
+// a large fleet. Unless the step is an incident's, a change of the modelled values that can affect it voids every pass.
 const maxRepeatCount = 1
 
 // maxStepRehearsalCount bounds the rehearsals that one Step starts, so that building their mixes delays no rollback.
@@ -72,6 +72,9 @@ type rehearsal struct {
 	recording         string
 	interventionCount uint64
 	startedAt         time.Duration
+	// modelDigest is the result of plan.State.DigestModel at its start. hasMissedRollback is true once a reverse stage has changed its live mix.
+	modelDigest       string
+	hasMissedRollback bool
 	// supersededCount is the result of countSuperseded at its start.
 	supersededCount int
 	// result is nil while the rehearsal runs.
@@ -212,6 +215,7 @@ func (g *Gate) requestRehearsal(e *entry, predecessors ...*rehearsal) {
 	g.lastRehearsalID++
 	e.rehearsal = &rehearsal{id: g.lastRehearsalID, startedAt: g.clock, recording: g.state.GetRecordingID(), interventionCount: g.state.GetProgress().InterventionCount}
 	e.rehearsal.step, e.rehearsal.predecessors, e.rehearsal.supersededCount = e.step, predecessors, g.countSuperseded(e)
+	e.rehearsal.modelDigest = g.state.DigestModel(e.step)
 	mixes, err := g.state.ListRequiredMixes(e.step, e.rehearsal.listAssumedSteps()...)
 	if err != nil {
 		e.rehearsal.result = &Result{Failure: err.Error()}
@@ -220,6 +224,22 @@ func (g *Gate) requestRehearsal(e *entry, predecessors ...*rehearsal) {
 	g.output.Rehearsals = append(g.output.Rehearsals, Rehearsal{
 		ID: e.rehearsal.id, Step: e.step, Recording: e.rehearsal.recording, Mixes: mixes, Measurements: g.state.GetMeasurements(e.step.Rollout),
 	})
+}
+
+// recordRollbacks marks the rehearsals whose live mixes lack the writes of a new reverse stage. stages is sorted by ID.
+func (g *Gate) recordRollbacks(stages []*plan.Stage) {
+	for _, stage := range stages {
+		if !stage.IsReverse || stage.ID <= g.lastRollbackID {
+			continue
+		}
+		footprint := g.state.ComputeStageFootprint(stage)
+		for _, e := range g.queue {
+			if e.rehearsal != nil && footprint.CanAffect(e.rehearsal.step.Footprint) {
+				e.rehearsal.hasMissedRollback = true
+			}
+		}
+		g.lastRollbackID = stage.ID
+	}
 }
 
 // concludeRehearsal returns the decision that follows from the result of e, or else prepares the next attempt and returns nil.
@@ -237,6 +257,8 @@ func (g *Gate) concludeRehearsal(e *entry) *plan.Decision {
 		e.setObstacle(result.Obstacle)
 		g.deferEntry(e)
 	case g.countSuperseded(e) < done.supersededCount: // Its completion may have replaced the old values of the start.
+		e.rehearsal = nil
+	case !e.isIncident && (done.hasMissedRollback || done.modelDigest != g.state.DigestModel(e.step)):
 		e.rehearsal = nil
 	case !isCurrent && e.repeatCount < maxRepeatCount:
 		e.repeatCount++

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/push/revision"
@@ -24,8 +25,12 @@ type Footprint struct {
 
 // ConflictsWith reports whether taking one of two steps would change the rehearsal of the other.
 func (f Footprint) ConflictsWith(other Footprint) bool {
-	sharesModel := sharesGroup(f.writtenGroups, other.readGroups) || sharesGroup(f.readGroups, other.writtenGroups)
-	return sharesModel || f.sharesCommitted(other)
+	return f.CanAffect(other) || other.CanAffect(f) || f.sharesCommitted(other)
+}
+
+// CanAffect reports whether f has a modelled value that can change the verdicts of other.
+func (f Footprint) CanAffect(other Footprint) bool {
+	return sharesGroup(f.writtenGroups, other.readGroups)
 }
 
 func (f Footprint) sharesCommitted(other Footprint) bool {
@@ -45,6 +50,32 @@ func (s *State) EndsPermits(step *Step) bool {
 			return isShared && !write.IsReverse && (stage.Rollout == "" || len(write.Sources) > 1) && !s.isSettled(&write)
 		})
 	})
+}
+
+// canAffectStep reports whether a modelled value of a service can change the verdicts of step.
+func (s *State) canAffectStep(service string, step *Step) bool {
+	return sharesGroup(step.Footprint.readGroups, []string{s.recording.Services[service].Group})
+}
+
+// ComputeStageFootprint returns that of a stage's writes.
+func (s *State) ComputeStageFootprint(stage *Stage) Footprint {
+	return s.computeFootprint(&Step{Kind: StepStage, Writes: stage.Writes})
+}
+
+// DigestModel identifies the modelled values, committed or in fleet.yaml, that can change the verdicts of step.
+func (s *State) DigestModel(step *Step) string {
+	return s.BeginDecision(time.Time{}).digestModel(func(service string) bool { return s.canAffectStep(service, step) })
+}
+
+func (d *Decision) digestModel(isSelected func(service string) bool) string {
+	model := sha256.New()
+	for _, state := range listSortedValues(d.state.services) {
+		recorded, service := d.state.recording.Services[state.Name], d.getService(state.Name)
+		if (service.ModelNumber != 0 || recorded.ConfigDigest != "") && isSelected(service.Name) {
+			fmt.Fprintf(model, "%q %d %q\n", service.Name, service.ModelNumber, recorded.ConfigDigest)
+		}
+	}
+	return fmt.Sprintf("%x", model.Sum(nil)[:16])
 }
 
 func sharesGroup(a, b []string) bool {
@@ -116,7 +147,7 @@ type Context struct {
 
 // computeContext returns the Context of a rollout after the decision. Its opaque keys affect other services only if they were measured to save CPU.
 func (d *Decision) computeContext(rollout *Rollout, targets []Target) Context {
-	footprint, own, model := d.state.computeCommitFootprint(targets), sha256.New(), sha256.New()
+	footprint, own := d.state.computeCommitFootprint(targets), sha256.New()
 	groups := footprint.writtenGroups
 	savesCPU := func(service string) bool {
 		factor := rollout.Measurements[service].CPUCost
@@ -125,15 +156,13 @@ func (d *Decision) computeContext(rollout *Rollout, targets []Target) Context {
 	if slices.ContainsFunc(footprint.Services, savesCPU) {
 		groups = footprint.readGroups
 	}
-	for _, state := range listSortedValues(d.state.services) {
-		recorded, service := d.state.recording.Services[state.Name], d.getService(state.Name)
-		_, isTarget := slices.BinarySearch(footprint.Services, service.Name)
-		if isTarget {
-			fmt.Fprintf(own, "%q %d\n", service.Name, service.Number)
-		}
-		if (isTarget || service.Name == "" || sharesGroup(groups, []string{recorded.Group})) && (service.ModelNumber != 0 || recorded.ConfigDigest != "") {
-			fmt.Fprintf(model, "%q %d %q\n", service.Name, service.ModelNumber, recorded.ConfigDigest)
+	for _, name := range footprint.Services {
+		if d.state.services[name] != nil {
+			fmt.Fprintf(own, "%q %d\n", name, d.getService(name).Number)
 		}
 	}
-	return Context{Own: fmt.Sprintf("%x", own.Sum(nil)[:16]), Model: fmt.Sprintf("%x", model.Sum(nil)[:16])}
+	return Context{Own: fmt.Sprintf("%x", own.Sum(nil)[:16]), Model: d.digestModel(func(service string) bool {
+		_, isTarget := slices.BinarySearch(footprint.Services, service)
+		return isTarget || service == "" || sharesGroup(groups, []string{d.state.recording.Services[service].Group})
+	})}
 }

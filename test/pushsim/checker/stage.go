@@ -13,6 +13,8 @@ type Stage struct {
 	Hosts     []string
 	// RehearsedHosts holds those of the step whose verdicts the stage names. It is nil in a rollback.
 	RehearsedHosts []string
+	// Written holds the changed leaves by host.
+	Written map[string]Document
 }
 
 type stage struct {
@@ -25,34 +27,86 @@ type stage struct {
 type Step struct {
 	// Paths holds the changed paths by service.
 	Paths map[string][]string
-	// PrecedingCount is the result of CountSteps when its rehearsal began.
-	PrecedingCount int
+	// PrecedingCount is the result of CountSteps at StartedAt, when its rehearsal began.
+	PrecedingCount, StartedAt int
 	// Written holds the changed leaves by host, and is empty unless the step is a stage. Rehearsed holds each host's config in the live mix.
 	Written, Rehearsed map[string]Document
+	// Alternatives holds Rehearsed for each further live mix, and Held the result of ListHeldValues when the rehearsal began.
+	Alternatives []map[string]Document
+	Held         []HeldValue
+	Rollout      string
+}
+
+// HeldValue is a modelled value that twin has written, and that a host still has.
+type HeldValue struct {
+	host, leaf, value string
+	isConnected       bool
+}
+
+// ListHeldValues returns those of a host in the managed paths.
+func (c *Checker) ListHeldValues(host *Host, isConnected bool) (held []HeldValue) {
+	for _, leaf := range slices.Sorted(maps.Keys(host.written)) {
+		isManaged := isCovered(leaf, c.managed[host.Service]) && !isRelated(leaf, c.released[host.Service])
+		if isManaged && isCovered(leaf, c.options.ModelledPaths) && !host.IsController && !c.hasRestored {
+			held = append(held, HeldValue{host.Name, leaf, host.written[leaf], isConnected})
+		}
+	}
+	return held
+}
+
+// checkHeldValues requires that some live mix has each value that can affect a step. It may instead have what a stage is about to write on a connected host.
+func (c *Checker) checkHeldValues(taken Step, readGroups []string) {
+	for _, held := range taken.Held {
+		host, rehearsed := c.hosts[held.host], taken.Rehearsed[held.host]
+		isStaged := func(s stage) bool {
+			value, isWritten := s.Written[held.host][held.leaf]
+			return isWritten && value == rehearsed[held.leaf] && held.isConnected && s.time >= taken.StartedAt-c.options.MaxStageAge
+		}
+		hasValue := func(mix map[string]Document) bool { return mix[held.host][held.leaf] == held.value }
+		if slices.Contains(readGroups, c.options.Groups[host.Service]) && taken.Written[held.host] == nil && !slices.ContainsFunc(c.stages, isStaged) &&
+			!hasValue(taken.Rehearsed) && !slices.ContainsFunc(taken.Alternatives, hasValue) {
+			c.Failf("gate: a step of %v was rehearsed without %s=%q on %s", taken.Paths, held.leaf, held.value, held.host)
+		}
+	}
 }
 
 type step struct {
 	readGroups, writtenGroups []string
 	written                   map[string]Document
+	isRollback                bool
 }
 
 // CountSteps returns the number of steps so far.
 func (c *Checker) CountSteps() int { return len(c.steps) }
 
-// RecordStep checks that the rehearsal of a step has included every earlier step that can affect it, and no stage that has not started.
-func (c *Checker) RecordStep(taken Step) {
-	current := step{written: taken.Written}
-	for service, paths := range taken.Paths {
-		for _, path := range paths {
+func (c *Checker) newStep(paths map[string][]string) (created step) {
+	for service, changed := range paths {
+		for _, path := range changed {
 			if !isCovered(path, c.options.InertPaths) {
-				current.readGroups = append(current.readGroups, c.options.Groups[service])
+				created.readGroups = append(created.readGroups, c.options.Groups[service])
 			}
 			if isCovered(path, c.options.ModelledPaths) {
-				current.writtenGroups = append(current.writtenGroups, c.options.Groups[service])
+				created.writtenGroups = append(created.writtenGroups, c.options.Groups[service])
 			}
 		}
 	}
+	return created
+}
+
+// RecordRollback follows the start of a reverse stage, which has no rehearsal.
+func (c *Checker) RecordRollback(paths map[string][]string) {
+	c.steps = append(c.steps, step{writtenGroups: c.newStep(paths).writtenGroups, isRollback: true})
+}
+
+// RecordStep checks that the rehearsal of a step has included every earlier step that can affect it, and no stage that has not started.
+func (c *Checker) RecordStep(taken Step) {
+	current, change := c.newStep(taken.Paths), c.changes[taken.Rollout]
+	current.written = taken.Written
+	c.checkHeldValues(taken, current.readGroups)
 	for _, earlier := range c.steps[taken.PrecedingCount:] {
+		if earlier.isRollback && change != nil && change.IsIncident {
+			continue
+		}
 		if (earlier.affectsStep(current) || current.affectsStep(earlier)) && !earlier.isIncludedIn(taken.Rehearsed) {
 			c.Failf("gate: a step of %v was rehearsed without an earlier one that it depends on or affects", taken.Paths)
 		}
