@@ -251,11 +251,13 @@ func (a *agent) applyPermit(permit *twinv1.Permit) {
 	}
 	w.check.CheckConfig(convertPermit(permit))
 	var originals []configfile.Original
-	for _, key := range keys {
-		if a.originals[key] = testsupport.RequireValue(a.readDocument().AddOriginal(a.originals[key], key, a.Service)); rollout.IsRevert(permit) {
-			originals = append(originals, a.originals[key]...)
-		}
+	for _, key := range configfile.ListOriginalKeys(keys...) {
+		a.originals[key] = testsupport.RequireValue(a.readDocument().AddOriginal(a.originals[key], key, a.Service))
+		originals = append(originals, a.originals[key]...)
 	}
+	originals = slices.DeleteFunc(originals, func(original configfile.Original) bool {
+		return !rollout.IsRevert(permit) && !original.IsEmptySection()
+	})
 	a.machine.CommitApply(permit, a.isHealthy)
 	if a.storeState(); w.random.Float64() < w.lossRate/4 {
 		w.recordEvent("crash before write", a.Name)

@@ -110,3 +110,26 @@ func TestMappingValueGivesHostsItsNamesAndItsRevertRestoresTheFile(t *testing.T)
 		})
 	}
 }
+
+func TestRevertOfAMappingsRemovalKeepsTheDottedNameOfAPushedMember(t *testing.T) {
+	for _, steps := range []string{shortName + "=warn logging", "logging revert " + shortName + "=warn logging"} {
+		t.Run(steps, func(t *testing.T) {
+			t.Parallel()
+			f, lastID := newFleet(t, "", 0), ""
+			f.isUnchecked = true // The checker's documents have no dotted names.
+			f.addDottedHost("h0", "short")
+			f.advanceTime(5)
+			for step := range strings.FieldsSeq(steps + " revert") {
+				if step == "revert" {
+					f.revertRollouts(lastID)
+				} else {
+					lastID = f.allocateName("r")
+					f.pushValues(lastID, step, atOnce)
+				}
+			}
+			var file struct{ Logging map[string]any }
+			testsupport.RequireNoError(t, yaml.Unmarshal(testsupport.RequireValue(os.ReadFile(f.findAgent("h0").path)), &file))
+			testsupport.AssertEqual(t, "mapping", file.Logging, map[string]any{"org.example": "warn"})
+		})
+	}
+}

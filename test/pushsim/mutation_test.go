@@ -54,7 +54,7 @@ var mutations = []mutation{
 	newMutation("incidents-pass-a-restore", "../store/ledger/schema/halt.go", " && !IsRestoreHalt(h.GetHalt())", "").requireCase("incident-passes-no-halt-of-a-restore"),
 	newMutation("drift-is-overwritten", "plan/desired.go", "return target.SetLeaves(kept...)", "return target.SetLeaves(kept[:0]...)"),
 	newMutation("paths-are-not-locked", "plan/progress.go", "if isAhead && ", "if false && isAhead && "),
-	newMutation("old-values-are-not-captured", "plan/start.go", "committed.Capture(leaves, votes, given)", "committed.Capture(nil, votes, given)").
+	newMutation("old-values-are-not-captured", "plan/start.go", ".Capture(leaves, votes, given)", ".Capture(nil, votes, given)").
 		addEdit("plan/desired.go", "if v.ReconciledPaths.CoversAll(managed) {", "if true {"),
 	newMutation("missed-own-values-are-overwritten", "plan/desired.go", "if v.ReconciledPaths.CoversAll(managed) {", "if true {"),
 	newMutation("reverts-lose-late-edits", "plan/report.go", "if leaf.Path.Overlaps(change.Path) && ", "if false && ").requireCase("released-while-away"),
@@ -68,8 +68,8 @@ var mutations = []mutation{
 	newMutation("controllers-join-stages", "plan/desired.go", "if !host.IsController {\n\t\t\tsummary.connected", "if true {\n\t\t\tsummary.connected"),
 	newMutation("reimaged-hosts-join", "plan/report.go", "host.Own = previous.JoinNumber,", "host.Own = service.Number+1,"),
 	newMutation("stages-start-without-rehearsed-hosts", "plan/stage.go", "if len(builder.writes) < len(step.Writes) {", "if len(builder.writes) == 0 {"),
-	newMutation("mixes-omit-unconfirmed-writes", "plan/live.go", "len(hosts) > 0 && s.canAffectStep(", "false && s.canAffectStep("),
-	newMutation("rollbacks-void-no-rehearsal", "gate/queue.go", "e.rehearsal.hasMissedRollback = true", ""),
+	newMutation("mixes-omit-unconfirmed-writes", "plan/live.go", "len(hosts) > 0 && s.canAffectStep(", "false && s.canAffectStep(").requireCase("abort"),
+	newMutation("rollbacks-void-no-rehearsal", "gate/queue.go", "e.rehearsal.hasMissedRollback = true", "").requireCase("rollback"),
 	newMutation("adoptions-void-one-rehearsal", "gate/queue.go", " || done.modelDigest != g.state.DigestModel(e.step)", "").requireCase("adoption"),
 	newMutation("mixes-omit-earlier-stages", "gate/queue.go", "e.rehearsal.listAssumedSteps()...)", "e.rehearsal.listAssumedSteps()[:0]...)"),
 	newMutation("steps-rely-on-stages-that-never-started", "gate/pipeline.go", "return !predecessor.hasStartedStage })", "return false })").
@@ -93,6 +93,11 @@ var mutations = []mutation{
 		requireCase("host-that-missed-the-commit-gets-no-value-of-the-majority-from-the-revert"),
 	newMutation("superseding-starts-keep-outdated-old-values", "gate/queue.go", "case g.countSuperseded(e) < ", "case false && g.countSuperseded(e) < ").
 		requireCase("start-is-rehearsed-again-after-the-completion-of-what-it-supersedes"),
+	newMutation("terminated-hosts-vote", "plan/start.go", " && d.state.IsInFleet(host.Name)", "").requireCase("terminated-hosts-set-default"),
+	newMutation("aborted-values-vote", "plan/start.go", "return !isAdoption || !isOwn", "return false && !isOwn").requireCase("start-makes-aborted-value-default"),
+	newMutation("later-completions-end-missed-rollbacks", "plan/lastpush.go", "id == rollout.ID && status", "false && status").requireCase("seed-19"),
+	newMutation("superseding-starts-skip-bakes", "plan/start.go", "if index < 0 || queued.Incident", "if true || queued.Incident").requireCase("superseding-retry-skips-last-bake"),
+	newMutation("mixes-omit-further-controllers", "plan/live.go", "if index == 0 || ", "if true || ").requireCase("second-controller-agent-not-rehearsed"),
 	newMutation("narrow-rollouts-always-go-first", "gate/queue.go", " && !g.wasOutOfOrder[e.claim.Service]", "").requireCase("narrow-and-wide-rollouts-take-turns"),
 	newMutation("narrow-rollouts-never-go-first", "gate/queue.go", " && !g.wasOutOfOrder[e.claim.Service]", " && false").requireCase("narrow-and-wide-rollouts-take-turns"),
 	newMutation("budgets-go-to-the-newest-claim", "gate/queue.go", "g.queue = append(g.queue, &entry{claim: claim, queuedAt: g.clock})",

@@ -27,7 +27,7 @@ func (f fleet) watchLiveValues(host string, duration int) *[]string {
 	return values
 }
 
-func TestStagesAreRehearsedWithAndWithoutAnUnconfirmedWrite(t *testing.T) {
+func TestRulesOfUnconfirmedWrites(t *testing.T) {
 	for name, endRollout := range map[string]func(f fleet){
 		"abort":      func(f fleet) { testsupport.RequireNoError(f.t, f.abortRollout("A")) },
 		"revert":     func(f fleet) { f.revertRollouts("A") },

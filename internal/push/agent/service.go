@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -138,7 +139,7 @@ func (t *fileTarget) prepareWrite(permit *twinv1.Permit) error {
 	for pointer, names := range permit.GetOrders() {
 		document.Order[pointer] = names.GetNames()
 	}
-	for key := range permit.GetValues() {
+	for _, key := range configfile.ListOriginalKeys(slices.Collect(maps.Keys(permit.GetValues()))...) {
 		originals, err := t.saveOriginal(document, key)
 		if err != nil {
 			return fmt.Errorf("save the value of key %q: %w", key, err)
@@ -150,7 +151,7 @@ func (t *fileTarget) prepareWrite(permit *twinv1.Permit) error {
 		}
 		for _, original := range append(originals, memberOriginals...) {
 			// A host that has moved gets back what it had before its previous service's rollouts.
-			if rollout.IsRevert(permit) || original.Service != t.service {
+			if rollout.IsRevert(permit) || original.IsEmptySection() || original.Service != t.service {
 				t.originals = append(t.originals, original)
 			}
 		}

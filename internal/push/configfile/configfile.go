@@ -178,6 +178,9 @@ func (d *Document) applyValues(values map[string]string, originals []Original) (
 			return nil, fmt.Errorf("set key %q of %s: %w", key, d.path, err)
 		}
 	}
+	if err := d.restoreEmptySections(values, originals); err != nil {
+		return nil, fmt.Errorf("restore an empty mapping of %s: %w", d.path, err)
+	}
 	d.applyOrder(previous.root.Content[0])
 	data, err := d.encodeContent()
 	if err != nil {

@@ -44,9 +44,12 @@ type entryComments struct {
 	Foot string `json:"foot,omitempty"`
 }
 
-// AddOriginal adds the current spelling of key to originals, which all belong to that key. Beyond
+// AddOriginal adds the current spelling of a result of ListOriginalKeys to originals, which all belong to that key. Beyond
 // maxOriginalCount it drops the second, because the first is the host's own value.
 func (d *Document) AddOriginal(originals []Original, key, service string) ([]Original, error) {
+	if section, isSection := strings.CutSuffix(key, sectionSuffix); isSection {
+		return d.updateEmptySection(originals, section)
+	}
 	value, err := d.GetValue(key)
 	if err != nil || value == "" {
 		return originals, err

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/push/revision"
@@ -22,6 +23,7 @@ type liveValues struct {
 	inFleet          map[string]bool
 	// alternatives holds the hosts whose modelled values differ from those in hosts under each other assumption.
 	alternatives map[writeAssumption][]*hostState
+	controllers  []*Host
 }
 
 // selectLiveFile returns the values of a host under an assumption. Only a connected host is certain to apply its stage's write.
@@ -53,7 +55,7 @@ func (s *State) getLiveValues(service *serviceState) liveValues {
 	}
 	live := liveValues{
 		hosts: map[string]revision.Values{}, unmanaged: map[string]revision.Values{}, inFleet: make(map[string]bool, len(service.hosts)),
-		alternatives: map[writeAssumption][]*hostState{},
+		alternatives: map[writeAssumption][]*hostState{}, controllers: s.listDistinctControllers(service),
 	}
 	config := ServiceConfig{Revision: service.Committed, Hosts: live.hosts}
 	isModelled := func(change revision.Change) bool { return s.recording.IsModelled(change.Path) }
@@ -89,7 +91,46 @@ func (s *State) listAlternativeHosts(step *Step, service *serviceState, assumpti
 	return nil
 }
 
-// listLiveMixes returns the live mix of step, and one for each other assumption that can change its verdicts.
+// listDistinctControllers returns the service's first controller agent with each set of modelled values.
+func (s *State) listDistinctControllers(service *serviceState) (distinct []*Host) {
+	for _, host := range service.hosts {
+		if !host.IsController || host.Incarnation == 0 {
+			continue
+		}
+		isEqual := func(other *Host) bool {
+			return len(s.listModelledChanges(other.GetConfirmedValues(), host.GetConfirmedValues(), service.Committed.Paths)) == 0
+		}
+		if !slices.ContainsFunc(distinct, isEqual) {
+			distinct = append(distinct, host.Host)
+		}
+	}
+	return distinct
+}
+
+// listControllerMixes returns a copy of live for each further controller agent with other values that can affect step. A mix has one for each service.
+func (s *State) listControllerMixes(step *Step, live Mix) (mixes []Mix) {
+	for _, name := range slices.Sorted(maps.Keys(live.Control)) {
+		service := s.services[name]
+		for index, controller := range s.getLiveValues(service).controllers {
+			if index == 0 || !s.canAffectStep(name, step) {
+				continue
+			}
+			if len(mixes) < index {
+				mixes = append(mixes, live)
+				mixes[index-1].Control, mixes[index-1].Candidate = maps.Clone(live.Control), maps.Clone(live.Candidate)
+			}
+			members := slices.DeleteFunc(slices.Clone(service.listMembers()), func(host *Host) bool { return host.IsController && host.Name != controller.Name })
+			for _, fleet := range []FleetConfig{mixes[index-1].Control, mixes[index-1].Candidate} {
+				config := fleet[name]
+				config.Members = members
+				fleet[name] = config
+			}
+		}
+	}
+	return mixes
+}
+
+// listLiveMixes returns the live mix of step, and one for each other assumption or controller agent that can change its verdicts.
 func (s *State) listLiveMixes(step *Step) []Mix {
 	mixes, services := []Mix{s.buildLiveMix(step, assumeOpenStages)}, listSortedValues(s.services)
 	for _, assumption := range []writeAssumption{assumeApplied, assumeUnapplied} {
@@ -97,5 +138,5 @@ func (s *State) listLiveMixes(step *Step) []Mix {
 			mixes = append(mixes, s.buildLiveMix(step, assumption))
 		}
 	}
-	return mixes
+	return append(mixes, s.listControllerMixes(step, mixes[0])...)
 }

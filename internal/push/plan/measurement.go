@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,19 +48,36 @@ func (s *State) computeCPUCost(rollout *Rollout, service *serviceState, appliedA
 	if factor == 0 {
 		return nil
 	}
-	var holderCount, hostCount spec.Ratio
+	if excess := (factor - spec.One) * service.computeHostShare(hasValues) / spec.One; excess != 0 {
+		return []CPUCost{{Rollout: rollout.ID, Factor: spec.One + excess, AppliedAt: appliedAt}}
+	}
+	return nil
+}
+
+// computeHostShare returns the fraction of the service's hosts for which isSelected is true.
+func (service *serviceState) computeHostShare(isSelected func(*hostState) bool) spec.Ratio {
+	var selectedCount, hostCount spec.Ratio
 	for _, host := range service.hosts {
 		if host.IsController {
 			continue
 		}
-		if hostCount++; hasValues(host) {
-			holderCount++
+		if hostCount++; isSelected(host) {
+			selectedCount++
 		}
 	}
-	if excess := (factor - spec.One) * holderCount / max(hostCount, 1); excess != 0 {
-		return []CPUCost{{Rollout: rollout.ID, Factor: spec.One + excess, AppliedAt: appliedAt}}
-	}
-	return nil
+	return spec.One * selectedCount / max(hostCount, 1)
+}
+
+// computeChangedShare returns the fraction of the service's hosts whose zones have other values in after than in before. It is 1 if there is none.
+func (service *serviceState) computeChangedShare(before, after revision.Revision) spec.Ratio {
+	isChanged := map[string]bool{}
+	return cmp.Or(service.computeHostShare(func(host *hostState) bool {
+		if _, isKnown := isChanged[host.Zone]; !isKnown {
+			scope := revision.Scope{Zone: host.Zone}
+			isChanged[host.Zone] = !before.SelectConfig(scope).ListValues().Equals(after.SelectConfig(scope).ListValues())
+		}
+		return isChanged[host.Zone]
+	}), spec.One)
 }
 
 // addMeasurement keeps what a rollout has measured in the service of target, whose After it has committed.

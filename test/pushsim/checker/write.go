@@ -115,6 +115,9 @@ func (c *Checker) checkReplacedValues(w Write, changed []string) {
 		if host.file[leaf] == EmptyMapping && w.File.hasMember(leaf) && mayBeUnmanaged {
 			continue // The first member of a mapping replaces no value.
 		}
+		if w.File[leaf] == EmptyMapping && host.file.hasMember(leaf) && host.wasReplaced[pathValue{leaf: leaf, value: EmptyMapping}] && mayBeUnmanaged {
+			continue // The removal of its last member restores it.
+		}
 		if !mayBeManaged && !host.restoresLeftover(leaf, w.File) {
 			c.Failf("scope: %s got a write of %s, which twin does not manage", host.Name, leaf)
 		}
