@@ -266,14 +266,13 @@ func TestRulesOfUnrehearsedValues(t *testing.T) {
 				values = nil
 				for _, mix := range rehearsal.Mixes {
 					members := mix.Control["web"].Members
-					if index := slices.IndexFunc(members, func(host *plan.Host) bool { return host.IsController }); mix.IsLive {
-						values = append(values, decodeValue(members[index].Observed.GetValue(key)))
-					}
+					index := slices.IndexFunc(members, func(host *plan.Host) bool { return host.IsController })
+					values = append(values, decodeValue(members[index].Observed.GetValue(key)))
 				}
 				return 0
 			}
 			f.waitUntilIdle()
-			testsupport.AssertEqual(t, "rehearsed values", values, []string{"pushed", "edited"})
+			testsupport.AssertEqual(t, "values of the live and the committed mixes", values, []string{"pushed", "edited", "edited", "pushed"})
 		},
 		"released-built-in-key-hides-value": func(t *testing.T) {
 			f := newFleet(t, "", 2)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/kobaltline/twin/api/spec"
@@ -300,4 +301,21 @@ func TestAnAcceptMovesTheBaselineOfAControllersOwnSetting(t *testing.T) {
 	f.commitRollout(f.startChange(parseChange("services: [api], set: {autoscaler.goal: 2}"), plan.Request{AcceptedServices: []string{"api"}}))
 	f.commitChange("services: [api], set: {autoscaler.goal: 3}")
 	testsupport.AssertEqual(t, "baseline", f.pinCommitted().ListBaselineEdits("api")[0].Set["autoscaler.goal"], "2")
+}
+
+func TestLiveMixHasTheAbortedValuesOfHostsThatAreNewerThanTheRecording(t *testing.T) {
+	f, added := newSmallFleet(t), plan.Identity{Name: "api-new", Service: "api"}
+	f.reportValues("api", "")
+	f.reportFile(added, "")
+	id := f.startRollout("services: [api], set: {startup_time: 45s}")
+	f.reportFile(added, "")
+	f.reportFile(added, "startup_time: 45s")
+	f.abortRollout(id)
+	live, _ := f.pinStage(f.startRollout("services: [api], set: {repair.startup_grace: 10s}"), "api-0")
+	hasHost := func(push snapshot.Push) bool {
+		return slices.Contains(push.Hosts, added.Name) && push.Edit.Set["startup_time"] == "45s"
+	}
+	if !slices.ContainsFunc(live.Mix.Pushes, hasHost) {
+		t.Errorf("the control is %+v; expected startup_time 45s on %s", live.Mix.Pushes, added.Name)
+	}
 }

@@ -107,17 +107,17 @@ func (s *State) listDistinctControllers(service *serviceState) (distinct []*Host
 	return distinct
 }
 
-// listControllerMixes returns a copy of live for each further controller agent with other values that can affect step. A mix has one for each service.
-func (s *State) listControllerMixes(step *Step, live Mix) (mixes []Mix) {
-	for _, name := range slices.Sorted(maps.Keys(live.Control)) {
+// listControllerMixes returns a copy of mix for each further controller agent with other values that can affect step. A mix has one for each service.
+func (s *State) listControllerMixes(step *Step, mix Mix) (mixes []Mix) {
+	for _, name := range slices.Sorted(maps.Keys(mix.Control)) {
 		service := s.services[name]
 		for index, controller := range s.getLiveValues(service).controllers {
 			if index == 0 || !s.canAffectStep(name, step) {
 				continue
 			}
 			if len(mixes) < index {
-				mixes = append(mixes, live)
-				mixes[index-1].Control, mixes[index-1].Candidate = maps.Clone(live.Control), maps.Clone(live.Candidate)
+				mixes = append(mixes, mix)
+				mixes[index-1].Control, mixes[index-1].Candidate = maps.Clone(mix.Control), maps.Clone(mix.Candidate)
 			}
 			members := slices.DeleteFunc(slices.Clone(service.listMembers()), func(host *Host) bool { return host.IsController && host.Name != controller.Name })
 			for _, fleet := range []FleetConfig{mixes[index-1].Control, mixes[index-1].Candidate} {
