@@ -313,7 +313,7 @@ func TestLiveMixHasTheAbortedValuesOfHostsThatAreNewerThanTheRecording(t *testin
 	f.abortRollout(id)
 	live, _ := f.pinStage(f.startRollout("services: [api], set: {repair.startup_grace: 10s}"), "api-0")
 	hasHost := func(push snapshot.Push) bool {
-		return slices.Contains(push.Hosts, added.Name) && push.Edit.Set["startup_time"] == "45s"
+		return slices.Contains(push.Hosts, added.Name) && push.Set["startup_time"] == "45s"
 	}
 	if !slices.ContainsFunc(live.Mix.Pushes, hasHost) {
 		t.Errorf("the control is %+v; expected startup_time 45s on %s", live.Mix.Pushes, added.Name)
