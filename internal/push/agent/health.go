@@ -139,10 +139,13 @@ func (h *host) answerSurvey(invitation *twinv1.Invitation) {
 func (h *host) getCondition(now time.Duration) hostCondition {
 	status, _ := h.getReplicaStatus()
 	isUnavailable := !h.isHealthy(now)
+	if status.StartError != "" {
+		status.StartError = strings.ToValidUTF8(fmt.Sprintf("%.*s", maxStartErrorLength, status.StartError), "?")
+	}
 	return hostCondition{
 		isDuplicate: h.isDuplicate, isUnavailable: isUnavailable, isStarting: isUnavailable && (status.IsStarting || h.machine.IsActivating()),
 		isStopping: h.agent.isDraining.Load(), configError: h.machine.ConfigError(), processName: status.Name,
-		startError: strings.ToValidUTF8(fmt.Sprintf("%.*s", maxStartErrorLength, status.StartError), "?"),
+		startError: status.StartError,
 	}
 }
 

@@ -95,14 +95,25 @@ func (t *standInTarget) readValues(keys []string) (map[string]string, error) {
 
 func (t *standInTarget) writeValues(values map[string]string) error {
 	settings := *t.settings.Load()
+	// Consecutive keys that do not overlap are replaced together.
+	var paths revision.Paths
+	var leaves []revision.Leaf
+	replacePaths := func() {
+		settings, paths, leaves = settings.Select(func(other revision.Path) bool { return !paths.Covers(other) }).SetLeaves(leaves...), nil, nil
+	}
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		path := revision.ParsePath(key)
-		leaves, err := revision.ParseValues(path, values[key])
+		parsed, err := revision.ParseValues(path, values[key])
 		if err != nil {
 			return err
 		}
-		settings = settings.Select(func(other revision.Path) bool { return !path.Contains(other) }).SetLeaves(leaves...)
+		if paths.Overlaps(path) {
+			replacePaths()
+		}
+		index, _ := slices.BinarySearch(paths, path)
+		paths, leaves = slices.Insert(paths, index, path), append(leaves, parsed...)
 	}
+	replacePaths()
 	t.settings.Store(&settings)
 	return nil
 }

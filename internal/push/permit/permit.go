@@ -18,6 +18,8 @@ import (
 type Request struct {
 	*twinv1.PermitRequest
 	Identity plan.Identity
+	// Held is nil, or the result of DecodeHeldValues.
+	Held *plan.Report
 	// PathHalts are those that the answering server and the relay hold.
 	PathHalts []*twinv1.Halt
 }
@@ -86,25 +88,14 @@ func (g *Grant) resolveHalts(view *ledger.View, request Request) (halts []heldHa
 }
 
 func newReport(request Request) *plan.Report {
-	report := &plan.Report{
-		Identity: request.Identity, Instance: request.GetInstance(), RequestID: request.GetId(), Challenge: request.GetChallenge(), DiskID: request.GetDiskId(),
-		Values: map[revision.Path]string{}, Replaced: map[revision.Path]string{},
-		Error: request.GetError(), IsUnavailable: request.GetUnavailable(), IsUnhealthy: request.GetUnhealthy(),
+	if request.Held == nil {
+		request.Held = DecodeHeldValues(request.PermitRequest)
 	}
-	for _, key := range slices.Sorted(maps.Keys(request.GetHeld())) {
-		held := request.GetHeld()[key]
-		report.Values[revision.Path(key)], report.HasWritten = held.GetValue(), report.HasWritten || held.Written != nil
-		if held.Written != nil && held.GetWritten() == held.GetValue() {
-			report.Replaced[revision.Path(key)] = held.GetOriginal()
-			if writtenAt := time.UnixMilli(held.GetWrittenUnixMs()); held.GetWrittenUnixMs() != 0 && writtenAt.After(report.WrittenAt) {
-				report.WrittenAt = writtenAt
-			}
-		}
-		if held.GetSecret() {
-			report.Secrets = append(report.Secrets, revision.Path(key))
-		}
-	}
-	return report
+	report := *request.Held
+	report.Identity, report.Instance, report.DiskID = request.Identity, request.GetInstance(), request.GetDiskId()
+	report.RequestID, report.Challenge, report.Error = request.GetId(), request.GetChallenge(), cmp.Or(report.Error, request.GetError())
+	report.IsUnavailable, report.IsUnhealthy = request.GetUnavailable(), request.GetUnhealthy()
+	return &report
 }
 
 func listKeys(paths revision.Paths) (keys []string) {

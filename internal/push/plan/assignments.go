@@ -57,5 +57,6 @@ func (v *hostView) findAddressablePath(write *Write, change revision.Change, ori
 }
 
 func hasMember(leaves revision.Paths, mapping revision.Path) bool {
-	return slices.ContainsFunc(leaves, func(leaf revision.Path) bool { return leaf != mapping && mapping.Contains(leaf) })
+	index, _ := slices.BinarySearch(leaves, mapping+".")
+	return index < len(leaves) && mapping.Contains(leaves[index])
 }

@@ -39,8 +39,12 @@ func NewPaths(paths ...Path) Paths { return Paths(nil).Add(paths...) }
 
 // Add returns the union with paths.
 func (p Paths) Add(paths ...Path) Paths {
-	if !slices.ContainsFunc(paths, func(path Path) bool { return !p.Has(path) }) {
+	if slices.Equal(p, paths) || !slices.ContainsFunc(paths, func(path Path) bool { return !p.Has(path) }) {
 		return p
+	}
+	if len(paths) == 1 {
+		index, _ := slices.BinarySearch(p, paths[0])
+		return slices.Concat(p[:index], paths, p[index:])
 	}
 	union := slices.Concat(p, paths)
 	slices.Sort(union)
@@ -63,9 +67,25 @@ func (p Paths) Covers(path Path) bool {
 	return false
 }
 
+// NewCoverTest returns Covers for many calls. A path that is the element after that of the previous call needs no search.
+func (p Paths) NewCoverTest() func(Path) bool {
+	next := 0
+	return func(path Path) bool {
+		isElement := next < len(p) && p[next] == path
+		if !isElement {
+			next, isElement = slices.BinarySearch(p, path)
+		}
+		if isElement {
+			next++
+		}
+		return isElement && path != "" || p.Covers(path.GetParent())
+	}
+}
+
 // CoversAll reports whether p covers each of paths.
 func (p Paths) CoversAll(paths Paths) bool {
-	return slices.Equal(p, paths) || !slices.ContainsFunc(paths, func(path Path) bool { return !p.Covers(path) })
+	isCovered := p.NewCoverTest()
+	return slices.Equal(p, paths) || !slices.ContainsFunc(paths, func(path Path) bool { return !isCovered(path) })
 }
 
 // Overlaps reports whether an element overlaps path.

@@ -56,7 +56,9 @@ type Change struct {
 // NewValues returns those of leaves that have a value. Their paths must differ.
 func NewValues(leaves ...Leaf) Values {
 	values := slices.Clone(selectElements(leaves, func(leaf Leaf) bool { return leaf.Value != "" }))
-	slices.SortStableFunc(values, func(a, b Leaf) int { return cmp.Compare(a.Path, b.Path) })
+	if compare := func(a, b Leaf) int { return cmp.Compare(a.Path, b.Path) }; !slices.IsSortedFunc(values, compare) {
+		slices.SortStableFunc(values, compare)
+	}
 	return slices.CompactFunc(values, func(a, b Leaf) bool { return a.Path == b.Path })
 }
 
@@ -105,7 +107,10 @@ func (v Values) FormatJSON(path Path) string {
 		return string(value)
 	}
 	root := map[string]any{}
-	for _, leaf := range v.SelectPaths(Paths{path}) {
+	for _, leaf := range v[v.findIndex(path+"."):] {
+		if !path.Contains(leaf.Path) {
+			break
+		}
 		mapping, names := root, leaf.listNames(path)
 		for ; len(names) > 1; names = names[1:] {
 			if mapping[names[0]] == nil {
@@ -170,7 +175,7 @@ func (v Values) Select(isSelected func(Path) bool) Values {
 }
 
 // SelectPaths returns the leaves that paths cover.
-func (v Values) SelectPaths(paths Paths) Values { return v.Select(paths.Covers) }
+func (v Values) SelectPaths(paths Paths) Values { return v.Select(paths.NewCoverTest()) }
 
 // OmitShadowed returns v as the JSON texts of the roots of paths state it. The text of a root with a value of its own, such as
 // "org.example", lacks the dotted names beside it, such as "org.example.sql". Only the text of their mapping has both.
@@ -189,27 +194,30 @@ func (v Values) OmitShadowed(paths Paths) Values {
 
 // EqualsInPaths reports whether v has the values of config in the leaves that paths cover.
 func (v Values) EqualsInPaths(config Config, paths Paths) bool {
-	for _, path := range paths {
-		for _, leaf := range v[v.findIndex(path):] {
-			if !strings.HasPrefix(string(leaf.Path), string(path)) {
-				break
-			}
-			if path.Contains(leaf.Path) && config.GetValue(leaf.Path) != leaf.Value {
-				return false
-			}
+	for len(v) > 0 || len(config) > 0 {
+		var leaf, setting Leaf
+		switch {
+		case len(v) > 0 && len(config) > 0 && v[0].Path == config[0].Path:
+			leaf, setting, v, config = v[0], config[0].Leaf, v[1:], config[1:]
+		case len(config) == 0 || len(v) > 0 && v[0].Path < config[0].Path:
+			leaf, v = v[0], v[1:]
+		default:
+			setting, config = config[0].Leaf, config[1:]
+		}
+		if leaf.Value != setting.Value && paths.Covers(cmp.Or(leaf.Path, setting.Path)) {
+			return false
 		}
 	}
-	return !slices.ContainsFunc(config, func(setting Setting) bool {
-		return setting.Value != "" && v.GetValue(setting.Path) != setting.Value && paths.Covers(setting.Path)
-	})
+	return true
 }
 
 // ListPaths returns the paths of the leaves.
 func (v Values) ListPaths() (paths Paths) {
+	paths = slices.Grow(paths, len(v))
 	for _, leaf := range v {
 		paths = append(paths, leaf.Path)
 	}
-	return paths
+	return slices.Clip(paths)
 }
 
 // Equals reports whether both have the same values.

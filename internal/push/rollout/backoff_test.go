@@ -13,7 +13,7 @@ func TestUnansweredHostBacksOffUnlessItsRequestIsUrgent(t *testing.T) {
 		"stage":          func(h *Host) { h.ScheduleRequest(&twinv1.Invitation{Rollout: "a"}) },
 		"unknown halt":   func(h *Host) { h.ScheduleRequest(&twinv1.Invitation{Urgent: true}) },
 		"servers return": (*Host).ResetClearedHalts,
-		"restore":        func(h *Host) { h.ReceiveNotice(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "restore-1"}}) },
+		"restore":        func(h *Host) { h.ReceiveNotice(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "restore-0123456789abcdef"}}) },
 	} {
 		h, now, requestCount := NewHost(&twinv1.HostState{}, "instance"), time.Duration(0), 0
 		for ; now < 5*time.Minute || h.isWaiting; now += time.Second {

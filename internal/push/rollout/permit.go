@@ -17,7 +17,18 @@ func ValidateRequest(request *twinv1.PermitRequest) error {
 			return err
 		}
 	}
-	byteCount := len(request.GetInstance()) + len(request.GetError()) + countHeldBytes(request.GetHeld())
+	byteCount, encodedByteCount := len(request.GetInstance())+len(request.GetError()), 0
+	for _, entry := range request.GetHeldEntries() {
+		encodedByteCount += len(entry)
+	}
+	if byteCount+encodedByteCount <= maxHeldBytes { // The encoding is longer than what counts.
+		return nil
+	}
+	values, err := request.DecodeHeld()
+	if err != nil {
+		return err
+	}
+	byteCount += countHeldBytes(values)
 	if byteCount > maxHeldBytes {
 		return fmt.Errorf("the reported values have %d bytes; the limit is %d", byteCount, maxHeldBytes)
 	}

@@ -99,6 +99,9 @@ func (h *Hub) grantPermits(ctx context.Context, batch *twinv1.GrantPermitsReques
 		return nil, ledger.ErrUnavailable
 	}
 	var grants batchGrants
+	for _, request := range batch.GetRequests() {
+		grants.held = append(grants.held, permit.DecodeHeldValues(request))
+	}
 	err := h.store.Read(ctx, func(view *ledger.View, mirror *records.Mirror) error {
 		for _, request := range batch.GetRequests() {
 			if h.haltIfLost(view, request.GetHost(), request.GetPositions()) {
@@ -127,6 +130,8 @@ func (h *Hub) grantPermits(ctx context.Context, batch *twinv1.GrantPermitsReques
 
 // batchGrants collects the results of a batch. reportReplies holds the reply that depends on each of reports.
 type batchGrants struct {
+	// held has the values of each request, which are decoded outside the store's mutex.
+	held          []*plan.Report
 	response      twinv1.GrantPermitsResponse
 	reports       []ledger.Report
 	reportReplies []*twinv1.PermitReply
@@ -147,12 +152,12 @@ func (h *Hub) answerBatch(grants *batchGrants, view *ledger.View, mirror *record
 	if len(batch.GetRequests()) > 0 {
 		refusal = h.checkMayPlan(view, recording)
 	}
-	for _, request := range batch.GetRequests() {
+	for index, request := range batch.GetRequests() {
 		isDuplicate := h.isDuplicate(mirror.State, request)
 		if refusal != nil || isDuplicate {
 			request.Instance = "" // Only its halts count.
 		}
-		identified := permit.Request{PermitRequest: request, Identity: permit.IdentifyHost(mirror.State, recording, request), PathHalts: pathHalts}
+		identified := permit.Request{PermitRequest: request, Held: grants.held[index], Identity: permit.IdentifyHost(mirror.State, recording, request), PathHalts: pathHalts}
 		grant, err := permit.AnswerRequest(mirror, view, identified, now)
 		if err != nil {
 			return err

@@ -56,3 +56,15 @@ func TestReplyIsVoidUnlessTheLedgerAcceptsItsReport(t *testing.T) {
 	replies := testsupport.RequireValue(hub.grantPermits(ledgertest.NewContext(t), batch)).GetReplies()
 	testsupport.AssertEqual(t, "request IDs in the replies", []uint64{replies[0].GetRequestId(), replies[1].GetRequestId()}, []uint64{1, 0})
 }
+
+func TestUndecodableValuesFailOnlyTheirOwnHost(t *testing.T) {
+	hub, ctx := newTestHub(t), ledgertest.NewContext(t)
+	hub.GetRecording = func() *rollout.Recording { return &rollout.Recording{ID: "recording"} }
+	testsupport.RequireValue(hub.grantPermits(ctx, &twinv1.GrantPermitsRequest{Requests: []*twinv1.PermitRequest{
+		{Host: "damaged", Service: "api", Instance: "first", HeldEntries: [][]byte{{0xff}}}, {Host: "intact", Service: "api", Instance: "first"},
+	}}))
+	testsupport.RequireNoError(t, hub.store.Read(ctx, func(_ *ledger.View, mirror *records.Mirror) error {
+		testsupport.AssertEqual(t, "unreadable hosts", []bool{mirror.State.GetHost("damaged").IsUnreadable, mirror.State.GetHost("intact").IsUnreadable}, []bool{true, false})
+		return nil
+	}))
+}
