@@ -8,6 +8,8 @@ type ApprovalResult struct {
 	Approval
 	// AwaitedTeams holds the teams whose approval the submitter's start still needs.
 	AwaitedTeams []string `json:"awaited_teams,omitempty"`
+	// Scope is the Admission.ApprovalScope that was approved.
+	Scope []string `json:"scope,omitempty"`
 	// HasManifests is that of the rehearsal.
 	HasManifests bool `json:"has_manifests,omitempty"`
 }

@@ -106,8 +106,6 @@ type Admission struct {
 	ApprovalScope []string `json:"approval_scope,omitempty"`
 	// ApprovalServices holds the sorted services that ApprovalScope concerns. The empty name is the whole fleet.
 	ApprovalServices []string `json:"approval_services,omitempty"`
-	// ApprovalKey identifies the change together with its old values. It is empty once those have changed, and does not leave the server.
-	ApprovalKey string `json:"-"`
 	// Ownership is set if the policy has teams.
 	Ownership *Ownership `json:"ownership,omitempty"`
 	// Superseded describes LockingRollouts. ActiveRollout is the unfinished rollout of this same change.

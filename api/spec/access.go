@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"path"
 	"slices"
+	"strings"
 
 	"go.yaml.in/yaml/v4"
 )
@@ -62,7 +63,8 @@ func (a *Access) IsEmpty() bool { return len(a.Teams) == 0 && a.Urgent == nil &&
 // MatchesService reports whether one of patterns, which parseServicePattern has checked, selects service.
 func MatchesService(patterns []string, service string) bool {
 	return slices.ContainsFunc(patterns, func(pattern string) bool {
-		isMatch, _ := path.Match(pattern, service)
+		// path.Match lets no wildcard match a slash. No name has a NUL.
+		isMatch, _ := path.Match(strings.ReplaceAll(pattern, "/", "\x00"), strings.ReplaceAll(service, "/", "\x00"))
 		return isMatch || pattern == service
 	})
 }

@@ -35,6 +35,9 @@ func newApproveCommand() *cobra.Command {
 			if len(approval.DriftedServices) > 0 {
 				fmt.Fprintf(output, "It may push over the drift of %s.\n", strings.Join(approval.DriftedServices, ", "))
 			}
+			if len(approval.Scope) > 0 {
+				fmt.Fprintf(output, "It allows:\n  %s\n", strings.Join(approval.Scope, "\n  "))
+			}
 			if len(approval.AwaitedTeams) > 0 {
 				fmt.Fprintf(output, "The start still needs the approval of: %s\n", strings.Join(approval.AwaitedTeams, ", "))
 				return

@@ -6,18 +6,19 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/api/spec"
-	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
 // Proposal is a rehearsed change, with those who have approved it.
 type Proposal struct {
 	Submitter Caller
-	// Author is the name that the change states, or empty.
-	Author          string
+	// Proposers holds the submitters and the stated authors of all rehearsals of the change.
+	Proposers       []string
 	ChangedServices []string
-	// RiskedServices holds those whose harm, drift or missing evidence needs an approval.
-	RiskedServices []string
-	Approvers      []Caller
+	// Risks holds the harm, the drift and the missing evidence that need an approval.
+	Risks []ledger.Risk
+	// Consents holds the unexpired ones for the change's current old values.
+	Consents []ledger.Consent
 }
 
 // ListChangedServices returns the services whose owners decide on change.
@@ -28,66 +29,69 @@ func ListChangedServices(change *spec.Change) []string {
 	return change.Services.Names
 }
 
-// ListRiskedServices returns the services of change's `accept` and of its unverified keys, with repetitions.
-func ListRiskedServices(change *spec.Change, unverified []verdict.UnverifiedKey) (services []string) {
-	for _, acceptance := range change.Accept {
-		services = append(services, acceptance.Service)
-	}
-	for _, key := range unverified {
-		services = append(services, key.Service)
-	}
-	if len(verdict.ListTruncatedKeys(unverified)) > 0 {
-		services = append(services, ListChangedServices(change)...)
-	}
-	return services
+// isOwnChange is false without teams. It ignores letter case, in which the address of a commit's author often differs from the provider's.
+func (r Rules) isOwnChange(p *Proposal, name string) bool {
+	return r.HasTeams() && slices.ContainsFunc(p.Proposers, func(proposer string) bool { return strings.EqualFold(name, proposer) })
 }
 
-// isOwnChange ignores letter case, in which the address of a commit's author often differs from the provider's.
-func (p *Proposal) isOwnChange(caller Caller) bool {
-	return strings.EqualFold(caller.Name, p.Submitter.Name) || strings.EqualFold(caller.Name, strings.TrimSpace(p.Author))
+// ListValidConsents omits those of the change's proposers, who may have submitted it after their approval.
+func (r Rules) ListValidConsents(p *Proposal) []ledger.Consent {
+	return slices.DeleteFunc(slices.Clone(p.Consents), func(consent ledger.Consent) bool { return r.isOwnChange(p, consent.Name) })
 }
 
-// listValidApprovers omits the change's author, who may have approved another rehearsal of it.
-func (p *Proposal) listValidApprovers() []Caller {
-	return slices.DeleteFunc(slices.Clone(p.Approvers), p.isOwnChange)
-}
-
-// ListUnapprovedRisks returns those of p.RiskedServices whose owners have not approved.
-func (r Rules) ListUnapprovedRisks(p *Proposal) []string {
-	return r.listForeignServices(p.RiskedServices, p.listValidApprovers()...)
+// listUnapprovedChanges returns the changed services that neither starter nor an approver owns.
+func (r Rules) listUnapprovedChanges(p *Proposal, starter Caller) []string {
+	callers := []Caller{starter}
+	for _, consent := range r.ListValidConsents(p) {
+		callers = append(callers, getApprover(consent))
+	}
+	return r.listForeignServices(p.ChangedServices, callers...)
 }
 
 // ListAwaitedServices returns the sorted services whose owners must approve before starter can start.
 // Someone who owns none of the changed services never can, and waits for none of those.
 func (r Rules) ListAwaitedServices(p *Proposal, starter Caller) []string {
-	awaited := r.ListUnapprovedRisks(p)
+	awaited := ListRiskedServices(r.ListUnapprovedRisks(p))
 	if r.OwnsAnyService(starter, p.ChangedServices) {
-		awaited = append(awaited, r.listForeignServices(p.ChangedServices, append(p.listValidApprovers(), starter)...)...)
+		awaited = append(awaited, r.listUnapprovedChanges(p, starter)...)
 	}
 	slices.Sort(awaited)
 	return slices.Compact(awaited)
 }
 
-// CheckStart refuses unless caller owns a changed service, and all other owners have approved.
-func (r Rules) CheckStart(p *Proposal, caller Caller) error {
-	if !r.OwnsAnyService(caller, p.ChangedServices) {
+// CheckStarter refuses unless caller owns a changed service, or there are no teams.
+func (r Rules) CheckStarter(p *Proposal, caller Caller) error {
+	if r.HasTeams() && !r.OwnsAnyService(caller, p.ChangedServices) {
 		return r.newRefusal(caller, "start this change", p.ChangedServices)
-	}
-	if foreign := r.listForeignServices(p.ChangedServices, append(p.listValidApprovers(), caller)...); len(foreign) > 0 {
-		return r.newRefusal(caller, "start this change until its other owners or an operator have approved it", foreign)
-	}
-	if risks := r.ListUnapprovedRisks(p); len(risks) > 0 {
-		return api.Errorf(api.CodeGateRefused, "the start needs an approval by someone other than its author; %s", r.describeOwners(risks))
 	}
 	return nil
 }
 
-// CheckApproval refuses the author, and anyone whose approval would not count.
+// CheckOtherOwners is CheckStarter that also needs an approval for each changed service that caller does not own.
+func (r Rules) CheckOtherOwners(p *Proposal, caller Caller) error {
+	if err := r.CheckStarter(p, caller); err != nil || !r.HasTeams() {
+		return err
+	}
+	if foreign := r.listUnapprovedChanges(p, caller); len(foreign) > 0 {
+		return r.newRefusal(caller, "start this change until its other owners or an operator have approved it", foreign)
+	}
+	return nil
+}
+
+// DescribeMissingApproval says whose approval of risks a start needs.
+func (r Rules) DescribeMissingApproval(risks []ledger.Risk) string {
+	if !r.HasTeams() {
+		return "the start needs an operator's approval"
+	}
+	return "the start needs an approval by someone other than its author; " + r.describeOwners(ListRiskedServices(risks))
+}
+
+// CheckApproval refuses the change's proposers, and anyone whose approval would not count.
 func (r Rules) CheckApproval(p *Proposal, caller Caller) error {
-	if p.isOwnChange(caller) {
+	if r.isOwnChange(p, caller.Name) {
 		return api.Errorf(api.CodeForbidden, "%q may not approve this change: nobody approves their own", caller.Name)
 	}
-	decided := p.RiskedServices
+	decided := ListRiskedServices(p.Risks)
 	if len(decided) == 0 || r.hasSeveralOwners(p.ChangedServices) {
 		decided = slices.Concat(decided, p.ChangedServices)
 	}
@@ -99,7 +103,7 @@ func (r Rules) CheckApproval(p *Proposal, caller Caller) error {
 
 // IsAwaited reports whether the submitter's start waits for an approval that caller can give.
 func (r Rules) IsAwaited(p *Proposal, caller Caller) bool {
-	return (!r.HasTeams() || !p.isOwnChange(caller)) && r.OwnsAnyService(caller, r.ListAwaitedServices(p, p.Submitter))
+	return !r.isOwnChange(p, caller.Name) && r.OwnsAnyService(caller, r.ListAwaitedServices(p, p.Submitter))
 }
 
 func (r Rules) hasSeveralOwners(services []string) bool {

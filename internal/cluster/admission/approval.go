@@ -2,7 +2,7 @@ package admission
 
 import (
 	"cmp"
-	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -13,53 +13,100 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/replica"
-	"github.com/kobaltline/twin/internal/cluster/rollouts"
 	"github.com/kobaltline/twin/internal/cluster/scenarioset"
 	"github.com/kobaltline/twin/internal/push/document"
+	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/rehearsal/report"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
 const (
-	approvalLifetime = 24 * time.Hour
-	maxReasonBytes   = 2000
+	maxReasonBytes = 2000
 	// cachedEvidenceCount exceeds the changes that are started or admitted at about the same time.
 	cachedEvidenceCount = 64
+	// otherKeysDetail marks drift that the start does not overwrite.
+	otherKeysDetail = "other keys"
 )
 
-// listApprovalReasons fills in what the start needs approved, and the valid approval. Unverified keys are known once all its verdicts pass.
-func (a *startAttempt) listApprovalReasons(reader *document.Reader) error {
-	a.approvalReasons, a.drift, a.queued.ApprovedDrift, a.details.Approval = nil, map[string]string{}, nil, nil
-	if approval, found := reader.View.GetApproval(a.details.ApprovalKey); found && !time.Now().After(approval.ExpiresAt) {
-		a.details.Approval = &approval
-	}
-	if len(a.change.Accept) > 0 {
-		a.approvalReasons = []string{report.DescribeAcceptanceRisk(a.change.Accept[0])}
-	}
-	for _, service := range a.listServices() {
-		var differences api.HostDifferences
-		if reader.AddDrift(service, &differences); differences.DriftCount > 0 {
-			a.drift[service] = differences.Drift[0].String()
-		}
-		// The admission refuses this drift unless it is approved, or is on hosts that have left the fleet.
-		if len(reader.Mirror.State.ListDrift(service)) > 0 {
-			a.queued.ApprovedDrift = append(a.queued.ApprovedDrift, service)
-		}
-	}
-	policy, err := a.ledger.ReadPolicy(reader.View)
+// readProposal fills in the risks of the start and the valid approvals. The ledger checks those and the policy again when the start commits.
+func (a *startAttempt) readProposal(reader *document.Reader) error {
+	view := reader.View
+	policy, err := a.ledger.ReadPolicy(view)
 	if err != nil {
 		return err
 	}
-	unverified, err := a.listUnverifiedKeys(reader.View, policy)
-	if len(unverified) > 0 {
-		first := unverified[0]
-		a.approvalReasons = append(a.approvalReasons, fmt.Sprintf("key %s of %s is unverified: %s", first.Key, first.Service, strings.TrimSuffix(first.Reason, ".")))
+	if a.unverified, err = a.listUnverifiedKeys(view, policy); err != nil {
+		return err
 	}
-	a.details.IsVerified = len(a.approvalReasons) == 0
-	return err
+	proposal := *a.proposal
+	a.rules, a.proposal = access.Rules{Access: policy.Access}, &proposal
+	proposal.Proposers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(proposal.Proposers, view.ListProposers(a.details.ChangeDigest)))))
+	proposal.Consents = view.ListConsents(a.details.ApprovalKey, time.Now())
+	proposal.Risks = append(a.listDriftRisks(reader), access.ListRisks(a.change, a.unverified)...)
+	for _, service := range a.details.UnmonitoredServices {
+		proposal.Risks = append(proposal.Risks, ledger.Risk{Service: service, Kind: ledger.RiskUnmonitored})
+	}
+	if latest, _ := view.GetLatestRecording(); time.Since(latest.RecordingEnd) > policy.MaxSnapshotAge.Standard() {
+		for _, service := range proposal.ChangedServices {
+			proposal.Risks = append(proposal.Risks, ledger.Risk{Service: service, Kind: ledger.RiskStale})
+		}
+	}
+	consents := a.rules.ListValidConsents(&proposal)
+	a.details.Approval, a.details.IsVerified = summarizeConsents(consents), len(a.change.Accept) == 0 && len(a.unverified) == 0
+	a.details.Premises = &ledger.Premises{PolicyRevision: policy.Revision, ApprovalKey: a.details.ApprovalKey}
+	for _, consent := range consents {
+		a.details.Premises.Consents = append(a.details.Premises.Consents, consent.ID)
+	}
+	return nil
+}
+
+// listDriftRisks fills in the drift. Each value that the start would overwrite is a risk of its own, so no approval covers a later manual edit.
+func (a *startAttempt) listDriftRisks(reader *document.Reader) (risks []ledger.Risk) {
+	a.drift, a.queued.ApprovedDrift = map[string]string{}, nil
+	isListed := map[ledger.Risk]bool{}
+	for _, target := range a.targets {
+		drift := reader.Mirror.State.ListDrift(target.Service)
+		if target.Service == "" || len(drift) == 0 {
+			continue
+		}
+		// The admission refuses this drift unless it is approved, or is on hosts that have left the fleet.
+		a.queued.ApprovedDrift = append(a.queued.ApprovedDrift, target.Service)
+		var differences api.HostDifferences
+		if reader.AddDrift(target.Service, &differences); differences.DriftCount == 0 {
+			continue
+		}
+		a.drift[target.Service] = differences.Drift[0].String()
+		for _, difference := range drift {
+			risk := ledger.Risk{Service: target.Service, Kind: ledger.RiskDrift, Detail: otherKeysDetail}
+			if slices.ContainsFunc(target.Edits, func(edit plan.Edit) bool { return edit.Path.Overlaps(difference.Path) }) {
+				risk.Key, risk.Detail = string(difference.Path), fmt.Sprintf("%.8x", sha256.Sum256([]byte(difference.From)))
+			}
+			if !isListed[risk] {
+				isListed[risk], risks = true, append(risks, risk)
+			}
+		}
+	}
+	return risks
+}
+
+// summarizeConsents returns nil if there are none.
+func summarizeConsents(consents []ledger.Consent) *ledger.Approval {
+	if len(consents) == 0 {
+		return nil
+	}
+	combined := consents[0]
+	for _, consent := range consents[1:] {
+		combined.Name, combined.Reason = combined.Name+", "+consent.Name, combined.Reason+"; "+consent.Reason
+		combined.Risks = slices.Concat(combined.Risks, consent.Risks)
+		if consent.ExpiresAt.Before(combined.ExpiresAt) {
+			combined.ExpiresAt = consent.ExpiresAt
+		}
+	}
+	return new(combined.GetApproval())
 }
 
 // evidenceKey identifies the verdicts that a start needs. Once they are saved, they never change.
@@ -73,48 +120,79 @@ func newUnverifiedKeyCache() *lru.Cache[evidenceKey, []verdict.UnverifiedKey] {
 	return cache
 }
 
-// listUnverifiedKeys returns nil until the change has passed on the snapshot of the start. It caches its result, because it runs under the mirror's mutex.
+// selectEvidenceSnapshot returns the snapshot of the start if the change has passed there, and otherwise that of the rehearsal.
+func (a *startAttempt) selectEvidenceSnapshot(view *ledger.View, required scenarioset.Set) string {
+	if a.hasPassed(view, required) {
+		return a.details.Snapshot
+	}
+	return a.rehearsedSnapshotID
+}
+
+// listUnverifiedKeys returns those on the result of selectEvidenceSnapshot. It caches them, because it runs under the mirror's mutex.
 func (a *startAttempt) listUnverifiedKeys(view *ledger.View, policy *replica.Policy) ([]verdict.UnverifiedKey, error) {
 	key := evidenceKey{a.details.ChangeDigest, a.details.Snapshot, policy}
-	if unverified, isCached := a.unverifiedKeys.Get(key); isCached || !a.hasPassed(view, policy.Required) {
+	if !a.unverifiedKeys.Contains(key) {
+		key.snapshotID = a.selectEvidenceSnapshot(view, policy.Required)
+	}
+	a.hasFinalRisks = key.snapshotID == a.details.Snapshot
+	if unverified, isCached := a.unverifiedKeys.Get(key); isCached {
 		return unverified, nil
 	}
 	saved := view.GetVerdicts(key.changeDigest, key.snapshotID)
 	_, unverified, err := decodeEvidence(saved, policy.Required)
-	if _, isComplete := saved[scenarioset.GetRollback().Digest]; isComplete && err == nil {
+	if _, isComplete := saved[scenarioset.GetRollback().Digest]; isComplete && a.hasFinalRisks && err == nil {
 		a.unverifiedKeys.Add(key, unverified)
 	}
 	return unverified, err
 }
 
-// checkApproval refuses unless the approval covers drift, the services without signals, and every other reason.
-func (a *startAttempt) checkApproval(view *ledger.View, drift map[string]string) error {
-	approval, command := cmp.Or(a.details.Approval, &ledger.Approval{}), "`twin approve "+a.details.Rehearsal+" --reason TEXT`"
-	for _, service := range slices.Sorted(maps.Keys(drift)) {
-		if !slices.Contains(approval.DriftedServices, service) {
-			return api.Errorf(api.CodeGateRefused, "service %s has drift: %s; an operator can keep it with `twin config adopt %[1]s`, or allow a push over it with %[3]s",
-				service, drift[service], command)
-		}
-	}
-	for _, service := range a.details.UnmonitoredServices {
-		if !slices.Contains(approval.UnmonitoredServices, service) {
-			return api.Errorf(api.CodeGateRefused, "no host of service %s has a series of the policy's signals, so its stages would miss failed requests; "+
-				"add it to signals.exempt_services, or the start needs an operator's approval: %s", service, command)
-		}
-	}
-	reasons := slices.Clone(a.approvalReasons)
-	recording, _ := view.GetLatestRecording()
-	if age, maxAge := time.Since(recording.RecordingEnd), view.GetPolicyRules().MaxSnapshotAge; age > maxAge.Standard() {
-		reasons = append(reasons, fmt.Sprintf("the recording of snapshot %.12s is stale: it ended %v ago, and max_snapshot_age is %v, so store a new snapshot if you can",
-			recording.ID, age.Round(time.Second), maxAge))
-	}
-	if a.details.Approval != nil || len(reasons) == 0 {
+// checkOwners refuses unless the policy's teams let the starter start. A description of the admission has no starter.
+func (a *startAttempt) checkOwners() error {
+	if a.details.Starter == nil {
 		return nil
 	}
-	if expired, found := view.GetApproval(a.details.ApprovalKey); found {
-		reasons = append(reasons, "the approval by "+expired.ApprovedBy+" has expired")
+	return a.rules.CheckOtherOwners(a.proposal, access.Caller(*a.details.Starter))
+}
+
+// checkApproval refuses unless an owner has approved each risk that is not of ignoredKind.
+func (a *startAttempt) checkApproval(view *ledger.View, ignoredKind ledger.RiskKind) error {
+	unapproved := slices.DeleteFunc(a.rules.ListUnapprovedRisks(a.proposal), func(risk ledger.Risk) bool {
+		// The start's own rehearsal may verify the key. Owners are asked before a start spends one.
+		return risk.Kind == ignoredKind || risk.Kind == ledger.RiskUnverified && !a.hasFinalRisks && !a.rules.HasTeams()
+	})
+	if len(unapproved) == 0 {
+		return nil
 	}
-	return api.Errorf(api.CodeGateRefused, "%s; the start needs an operator's approval: %s", strings.Join(reasons, "; "), command)
+	var reasons []string
+	for _, risk := range slices.CompactFunc(slices.Clone(unapproved), func(a, b ledger.Risk) bool { return a.Kind == b.Kind }) {
+		reasons = append(reasons, a.describeRisk(view, risk))
+	}
+	for _, consent := range view.ListConsents(a.details.ApprovalKey, time.Time{}) {
+		if time.Now().After(consent.ExpiresAt) {
+			reasons = append(reasons, "the approval by "+consent.Name+" has expired")
+		}
+	}
+	return api.Errorf(api.CodeGateRefused, "%s; %s: `twin approve %s --reason TEXT`", strings.Join(reasons, "; "), a.rules.DescribeMissingApproval(unapproved), a.details.Rehearsal)
+}
+
+func (a *startAttempt) describeRisk(view *ledger.View, risk ledger.Risk) string {
+	switch risk.Kind {
+	case ledger.RiskDrift:
+		return fmt.Sprintf("service %s has drift: %s; an operator can keep it with `twin config adopt %[1]s`", risk.Service, a.drift[risk.Service])
+	case ledger.RiskUnmonitored:
+		return fmt.Sprintf("no host of service %s has a series of the policy's signals, so its stages would miss failed requests; add it to signals.exempt_services if that is intended", risk.Service)
+	case ledger.RiskStale:
+		recording, _ := view.GetLatestRecording()
+		return fmt.Sprintf("the recording of snapshot %.12s is stale: it ended %v ago, and max_snapshot_age is %v, so store a new snapshot if you can",
+			recording.ID, time.Since(recording.RecordingEnd).Round(time.Second), view.GetPolicyRules().MaxSnapshotAge)
+	case ledger.RiskHarm:
+		return report.DescribeAcceptanceRisk(a.change.Accept[slices.IndexFunc(a.change.Accept, func(entry spec.Acceptance) bool { return entry.Service == risk.Service })])
+	}
+	reason := "a verdict names only the first services of a key"
+	if index := slices.IndexFunc(a.unverified, func(key verdict.UnverifiedKey) bool { return access.ConvertUnverifiedKey(key) == risk }); index >= 0 {
+		reason = strings.TrimSuffix(a.unverified[index].Reason, ".")
+	}
+	return fmt.Sprintf("key %s of %s is unverified: %s", risk.Key, risk.Service, reason)
 }
 
 // addApprovalScope lists every harm, unverified key, drift and lack of evidence that an approval would allow, and their services.
@@ -124,8 +202,7 @@ func (a *startAttempt) addApprovalScope(reader *document.Reader, admission *api.
 	if err != nil {
 		return err
 	}
-	verdicts, unverified, err := a.readEvidence(reader.View, policy.Required)
-	services := slices.Concat(access.ListRiskedServices(a.change, unverified), a.details.UnmonitoredServices, slices.Collect(maps.Keys(a.drift)))
+	verdicts, _, err := a.readEvidence(reader.View, policy.Required)
 	var lines []string
 	addLines := func(prefix string, texts ...string) {
 		for _, text := range texts {
@@ -133,7 +210,7 @@ func (a *startAttempt) addApprovalScope(reader *document.Reader, admission *api.
 		}
 	}
 	addLines("Harm to ", report.ListAcceptances(a.change.Accept, verdicts)...)
-	addLines("An unverified key of ", report.ListUnverified(unverified)...)
+	addLines("An unverified key of ", report.ListUnverified(a.unverified)...)
 	addLines("Stages without request signals of ", a.details.UnmonitoredServices...)
 	for _, service := range slices.Sorted(maps.Keys(a.drift)) {
 		var differences api.HostDifferences
@@ -146,13 +223,12 @@ func (a *startAttempt) addApprovalScope(reader *document.Reader, admission *api.
 			addLines(prefix, fmt.Sprintf("%d further hosts", omittedCount))
 		}
 	}
-	if latest, _ := reader.View.GetLatestRecording(); time.Since(latest.RecordingEnd) > policy.MaxSnapshotAge.Standard() {
+	if slices.ContainsFunc(a.proposal.Risks, func(risk ledger.Risk) bool { return risk.Kind == ledger.RiskStale }) {
+		latest, _ := reader.View.GetLatestRecording()
 		lines = append(lines, fmt.Sprintf("A start although the recording is stale: it ended at %s, and max_snapshot_age is %v",
 			latest.RecordingEnd.Format(time.RFC3339), policy.MaxSnapshotAge))
-		services = append(services, access.ListChangedServices(a.change)...)
 	}
-	slices.Sort(services)
-	admission.ApprovalScope, admission.ApprovalServices = lines, slices.Compact(services)
+	admission.ApprovalScope, admission.ApprovalServices = lines, access.ListRiskedServices(a.proposal.Risks)
 	return err
 }
 
@@ -163,13 +239,8 @@ func (a *startAttempt) hasPassed(view *ledger.View, required scenarioset.Set) bo
 }
 
 // readEvidence returns the change's verdicts for the required scenarios, and the unverified keys of those and of the rollback scenario.
-// They are those on the snapshot of the start if it has passed there, and otherwise those of the rehearsal.
 func (a *startAttempt) readEvidence(view *ledger.View, required scenarioset.Set) (verdicts []verdict.Verdict, unverified []verdict.UnverifiedKey, err error) {
-	snapshotID := a.rehearsedSnapshotID
-	if a.hasPassed(view, required) {
-		snapshotID = a.details.Snapshot
-	}
-	return decodeEvidence(view.GetVerdicts(a.details.ChangeDigest, snapshotID), required)
+	return decodeEvidence(view.GetVerdicts(a.details.ChangeDigest, a.selectEvidenceSnapshot(view, required)), required)
 }
 
 // decodeEvidence is readEvidence for the saved verdicts of one change on one snapshot.
@@ -193,42 +264,4 @@ func decodeEvidence(saved map[string]ledger.Verdict, required scenarioset.Set) (
 		}
 	}
 	return verdicts, unverified, err
-}
-
-func (s *Service) approveRehearsal(ctx context.Context, call rollouts.Call, id string, request api.ApprovalRequest) (api.Approval, error) {
-	if err := cmp.Or(s.checkAdmissionState(ctx, call, id), checkReason(request.Reason)); err != nil {
-		return api.Approval{}, err
-	}
-	a, err := s.newStartAttempt(ctx, api.RolloutRequest{Rehearsal: id})
-	if err == nil {
-		err = a.resolveStart(ctx)
-	}
-	if err == nil {
-		err = s.rollouts.ReadDocuments(ctx, a.listApprovalReasons)
-	}
-	if err != nil {
-		return api.Approval{}, err
-	}
-	driftedServices := slices.Sorted(maps.Keys(a.drift))
-	for _, service := range driftedServices {
-		if request.DriftOnly != nil && !slices.Contains(request.DriftOnly, service) {
-			return api.Approval{}, api.Errorf(api.CodeGateRefused, "this would now also cover the drift of %s: %s", service, a.drift[service])
-		}
-	}
-	approval := ledger.Approval{
-		Rehearsal: a.request.Rehearsal, Reason: request.Reason, ApprovedBy: access.GetToken(ctx).Name,
-		ExpiresAt: time.Now().Add(approvalLifetime).UTC(), DriftedServices: driftedServices, UnmonitoredServices: a.details.UnmonitoredServices,
-	}
-	err = s.ledger.CallWithTimeout(ctx, func(ctx context.Context) (err error) {
-		approval, err = s.ledger.ApproveChange(ctx, call.RequestID, a.details.ApprovalKey, approval)
-		return err
-	})
-	return api.Approval(approval), err
-}
-
-func checkReason(reason string) error {
-	if strings.TrimSpace(reason) == "" || len(reason) > maxReasonBytes {
-		return api.Errorf(api.CodeInvalidInput, "reason must have 1 to %d bytes", maxReasonBytes)
-	}
-	return nil
 }

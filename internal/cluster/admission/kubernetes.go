@@ -16,6 +16,7 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/reviews"
 	"github.com/kobaltline/twin/internal/fleet/manifest"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -152,28 +153,12 @@ func buildDecision(rehearsalID string, err error) (api.ObjectDecision, error) {
 		decision.Allowed = true
 	case errors.Is(err, errRehearsing):
 		decision.Reason, decision.RetryAfterSeconds = fmt.Sprintf("the change of rehearsal %s %v; apply it again in a few seconds", rehearsalID, err), pendingRetrySeconds
-	case isRefusedReview(err):
+	case isRefusal(err):
 		decision.Reason = fmt.Sprintf("the gate would not start rehearsal %s: %v", rehearsalID, err)
 	default:
 		return decision, err
 	}
 	return decision, nil
-}
-
-func isRefusedReview(err error) bool {
-	return isGateRefusal(err) || api.HasCode(err, api.CodeForbidden)
-}
-
-// checkOwners refuses unless the policy's teams would let the submitter of a review start it.
-func (s *Service) checkOwners(ctx context.Context, review *reviews.Review) error {
-	if rules, err := s.ledger.ReadRules(); err != nil || !rules.HasTeams() {
-		return err
-	}
-	owned, err := s.readOwnedAdmission(ctx, review.ID)
-	if err != nil {
-		return err
-	}
-	return s.checkOwnedStart(ctx, owned, review.Submitter, false)
 }
 
 var errRehearsing = errors.New("is being rehearsed on the current config and the newest recording")
@@ -205,13 +190,11 @@ type checkedReview struct {
 // checkReview returns the result of review, or of the rehearsal that has replaced its outdated fit. If that needs further verdicts,
 // it submits their rehearsal and returns errRehearsing.
 func (s *Service) checkReview(ctx context.Context, review *reviews.Review, submitter string) (*checkedReview, error) {
-	if err := s.checkOwners(ctx, review); err != nil {
-		return nil, err
-	}
 	a, err := s.newStartAttempt(ctx, api.RolloutRequest{Rehearsal: review.ID, DryRun: true})
 	if err != nil {
 		return nil, err
 	}
+	a.details.Starter = new(records.Starter(review.Submitter))
 	a.rehearse = func(ctx context.Context, needed rehearsals.GateRehearsal) ([]string, error) {
 		needed.Submitter, needed.Attempt = submitter, formatSharedAttempt(time.Now())
 		ids, err := s.rehearsals.SubmitGateRehearsal(ctx, needed)

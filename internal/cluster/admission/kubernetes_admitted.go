@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -36,21 +37,32 @@ func (s *Service) saveAdmission(ctx context.Context, requestID string, request a
 	if err := s.checkAdmitter(ctx, change.Services.Names); err != nil || request.DryRun {
 		return err
 	}
+	var sequence uint64
 	if slices.ContainsFunc(change.Services.Names, func(service string) bool {
 		return !reviews.SelectModelledEdit(&checked.pinned.Fleet.Config, change, service).IsEmpty()
 	}) {
 		s.admissionMutex.Lock()
 		defer s.admissionMutex.Unlock()
-		if current, err := checked.readAdmittedPushes(); err != nil || !reflect.DeepEqual(current, checked.admittedPushes) {
-			return cmp.Or(err, errRehearsing)
+		// The ledger checks the sequence, because a commit can outlast its timeout, and so the mutex.
+		sequenceError := s.ledger.ReadLocal(func(view *ledger.View) error {
+			sequence = view.CountOrderedAdmissions() + 1
+			return nil
+		})
+		if current, err := checked.readAdmittedPushes(); err != nil || sequenceError != nil || !reflect.DeepEqual(current, checked.admittedPushes) {
+			return cmp.Or(err, sequenceError, errRehearsing)
 		}
 	}
 	admission := ledger.ObjectAdmission{
 		Rehearsal: checked.review.ID, Actor: access.GetToken(ctx).Name, ApprovalKey: checked.details.ApprovalKey, ApprovalExpiry: time.Now().Add(admittedApprovalLifetime).UTC(),
-		Detail: fmt.Sprintf("%.1000s in namespace %.100s, by %.200s", edit, edit.Object.Namespace, cmp.Or(request.User, "an unknown user")),
+		Detail:   fmt.Sprintf("%.1000s in namespace %.100s, by %.200s", edit, edit.Object.Namespace, cmp.Or(request.User, "an unknown user")),
+		Premises: checked.details.Premises, Sequence: sequence,
 	}
 	stepID := ledger.FormatStepID(requestID, checked.review.ID) // One request can reach several reviews.
-	return s.ledger.CallWithTimeout(ctx, func(ctx context.Context) error { return s.ledger.SaveAdmission(ctx, stepID, admission) })
+	err := s.ledger.CallWithTimeout(ctx, func(ctx context.Context) error { return s.ledger.SaveAdmission(ctx, stepID, admission) })
+	if errors.Is(err, ledger.ErrOutdated) {
+		return errRehearsing
+	}
+	return err
 }
 
 // checkAdmitter refuses a caller that owns none of services, unless it is an admitter, as the webhook is.
@@ -103,7 +115,7 @@ func (c *checkedReview) checkWithAdmittedEdits(ctx context.Context) error {
 			return view.CheckRequiredVerdicts(c.details.ChangeDigest, derived.ID, scenarioset.GetBuiltInReferences())
 		})
 	}
-	if isRefusedReview(err) {
+	if isRefusal(err) {
 		c.details.Snapshot = derived.ID // A new fit must pass there.
 		var services []string
 		for _, push := range c.admittedPushes {

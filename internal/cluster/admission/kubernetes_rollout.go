@@ -89,9 +89,9 @@ func (a *startAttempt) selectWorkload(ctx context.Context) error {
 	return a.defineDetails(topology)
 }
 
-// AbortWorkloadRollout lets a controller end a rollout that it has started, whose workload has got another template. It is idempotent.
-func (s *Service) AbortWorkloadRollout(ctx context.Context, id string) error {
-	return s.rollouts.CommitDecision(ctx, "", func(_ *ledger.View, mirror *records.Mirror, decision *plan.Decision) error {
+// AbortWorkloadRollout lets a controller end a rollout that it has started, whose workload has got another template. It is idempotent by requestID.
+func (s *Service) AbortWorkloadRollout(ctx context.Context, requestID, id string) error {
+	return s.rollouts.CommitDecision(ctx, requestID, func(_ *ledger.View, mirror *records.Mirror, decision *plan.Decision) error {
 		record, _ := mirror.State.GetRollout(id)
 		switch {
 		case record == nil:

@@ -1,8 +1,13 @@
 package admission
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"maps"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/kobaltline/twin/api"
@@ -12,66 +17,81 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// pendingApprovalAge is how long the list of approvals has a rehearsal.
-const pendingApprovalAge = 7 * 24 * time.Hour
+const (
+	approvalLifetime = 24 * time.Hour
+	// pendingApprovalAge is how long the list of approvals has a rehearsal.
+	pendingApprovalAge = 7 * 24 * time.Hour
+)
 
-// ApproveAsOwner records one owner's approval. The gate gets its own once no risk lacks one.
+// ApproveRehearsal records the caller's consent to the old values and the risks that a start has now. It is idempotent by call.RequestID.
 // An error of decodeRequest counts only if the caller may approve.
-func (s *Service) ApproveAsOwner(
+func (s *Service) ApproveRehearsal(
 	ctx context.Context, call rollouts.Call, id string, decodeRequest func() (api.ApprovalRequest, error),
 ) (result api.ApprovalResult, err error) {
 	result.HasManifests = len(s.readBindings(id)) > 0
-	rules, err := s.ledger.ReadRules()
+	described, err := s.describeAdmission(ctx, id)
 	if err != nil {
 		return result, err
 	}
-	request, decodeError := decodeRequest()
-	if !rules.HasTeams() {
-		if err = decodeError; err == nil {
-			result.Approval, err = s.approveRehearsal(ctx, call, id, request)
-		}
-		return result, err
+	// The mutex only lets the history and the result say who is still awaited. A start derives that from the consents.
+	s.approvalMutex.Lock()
+	defer s.approvalMutex.Unlock()
+	var approval ledger.Approval
+	isRetry := false
+	err = s.ledger.ReadLocal(func(view *ledger.View) (err error) {
+		described.proposal.Consents = view.ListConsents(described.approvalKey, time.Now())
+		approval, isRetry, err = view.FindConsent(call.RequestID)
+		return err
+	})
+	if err == nil && !isRetry {
+		approval, err = s.saveConsent(ctx, call, id, described, decodeRequest)
+		result.Scope = described.ApprovalScope
 	}
-	caller := access.GetCaller(ctx)
-	owned, err := s.readOwnedAdmission(ctx, id)
-	if err == nil {
-		err = rules.CheckApproval(owned.proposal, caller)
+	if result.Approval = api.Approval(approval); err == nil && described.rules.HasTeams() && described.approvalKey != "" {
+		result.AwaitedTeams = described.listAwaitedTeams()
 	}
-	if err != nil {
-		return result, err
-	}
-	if owned.ApprovalKey == "" {
-		return result, api.Errorf(api.CodeGateRefused, "%s", owned.Refusal)
-	}
-	if decodeError != nil {
-		return result, decodeError
-	}
-	owned.proposal.Approvers = append(owned.proposal.Approvers, caller)
-	result.AwaitedTeams = owned.listAwaitedTeams()
-	var event *ledger.Event
-	// Without a risk, the gate's approval would cover whatever the start's own rehearsal finds.
-	if len(owned.proposal.RiskedServices) > 0 && len(rules.ListUnapprovedRisks(owned.proposal)) == 0 {
-		result.Approval, err = s.approveRehearsal(ctx, call, id, request)
-	} else {
-		result.Approval, err = s.describePartialApproval(ctx, call, id, request)
-		event = &ledger.Event{Kind: ledger.EventApproved, Actor: caller.Name, Rehearsal: id, Detail: result.Reason}
-		if len(result.AwaitedTeams) > 0 {
-			event.Kind = ledger.EventConsented
-		}
-	}
-	if err != nil {
-		return result, err
-	}
-	consent := ledger.Consent{Key: owned.ApprovalKey, Name: caller.Name, Role: string(caller.Role), Teams: caller.Teams, ExpiresAt: result.ExpiresAt}
-	return result, s.ledger.CallWithTimeout(ctx, func(ctx context.Context) error { return s.ledger.SaveConsent(ctx, call.RequestID, consent, event) })
+	return result, err
 }
 
-func (s *Service) describePartialApproval(ctx context.Context, call rollouts.Call, id string, request api.ApprovalRequest) (api.Approval, error) {
-	if err := checkReason(request.Reason); err != nil {
-		return api.Approval{}, err
+// saveConsent also adds the consent to described.
+func (s *Service) saveConsent(
+	ctx context.Context, call rollouts.Call, id string, described describedAdmission, decodeRequest func() (api.ApprovalRequest, error),
+) (approval ledger.Approval, err error) {
+	caller := access.GetCaller(ctx)
+	request, decodeError := decodeRequest()
+	if err := cmp.Or(described.rules.CheckApproval(described.proposal, caller), decodeError, checkExpectedState(call, described.Admission), checkReason(request.Reason)); err != nil {
+		return approval, err
 	}
-	approval := api.Approval{Rehearsal: id, Reason: request.Reason, ApprovedBy: access.GetToken(ctx).Name, ExpiresAt: time.Now().Add(approvalLifetime).UTC()}
-	return approval, s.checkAdmissionState(ctx, call, approval.Rehearsal)
+	if described.approvalKey == "" {
+		return approval, api.Errorf(api.CodeGateRefused, "%s", described.Refusal)
+	}
+	for _, service := range slices.Sorted(maps.Keys(described.Drift)) {
+		if request.DriftOnly != nil && !slices.Contains(request.DriftOnly, service) {
+			return approval, api.Errorf(api.CodeGateRefused, "this would now also cover the drift of %s: %s", service, described.Drift[service])
+		}
+	}
+	consent := ledger.Consent{
+		Key: described.approvalKey, Name: caller.Name, Role: string(caller.Role), Teams: caller.Teams, ExpiresAt: time.Now().Add(approvalLifetime).UTC(),
+		ID: rand.Text(), Rehearsal: id, Reason: request.Reason, Risks: described.proposal.Risks,
+	}
+	isReplaced := func(earlier ledger.Consent) bool { return earlier.Name == caller.Name }
+	described.proposal.Consents = append(slices.DeleteFunc(described.proposal.Consents, isReplaced), consent)
+	eventKind := ledger.EventApproved
+	if described.rules.HasTeams() && len(described.listAwaitedTeams()) > 0 {
+		eventKind = ledger.EventConsented
+	}
+	err = s.ledger.CallWithTimeout(ctx, func(ctx context.Context) (err error) {
+		approval, err = s.ledger.SaveConsent(ctx, call.RequestID, consent, eventKind)
+		return err
+	})
+	return approval, err
+}
+
+func checkReason(reason string) error {
+	if strings.TrimSpace(reason) == "" || len(reason) > maxReasonBytes {
+		return api.Errorf(api.CodeInvalidInput, "reason must have 1 to %d bytes", maxReasonBytes)
+	}
+	return nil
 }
 
 // mapLatestStarts returns the time of the latest start, queued start or admission of each change, within pendingApprovalAge.
@@ -131,16 +151,13 @@ func (s *Service) ListPendingApprovals(ctx context.Context, includesOthers bool)
 		return list, err
 	}
 	for _, pending := range candidates {
-		owned, err := s.readOwnedAdmission(ctx, pending.Rehearsal.ID)
+		owned, err := s.describeAdmission(ctx, pending.Rehearsal.ID)
 		if err != nil {
 			return list, err
 		}
-		if !owned.rules.HasTeams() && owned.Approval != nil {
-			continue
-		}
 		pending.AwaitedTeams, pending.Scope = owned.listAwaitedTeams(), owned.ApprovalScope
 		isAwaited := owned.rules.IsAwaited(owned.proposal, caller) || includesOthers && len(pending.AwaitedTeams) > 0
-		if isAwaited && owned.ApprovalKey != "" && owned.ActiveRollout == nil {
+		if isAwaited && owned.approvalKey != "" && owned.ActiveRollout == nil {
 			list.Approvals = append(list.Approvals, pending)
 		}
 	}

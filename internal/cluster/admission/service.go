@@ -46,6 +46,7 @@ type Service struct {
 	reviewIndex    reviews.Index
 	// admissionMutex serializes the commits of admitted Kubernetes edits that the model has keys for.
 	admissionMutex sync.Mutex
+	approvalMutex  sync.Mutex
 }
 
 // New starts no goroutine.

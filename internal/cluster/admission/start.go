@@ -20,9 +20,9 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// startRollout rehearses a start, queues it, and waits until the gate has taken or refused it. A refusal before the second step
+// StartRollout rehearses a start, queues it, and waits until the gate has taken or refused it. A refusal before the second step
 // leaves no rollout. A request with Queue returns at once if it must wait for locks, and is rehearsed when it gets them.
-func (s *Service) startRollout(ctx context.Context, call rollouts.Call, request api.RolloutRequest) (api.Rollout, error) {
+func (s *Service) StartRollout(ctx context.Context, call rollouts.Call, request api.RolloutRequest) (api.Rollout, error) {
 	if request.Queue && request.Supersede {
 		return api.Rollout{}, api.Errorf(api.CodeInvalidInput, "a start either waits for the owners of its keys (queue) or aborts them (supersede)")
 	}
@@ -56,6 +56,9 @@ func (s *Service) startRollout(ctx context.Context, call rollouts.Call, request 
 }
 
 func (s *Service) admitRequest(ctx context.Context, call rollouts.Call, request api.RolloutRequest) (*startAttempt, error) {
+	if err := s.checkStarter(ctx, request); err != nil {
+		return nil, err
+	}
 	a, err := s.newStartAttempt(ctx, request)
 	if err == nil {
 		err = s.checkAdmissionState(ctx, call, request.Rehearsal)
@@ -64,11 +67,12 @@ func (s *Service) admitRequest(ctx context.Context, call rollouts.Call, request 
 		return nil, err
 	}
 	a.queued.ID, a.queued.Actor, a.details.IsProposer = call.RolloutID, access.GetToken(ctx).Name, access.GetToken(ctx).Role != ledger.RoleOperator
+	a.details.Starter = new(records.Starter(access.GetCaller(ctx)))
 	if err = a.passGateOrRefit(ctx); err == nil && request.Supersede {
 		err = s.checkAdmissionState(ctx, call, request.Rehearsal) // A superseded rollout may have been halted or reversed during the rehearsal.
 	}
 	if err == nil && request.Supersede {
-		err = a.restrictToOwnedLocks(ctx, access.GetCaller(ctx))
+		err = a.restrictToOwnedLocks(access.GetCaller(ctx))
 	}
 	if err == nil && !request.DryRun {
 		err = a.checkHasHosts()
@@ -104,6 +108,7 @@ func (a *startAttempt) passGate(ctx context.Context) error {
 	}
 	rehearsals, err := a.rehearse(ctx, rehearsals.GateRehearsal{
 		Change: a.change, SnapshotID: a.details.Snapshot, Submitter: a.queued.Actor, Attempt: a.queued.ID, NeedsRollback: true, IsIncident: a.queued.Incident != nil,
+		ApprovedRisks: a.rules.ListApprovedRisks(a.proposal),
 	})
 	if err == nil {
 		err = a.rollouts.ReadDocuments(ctx, func(reader *document.Reader) error {
@@ -123,6 +128,9 @@ func (a *startAttempt) passGate(ctx context.Context) error {
 func isGateRefusal(err error) bool {
 	return errors.Is(err, ledger.ErrGateRefused) || errors.Is(err, plan.ErrRefused) || api.HasCode(err, api.CodeGateRefused)
 }
+
+// isRefusal is isGateRefusal that includes a refusal by the owners' rules.
+func isRefusal(err error) bool { return isGateRefusal(err) || api.HasCode(err, api.CodeForbidden) }
 
 func (a *startAttempt) queueRollout(ctx context.Context) error {
 	err := a.rollouts.CommitDecision(ctx, "", func(view *ledger.View, mirror *records.Mirror, decision *plan.Decision) error {
@@ -192,7 +200,7 @@ func (s *Service) RehearseStart(ctx context.Context, rolloutID string) gate.Resu
 			return gate.Result{Evidence: append(evidence, plan.Rehearsed{Change: a.details.ChangeDigest, Snapshot: a.details.Snapshot}), Start: a.buildStart()}
 		}
 	}
-	if isGateRefusal(err) {
+	if isRefusal(err) {
 		return gate.Result{Failure: err.Error()}
 	}
 	if ctx.Err() == nil {
@@ -214,7 +222,7 @@ func (s *Service) resumeStartAttempt(ctx context.Context, rolloutID string) (*st
 	a, err := s.newStartAttempt(ctx, api.RolloutRequest{Rehearsal: details.Rehearsal, Supersede: len(record.Supersedes) > 0, SupersedeOnly: record.Supersedes})
 	if err == nil {
 		a.queued.ID, a.queued.Actor, a.details.IsProposer, a.admitted = record.ID, record.Actor, details.IsProposer, record
-		a.details.Workload = details.Workload
+		a.details.Workload, a.details.Starter = details.Workload, details.Starter
 		a.queued.Incident = record.Incident
 	}
 	return a, err

@@ -10,6 +10,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/controller"
+	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/rehearsalrecord"
 	"github.com/kobaltline/twin/internal/cluster/rehearsals"
 	"github.com/kobaltline/twin/internal/cluster/replica"
@@ -20,6 +21,7 @@ import (
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/push/revision"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/internal/store/ledger/schema"
 )
@@ -60,10 +62,15 @@ type startAttempt struct {
 	queued  plan.Request
 	details records.Details
 
-	// approvalReasons describes the change's `accept` and its unverified keys, and drift that of each target service with some.
-	approvalReasons []string
-	drift           map[string]string
-	locks           []plan.Lock
+	// rules are those of the latest checkAdmission, which also completes proposal.
+	rules    access.Rules
+	proposal *access.Proposal
+	// unverified holds the keys among proposal.Risks, and drift describes that of each target service with some.
+	unverified []verdict.UnverifiedKey
+	drift      map[string]string
+	// hasFinalRisks is true if unverified is from the snapshot of the start.
+	hasFinalRisks bool
+	locks         []plan.Lock
 }
 
 // newStartAttempt reads a passed rehearsal, and refuses any other.
@@ -78,7 +85,8 @@ func (s *Service) newStartAttempt(ctx context.Context, request api.RolloutReques
 		if err != nil {
 			return err
 		}
-		// Such a rehearsal does not name the change's submitter, who could therefore approve it.
+		a.proposal = rehearsalrecord.NewProposal(view, record)
+		// Such a rehearsal may have a variant of the change, whose digest has no proposers.
 		if record.Submitter == schema.GateActor {
 			return api.Errorf(api.CodeGateRefused, "rehearsal %s is a step of a rollout, so it is neither approved nor started; rehearse its change again", record.ID)
 		}
@@ -102,7 +110,7 @@ func (s *Service) newStartAttempt(ctx context.Context, request api.RolloutReques
 	}
 	a.rehearsedSnapshotID, a.queued.Plan = rehearsed.ID, a.change.GetStages()
 	a.queued.Incident = newIncident(request, a.change)
-	a.details = records.Details{Rehearsal: record.ID, ChangeDigest: record.Change, ChangeName: a.change.Name}
+	a.details = records.Details{Rehearsal: record.ID, ChangeDigest: record.Change, ChangeName: a.change.Name, RehearsedSnapshot: record.Snapshot}
 	a.rehearsedEdits, err = s.catalog.ResolveEdits(ctx, rehearsed, a.change)
 	return a, err
 }

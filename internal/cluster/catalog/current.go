@@ -42,7 +42,9 @@ func (c *Catalog) ReadCurrentFleet(ctx context.Context) (PinnedConfig, *rollout.
 type currentConfig struct {
 	recording atomic.Pointer[rollout.Recording]
 	// loadMutex keeps the recording of the live push equal to recording.
-	loadMutex sync.Mutex
+	// lostRecordingID is that of the last recording that FollowRecordings has failed to load.
+	lostRecordingID atomic.Pointer[string]
+	loadMutex       sync.Mutex
 
 	// mutex guards the remaining fields, and makes concurrent submissions derive pinned once.
 	mutex     sync.Mutex

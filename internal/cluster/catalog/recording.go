@@ -34,7 +34,10 @@ func (c *Catalog) FollowRecordings(ctx context.Context) {
 		})
 		if err == nil && latest.ID != "" {
 			_, err = c.LoadRecording(ctx, latest.ID)
-			c.isRecordingLost.Store(err != nil && !errors.Is(err, ledger.ErrUnavailable))
+			isLost := err != nil && !errors.Is(err, ledger.ErrUnavailable)
+			if c.isRecordingLost.Store(isLost); isLost {
+				c.current.lostRecordingID.Store(&latest.ID)
+			}
 		}
 		var retry <-chan time.Time
 		if err != nil {
@@ -55,6 +58,22 @@ func (c *Catalog) readLatestRecording(ctx context.Context) (latest ledger.Snapsh
 		return nil
 	})
 	return latest, err
+}
+
+// LoadLatestRecording is recordstore.Store.LoadRecording. A lost recording must prevent no abort and no revert.
+func (c *Catalog) LoadLatestRecording(ctx context.Context) (id string, err error) {
+	var latest ledger.Snapshot
+	err = c.ledger.ReadLocal(func(view *ledger.View) error {
+		latest, _ = view.GetLatestRecording()
+		return nil
+	})
+	if lostID := c.current.lostRecordingID.Load(); err != nil || latest.ID == "" || lostID != nil && *lostID == latest.ID {
+		return latest.ID, err
+	}
+	if _, err = c.LoadRecording(ctx, latest.ID); ctx.Err() != nil || errors.Is(err, ledger.ErrUnavailable) {
+		return "", cmp.Or(err, ctx.Err())
+	}
+	return latest.ID, nil
 }
 
 // RequireRecording returns once GetRecording is empty only if the ledger has no recording. After a start,

@@ -27,7 +27,10 @@ func FindPendingApproval(view *ledger.View, record *Record, policy *replica.Poli
 	if record.Status != ledger.StatusPass || record.Submitter == schema.GateActor || record.isPartial(policy.Required) {
 		return nil, nil
 	}
-	proposal, rules := NewProposal(record), access.Rules{Access: policy.Access}
+	proposal, rules := NewProposal(view, record), access.Rules{Access: policy.Access}
+	if record.Submission.IsForGate { // The start has checked the owners of the changed services.
+		proposal.ChangedServices = nil
+	}
 	if record.Outcome.NeedsApproval {
 		var encodedVerdicts [][]byte
 		for _, saved := range record.ReadVerdicts(view) {
@@ -38,7 +41,7 @@ func FindPendingApproval(view *ledger.View, record *Record, policy *replica.Poli
 			return nil, err
 		}
 		if change, err := record.DecodeChange(); err == nil {
-			proposal.RiskedServices = access.ListRiskedServices(change, assessment.Unverified)
+			proposal.Risks = access.RemoveCoveredRisks(access.ListRisks(change, assessment.Unverified), record.Submission.ApprovedRisks)
 		}
 	}
 	teams := rules.ListOwners(rules.ListAwaitedServices(proposal, proposal.Submitter))

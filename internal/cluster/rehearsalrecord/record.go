@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/api/spec"
@@ -17,10 +18,10 @@ import (
 )
 
 // NewProposal returns a proposal without risks and approvers. A change that this release cannot decode concerns the whole fleet.
-func NewProposal(record *Record) *access.Proposal {
+func NewProposal(view *ledger.View, record *Record) *access.Proposal {
 	proposal := &access.Proposal{
 		Submitter:       record.GetSubmitter(),
-		Author:          record.Submission.Author,
+		Proposers:       append(view.ListProposers(record.Change), record.Submission.ListProposers(record.Submitter)...),
 		ChangedServices: []string{access.WholeFleet},
 	}
 	if change, err := record.DecodeChange(); err == nil {
@@ -44,6 +45,10 @@ type Request struct {
 	PullRequest string          `json:"pull_request,omitempty"`
 	// Teams holds the submitter's at the time of the submission.
 	Teams []string `json:"teams,omitempty"`
+	// IsForGate is true if the gate repeats a change for a start or a step. Its submitter then only pays for it.
+	IsForGate bool `json:"for_gate,omitempty"`
+	// ApprovedRisks holds those that were approved when a start submitted the rehearsal.
+	ApprovedRisks []ledger.Risk `json:"approved_risks,omitempty"`
 	// Role is the submitter's, in a rehearsal with Bindings.
 	Role   api.Role `json:"role,omitempty"`
 	IsWide bool     `json:"fleet_wide,omitempty"`
@@ -58,6 +63,17 @@ type Request struct {
 	Priority        api.Priority              `json:"priority"`
 	TimeoutSeconds  float64                   `json:"timeout_seconds,omitempty"`
 	Options         api.RunOptions            `json:"options"`
+}
+
+// ListProposers returns the names of those who may not approve the change because of this rehearsal.
+func (r *Request) ListProposers(submitter string) (names []string) {
+	if !r.IsForGate {
+		names = append(names, submitter)
+	}
+	if author := strings.TrimSpace(r.Author); author != "" {
+		names = append(names, author)
+	}
+	return names
 }
 
 // CustomScenario is the stored form of a scenario that is not built in.

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/catalog"
 	"github.com/kobaltline/twin/internal/cluster/rehearsalrecord"
 	"github.com/kobaltline/twin/internal/cluster/replica"
@@ -71,16 +73,18 @@ func (s *Service) markApproved(summaries []api.RehearsalSummary) {
 	}
 }
 
-// findApprovedChanges returns the digests of the changes with an unexpired approval or an unfinished rollout, whose start has consumed one.
+// findApprovedChanges returns the digests of the changes whose risks were all approved when the last owner saw them, or with an unfinished rollout, whose start has consumed one.
 // It is empty if the records of the live push cannot be read, because verdicts must stay readable without them.
 func (s *Service) findApprovedChanges() map[string]bool {
 	isApproved := map[string]bool{}
 	_ = s.push.ReadLocal(func(view *ledger.View, mirror *records.Mirror) error {
-		for approval := range view.ScanApprovals() {
-			if time.Now().Before(approval.ExpiresAt) {
-				rehearsal, _ := view.GetRehearsal(approval.Rehearsal)
-				isApproved[rehearsal.Change] = true
-			}
+		policy, _ := s.ledger.ReadPolicy(view) // One that does not decode has no teams.
+		rules := access.Rules{Access: policy.Access}
+		for _, consents := range view.MapConsents(time.Now()) {
+			latest := slices.MaxFunc(consents, func(a, b ledger.Consent) int { return a.ExpiresAt.Compare(b.ExpiresAt) })
+			rehearsal, _ := view.GetRehearsal(latest.Rehearsal)
+			proposal := &access.Proposal{Proposers: view.ListProposers(rehearsal.Change), Risks: latest.Risks, Consents: consents}
+			isApproved[rehearsal.Change] = isApproved[rehearsal.Change] || len(rules.ListUnapprovedRisks(proposal)) == 0
 		}
 		for _, open := range mirror.State.ListRollouts() {
 			isApproved[records.DecodeDetails(open).ChangeDigest] = true

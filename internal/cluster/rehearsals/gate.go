@@ -42,6 +42,8 @@ type GateRehearsal struct {
 	Attempt       string
 	NeedsRollback bool
 	IsIncident    bool
+	// ApprovedRisks holds those for which the rehearsal of a start asks nobody again.
+	ApprovedRisks []ledger.Risk
 }
 
 // selectPriority gives the gate only a submitter's fair share for the steps that no person waits for, because they can fill all cores.
@@ -91,7 +93,7 @@ func (s *Service) SubmitGateRehearsal(ctx context.Context, needed GateRehearsal)
 			request.Scenarios, key = append(request.Scenarios, required.Definition), key+required.Digest
 		}
 		id := fmt.Sprintf("%x", sha256.Sum256([]byte(key)))[:rehearsalrecord.IDLength]
-		if err := s.acceptRehearsal(ctx, id, needed.Submitter, request); err != nil {
+		if err := s.acceptRehearsal(ctx, id, needed, request); err != nil {
 			return nil, err
 		}
 		ids = append(ids, id)

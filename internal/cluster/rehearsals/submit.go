@@ -75,6 +75,9 @@ type submission struct {
 	isSealed bool
 	// canFit is true for a user's change, once every server can apply a fit.
 	canFit bool
+	// isForGate and approvedRisks are the fields of rehearsalrecord.Request.
+	isForGate     bool
+	approvedRisks []ledger.Risk
 	// teams holds the submitter's.
 	teams []string
 	// reviewed is the rehearsal whose bindings, and whose submitter's role, a new fit of its change keeps. It may be nil.
@@ -102,11 +105,11 @@ func (s *Service) SubmitRehearsal(ctx context.Context, id string, request api.Re
 }
 
 // acceptRehearsal is acceptNormalizedRehearsal for a request that the server itself makes.
-func (s *Service) acceptRehearsal(ctx context.Context, id, submitter string, request api.RehearsalRequest) error {
+func (s *Service) acceptRehearsal(ctx context.Context, id string, needed GateRehearsal, request api.RehearsalRequest) error {
 	if err := normalizeGateRequest(&request); err != nil {
 		return err
 	}
-	return s.acceptNormalizedRehearsal(ctx, id, submitter, submission{RehearsalRequest: request, isSealed: true})
+	return s.acceptNormalizedRehearsal(ctx, id, needed.Submitter, submission{RehearsalRequest: request, isSealed: true, isForGate: true, approvedRisks: needed.ApprovedRisks})
 }
 
 // acceptNormalizedRehearsal validates and admits a normalized request, and records it in the ledger
@@ -147,11 +150,11 @@ func (s *Service) acceptNormalizedRehearsal(ctx context.Context, id, submitter s
 	if err != nil {
 		return err
 	}
-	record, err := s.buildRehearsal(ctx, request, target, policy)
+	record, err := s.buildRehearsal(ctx, submitter, request, target, policy)
 	if err != nil {
 		return err
 	}
-	record.ID, record.Submitter = id, submitter
+	record.ID = id
 	err = s.ledger.CallWithTimeout(ctx, func(ctx context.Context) error {
 		accepted, err := s.ledger.AcceptRehearsal(ctx, id, record)
 		return cmp.Or(err, checkSameRequest(accepted, request.RehearsalRequest))
@@ -210,7 +213,7 @@ func NormalizeRequest(request *api.RehearsalRequest) error {
 }
 
 // buildRehearsal validates a normalized request against its snapshot, and returns its ledger record.
-func (s *Service) buildRehearsal(ctx context.Context, request submission, target api.Snapshot, policy *replica.Policy) (record ledger.Rehearsal, err error) {
+func (s *Service) buildRehearsal(ctx context.Context, submitter string, request submission, target api.Snapshot, policy *replica.Policy) (record ledger.Rehearsal, err error) {
 	scenarios, err := scenarioset.Select(request.RehearsalRequest, policy.Required)
 	if err = cmp.Or(err, catalog.CheckModelVersion(target)); err != nil {
 		return record, err
@@ -252,7 +255,7 @@ func (s *Service) buildRehearsal(ctx context.Context, request submission, target
 	stored := rehearsalrecord.Request{
 		Version: rehearsalrecord.RequestVersion, Digest: requestDigest, IsFitting: request.canFit && fitting.CanAlterVerdict(request.Change, spec.ModeStaged),
 		ChangeName: request.Change.Name, IsWide: !rehearsal.IsNarrow(&cached.Topology.Fleet, request.Change),
-		Author: request.Change.Author, PullRequest: request.Change.PullRequest, Teams: request.teams,
+		Author: request.Change.Author, PullRequest: request.Change.PullRequest, Teams: request.teams, IsForGate: request.isForGate, ApprovedRisks: request.approvedRisks,
 		HostCount: target.HostCount, BaseID: target.BaseID, CustomScenarios: map[string]rehearsalrecord.CustomScenario{},
 		Priority: request.Priority, TimeoutSeconds: request.TimeoutSeconds, Options: request.RunOptions, Bindings: bindings,
 	}
@@ -261,7 +264,10 @@ func (s *Service) buildRehearsal(ctx context.Context, request submission, target
 	} else if request.reviewed != nil {
 		stored.Bindings, stored.Role = request.reviewed.Bindings, request.reviewed.Role
 	}
-	record = ledger.Rehearsal{Change: request.Change.Digest(), Snapshot: target.ID}
+	record = ledger.Rehearsal{Submitter: submitter, Change: request.Change.Digest(), Snapshot: target.ID}
+	if !request.isForGate {
+		record.Proposers = stored.ListProposers(submitter)
+	}
 	getResolver := sync.OnceValue(func() *scenario.Resolver { return scenario.NewResolver(&cached.Topology.Fleet) })
 	for _, selected := range scenarios {
 		record.Scenarios = append(record.Scenarios, ledger.ScenarioReference{Name: selected.Name, Digest: selected.Digest})

@@ -1,21 +1,19 @@
 package rollouts
 
 import (
-	"context"
-	"time"
-
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/rehearsalrecord"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
 // CheckRolloutOwner refuses unless caller is an operator, or owns every service of the rollout.
-func (s *Service) CheckRolloutOwner(ctx context.Context, caller access.Caller, rolloutID string) error {
+func (s *Service) CheckRolloutOwner(caller access.Caller, rolloutID string) error {
 	if caller.Role == api.RoleOperator {
 		return nil
 	}
-	rules, services, err := s.readOwnedServices(ctx, rolloutID)
+	rules, services, err := s.readOwnedServices(rolloutID)
 	if err != nil {
 		return err
 	}
@@ -23,40 +21,31 @@ func (s *Service) CheckRolloutOwner(ctx context.Context, caller access.Caller, r
 }
 
 // DescribeOwnership returns the owners of a rollout, and whether CheckRolloutOwner would accept caller.
-func (s *Service) DescribeOwnership(ctx context.Context, caller access.Caller, rolloutID string) (api.RolloutOwnership, error) {
-	rules, services, err := s.readOwnedServices(ctx, rolloutID)
+func (s *Service) DescribeOwnership(caller access.Caller, rolloutID string) (api.RolloutOwnership, error) {
+	rules, services, err := s.readOwnedServices(rolloutID)
 	return api.RolloutOwnership{Teams: rules.ListOwners(services), IsOwner: rules.CheckOwner(caller, "", services) == nil}, err
 }
 
-// readOwnedServices returns the services that a caller must own to decide on a rollout.
-func (s *Service) readOwnedServices(ctx context.Context, rolloutID string) (rules access.Rules, services []string, err error) {
+// readOwnedServices returns the services that a caller must own to decide on a rollout. It needs no linearizable read,
+// because the request's authentication has made one.
+func (s *Service) readOwnedServices(rolloutID string) (rules access.Rules, services []string, err error) {
 	if rules, err = s.ledger.ReadRules(); err != nil {
 		return rules, nil, err
 	}
-	document, err := s.DescribeRollout(ctx, rolloutID, false)
-	if err != nil {
-		return rules, nil, err
-	}
-	proposal, err := s.ReadProposal(document.Rehearsal, &api.Admission{})
-	if err != nil {
-		return rules, nil, err
-	}
-	return rules, proposal.ChangedServices, nil
-}
-
-// ReadProposal returns a rehearsal's proposal, with the risks and the approvers of admission.
-func (s *Service) ReadProposal(rehearsalID string, admission *api.Admission) (proposal *access.Proposal, err error) {
 	err = s.ledger.ReadLocal(func(view *ledger.View) error {
-		record, err := rehearsalrecord.Read(view, rehearsalID)
+		rollout, err := records.ReadRollout(view, rolloutID)
 		if err != nil {
 			return err
 		}
-		proposal = rehearsalrecord.NewProposal(record)
-		proposal.RiskedServices = admission.ApprovalServices
-		for _, consent := range view.ListConsents(admission.ApprovalKey, time.Now()) {
-			proposal.Approvers = append(proposal.Approvers, access.Caller{Name: consent.Name, Role: api.Role(consent.Role), Teams: consent.Teams})
+		details := records.DecodeDetails(rollout)
+		if services = []string{details.Workload}; details.Workload != "" {
+			return nil
 		}
-		return nil
+		record, err := rehearsalrecord.Read(view, details.Rehearsal)
+		if err == nil {
+			services = rehearsalrecord.NewProposal(view, record).ChangedServices
+		}
+		return err
 	})
-	return proposal, err
+	return rules, services, err
 }

@@ -11,7 +11,7 @@ func (l *leaderState) getAdmission(r *http.Request) (*api.Admission, error) {
 }
 
 func (l *leaderState) approveChange(r *http.Request) (api.ApprovalResult, error) {
-	return l.admissions.ApproveAsOwner(r.Context(), newCall(r), r.PathValue("id"), func() (api.ApprovalRequest, error) { return decodeBody[api.ApprovalRequest](r) })
+	return l.admissions.ApproveRehearsal(r.Context(), newCall(r), r.PathValue("id"), func() (api.ApprovalRequest, error) { return decodeBody[api.ApprovalRequest](r) })
 }
 
 func (l *leaderState) listPendingApprovals(r *http.Request) (api.PendingApprovalList, error) {

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/store/ledger"
@@ -40,43 +41,129 @@ func getRequestID(r *http.Request) string {
 	return ledger.FormatRequestID(hex.EncodeToString(digest[:16]), keyDigest)
 }
 
-// refuseReusedKey answers conflict if the caller has sent the idempotency key to this route with another path or body.
-// Acting would repeat a retry whose body was generated again, and returning the first outcome would skip another request.
-func (s *Server) refuseReusedKey(next http.Handler) http.Handler {
+// maxStoredResponseBytes bounds the ledger's growth. The retry of a request with a larger response finds the outcomes of its commands instead.
+const maxStoredResponseBytes = 32 << 10
+
+// selfIdempotentHandler needs no stored key: its request names its one effect, or it has none in the ledger.
+// The submission of a rehearsal binds its key in its only command, which keeps two commits out of its latency.
+type selfIdempotentHandler struct{ http.Handler }
+
+// secretHandler has a response that the ledger must not hold. A retry gets another secret for the same token.
+type secretHandler struct{ http.Handler }
+
+// usesIdempotencyKey is true for every route that can change the ledger, except for those that must work without a majority or a caller.
+func (entry route) usesIdempotencyKey() bool {
+	_, isSelfIdempotent := entry.handler.(selfIdempotentHandler)
+	isRead := strings.HasPrefix(entry.pattern, "GET ") || strings.HasPrefix(entry.pattern, "/")
+	return !isSelfIdempotent && !isRead && entry.access.tokenRole != "" && !entry.access.allowsStaleToken
+}
+
+// enforceIdempotency returns the handler of entry. It binds an idempotency key to the caller's first request on that route, and
+// answers conflict to another path or body: acting would repeat a retry whose body was generated again, and returning the first
+// outcome would skip another request. It stores the first success before it answers, and gives that to each retry.
+// A retry without one reaches the handler, whose commands have getRequestID.
+func (s *Server) enforceIdempotency(entry route) http.Handler {
+	if !entry.usesIdempotencyKey() {
+		return entry.handler
+	}
+	_, hasSecret := entry.handler.(secretHandler)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := s.bindKey(r); err != nil {
-			writeError(w, err)
+		if r.Header.Get(api.RequestIDHeader) == "" || isDryRun(r) {
+			entry.handler.ServeHTTP(w, r)
 			return
 		}
-		next.ServeHTTP(w, r)
+		stored, err := s.bindKey(r)
+		switch {
+		case err != nil:
+			writeError(w, err)
+		case stored != nil:
+			writeJSON(w, http.StatusOK, stored)
+		case hasSecret || r.Header.Get(forwardedHeader) != "": // The forwarding server stores the response.
+			entry.handler.ServeHTTP(w, r)
+		default:
+			s.serveAndStore(w, r, entry.handler)
+		}
 	})
 }
 
-func (s *Server) bindKey(r *http.Request) error {
-	body, err := readBody(r, maxJSONBytes)
+func isDryRun(r *http.Request) bool {
+	body, _ := readBody(r, maxJSONBytes) // bindKey gets the error again.
 	var options struct {
 		DryRun bool `json:"dry_run"`
 	}
 	_ = json.Unmarshal(body, &options) // The handler refuses an invalid body.
-	if err != nil || options.DryRun || r.Header.Get(api.RequestIDHeader) == "" {
-		return err
+	return options.DryRun
+}
+
+// bindKey returns the stored response of r, or nil.
+func (s *Server) bindKey(r *http.Request) (stored json.RawMessage, err error) {
+	if _, err := readBody(r, maxJSONBytes); err != nil {
+		return nil, err
 	}
-	return s.ledger.CallWithTimeout(r.Context(), func(ctx context.Context) error {
-		isOldKey := false
-		err := s.ledger.Read(ctx, func(view *ledger.View) (err error) {
-			isOldKey, err = checkVersion2Key(r, view)
-			return err
-		})
-		if err != nil || isOldKey {
-			return err
+	requestID, bindingID := getRequestID(r), getKeyDigest(r)+" "+r.Pattern
+	var firstIDs []string
+	isOldKey := false
+	// The request's authentication has made a linearizable read.
+	err = s.ledger.ReadLocal(func(view *ledger.View) (err error) {
+		if responses := view.FindTargets(formatResponseID(r)); len(responses) > 0 {
+			stored = json.RawMessage(responses[0])
 		}
-		requestID := getRequestID(r)
-		firstIDs, err := s.ledger.SaveTargets(ctx, getKeyDigest(r)+" "+r.Pattern, []string{requestID})
-		if err == nil && firstIDs[0] != requestID {
-			return newReusedKeyError(r)
-		}
+		firstIDs = view.FindTargets(bindingID)
+		isOldKey, err = checkVersion2Key(r, view)
 		return err
 	})
+	if err != nil || isOldKey {
+		return stored, err
+	}
+	if firstIDs == nil {
+		err = s.ledger.CallWithTimeout(r.Context(), func(ctx context.Context) (err error) {
+			firstIDs, err = s.ledger.SaveTargets(ctx, bindingID, []string{requestID})
+			return err
+		})
+	}
+	if err == nil && firstIDs[0] != requestID {
+		err = newReusedKeyError(r)
+	}
+	return stored, err
+}
+
+// formatResponseID depends on the route too, because one key can serve several.
+func formatResponseID(r *http.Request) string { return getRequestID(r)[:32] + " response" }
+
+// bufferedResponse holds back a handler's status and body.
+type bufferedResponse struct {
+	header http.Header
+	status int
+	bytes.Buffer
+}
+
+func (b *bufferedResponse) Header() http.Header    { return b.header }
+func (b *bufferedResponse) WriteHeader(status int) { b.status = status }
+
+// serveAndStore answers unavailable if it cannot store a success, because a retry could then act on a later state.
+func (s *Server) serveAndStore(w http.ResponseWriter, r *http.Request, handler http.Handler) {
+	response := &bufferedResponse{header: w.Header(), status: http.StatusOK}
+	handler.ServeHTTP(response, r)
+	w.Header().Del("Content-Length")
+	if response.status == http.StatusOK && response.Len() <= maxStoredResponseBytes && !isRefusedAdmission(response.Bytes()) {
+		if err := s.ledger.CallWithTimeout(r.Context(), func(ctx context.Context) error {
+			_, err := s.ledger.SaveTargets(ctx, formatResponseID(r), []string{response.String()})
+			return err
+		}); err != nil {
+			writeError(w, err)
+			return
+		}
+	}
+	w.WriteHeader(response.status)
+	_, _ = response.WriteTo(w) // An error means that the client has gone.
+}
+
+// isRefusedAdmission recognizes the one kind of refusal with HTTP status 200. Like any other it has not acted, and its retry is judged again.
+func isRefusedAdmission(body []byte) bool {
+	var decision struct {
+		Allowed *bool `json:"allowed"`
+	}
+	return json.Unmarshal(body, &decision) == nil && decision.Allowed != nil && !*decision.Allowed
 }
 
 func newReusedKeyError(r *http.Request) error {

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -80,26 +81,35 @@ func (s *Server) applyPolicy(r *http.Request) (spec.Policy, error) {
 	if err != nil {
 		return document, fmt.Errorf("encode the policy: %w", err)
 	}
-	var difference string
-	err = s.ledger.ReadWithTimeout(r.Context(), func(view *ledger.View) error {
-		// A policy that does not decode must be replaceable.
-		if previous, err := s.ledger.ReadPolicy(view); err == nil {
-			difference = describePolicyDifference(previous.Policy, document)
-		}
-		return checkPolicyVersion(view, &document)
-	})
-	if err != nil {
-		return document, err
+	stored, err := s.replacePolicy(r, &document, encoded)
+	for errors.Is(err, ledger.ErrOutdated) {
+		stored, err = s.replacePolicy(r, &document, encoded)
 	}
-	var stored ledger.Policy
-	err = s.ledger.CallWithTimeout(r.Context(), func(ctx context.Context) (err error) {
-		stored, err = s.ledger.SetPolicy(ctx, getRequestID(r), encoded, getCaller(r).Name, difference)
-		return err
-	})
 	if err != nil {
 		return document, err
 	}
 	s.logger.Info("policy applied", "revision", stored.Revision, "caller", getCaller(r).Name)
 	policy, err := replica.DecodePolicy(stored)
 	return policy.Policy, err
+}
+
+// replacePolicy returns ledger.ErrOutdated if another policy commits after the one that it compares with document.
+func (s *Server) replacePolicy(r *http.Request, document *spec.Policy, encoded json.RawMessage) (stored ledger.Policy, err error) {
+	var difference ledger.PolicyDifference
+	err = s.ledger.ReadWithTimeout(r.Context(), func(view *ledger.View) error {
+		difference.Revision = view.GetPolicyRevision()
+		// A policy that does not decode must be replaceable.
+		if previous, err := s.ledger.ReadPolicy(view); err == nil {
+			difference.Text = describePolicyDifference(previous.Policy, *document)
+		}
+		return checkPolicyVersion(view, document)
+	})
+	if err != nil {
+		return stored, err
+	}
+	err = s.ledger.CallWithTimeout(r.Context(), func(ctx context.Context) (err error) {
+		stored, err = s.ledger.SetPolicy(ctx, getRequestID(r), encoded, getCaller(r).Name, &difference)
+		return err
+	})
+	return stored, err
 }

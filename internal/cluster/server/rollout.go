@@ -14,12 +14,12 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// interventionCommand is an operator's command on a rollout. It is idempotent by requestID.
-type interventionCommand func(ctx context.Context, requestID string, intervention ledger.Intervention) error
+// interventionCommand is an operator's command on a rollout. It is idempotent by call.RequestID.
+type interventionCommand func(ctx context.Context, call rollouts.Call, intervention ledger.Intervention) error
 
-// newCall identifies a request that may start a rollout, or be conditional.
+// newCall identifies a request that may be conditional.
 func newCall(r *http.Request) rollouts.Call {
-	return rollouts.Call{RequestID: getRequestID(r), RolloutID: getKeyDigest(r)[:rehearsalrecord.IDLength], ExpectedState: r.URL.Query().Get(api.ExpectedStateParameter)}
+	return rollouts.Call{RequestID: getRequestID(r), ExpectedState: r.URL.Query().Get(api.ExpectedStateParameter)}
 }
 
 func (l *leaderState) startRollout(r *http.Request) (api.Rollout, error) {
@@ -27,24 +27,15 @@ func (l *leaderState) startRollout(r *http.Request) (api.Rollout, error) {
 	if err != nil {
 		return api.Rollout{}, err
 	}
-	return l.admissions.StartAsOwner(r.Context(), newCall(r), request)
+	call := newCall(r)
+	call.RolloutID = getKeyDigest(r)[:rehearsalrecord.IDLength]
+	return l.admissions.StartRollout(r.Context(), call, request)
 }
 
 // requireRolloutOwner refuses unless the caller owns every service of the rollout in the request's path.
 func (s *Server) requireRolloutOwner(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := s.rollouts.CheckRolloutOwner(r.Context(), access.GetCaller(r.Context()), r.PathValue("id")); err != nil {
-			writeError(w, err)
-			return
-		}
-		next.ServeHTTP(w, r)
-	})
-}
-
-// requireRolloutState refuses a conditional request if the rollout in its path has another state.
-func (s *Server) requireRolloutState(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := s.rollouts.CheckRolloutState(r.Context(), newCall(r), r.PathValue("id")); err != nil {
+		if err := s.rollouts.CheckRolloutOwner(access.GetCaller(r.Context()), r.PathValue("id")); err != nil {
 			writeError(w, err)
 			return
 		}
@@ -57,7 +48,7 @@ func (s *Server) getRollout(r *http.Request) (api.Rollout, error) {
 }
 
 func (s *Server) getRolloutOwnership(r *http.Request) (api.RolloutOwnership, error) {
-	return s.rollouts.DescribeOwnership(r.Context(), access.GetCaller(r.Context()), r.PathValue("id"))
+	return s.rollouts.DescribeOwnership(access.GetCaller(r.Context()), r.PathValue("id"))
 }
 
 func (s *Server) listRollouts(r *http.Request) (api.RolloutList, error) {
@@ -87,12 +78,12 @@ func serveDecision[Response any](s *Server, handle func(*http.Request) (Response
 
 // serveIntervention applies command to the rollout in the path, and answers with its document.
 func (s *Server) serveIntervention(command interventionCommand) http.Handler {
-	return s.refuseReusedKey(s.requireRolloutState(serveDecision(s, func(r *http.Request) (api.Rollout, error) {
+	return serveDecision(s, func(r *http.Request) (api.Rollout, error) {
 		if err := s.applyIntervention(r, command); err != nil {
 			return api.Rollout{}, err
 		}
 		return s.getRollout(r)
-	})))
+	})
 }
 
 // decodeIntervention takes an empty body for one that names no halts.
@@ -108,7 +99,7 @@ func decodeIntervention(r *http.Request) (ledger.Intervention, error) {
 func (s *Server) applyIntervention(r *http.Request, command interventionCommand) error {
 	intervention, err := decodeIntervention(r)
 	if err == nil {
-		err = command(r.Context(), getRequestID(r), intervention)
+		err = command(r.Context(), newCall(r), intervention)
 	}
 	if err == nil {
 		s.logger.Info("rollout command applied", "route", r.Pattern, "rollout", intervention.Rollout, "halts", intervention.Halts, "caller", intervention.Operator)

@@ -65,34 +65,34 @@ func (s *Server) listRoutes() []route {
 // listGateRoutes returns the routes of rehearsals, rollouts and halts.
 func (s *Server) listGateRoutes() []route {
 	return []route{
-		{"POST /v1/rehearsals", proposerAccess, serveOnLeader(s, (*leaderState).submitRehearsal)},
+		{"POST /v1/rehearsals", proposerAccess, selfIdempotentHandler{serveOnLeader(s, (*leaderState).submitRehearsal)}},
 		{"GET /v1/rehearsals", viewerAccess, serveOnLeader(s, (*leaderState).listRehearsals)},
-		{"POST /v1/rehearsals/cancel", proposerAccess, s.refuseReusedKey(serveOnLeader(s, (*leaderState).cancelRehearsals))},
+		{"POST /v1/rehearsals/cancel", proposerAccess, serveOnLeader(s, (*leaderState).cancelRehearsals)},
 		{"GET /v1/rehearsals/{id}", viewerAccess, serveOnLeader(s, (*leaderState).getRehearsal)},
 		{"GET /v1/rehearsals/{id}/input", viewerAccess, serveJSON(s.getRehearsalInput)},
-		{"POST /v1/rehearsals/{id}/cancel", proposerAccess, serveOnLeader(s, (*leaderState).cancelRehearsal)},
-		{"POST /v1/rehearsals/{id}/suggestions", proposerAccess, serveOnLeader(s, (*leaderState).startSuggestions)},
+		{"POST /v1/rehearsals/{id}/cancel", proposerAccess, selfIdempotentHandler{serveOnLeader(s, (*leaderState).cancelRehearsal)}},
+		{"POST /v1/rehearsals/{id}/suggestions", proposerAccess, selfIdempotentHandler{serveOnLeader(s, (*leaderState).startSuggestions)}},
 		{"GET /v1/rehearsals/{id}/suggestions", viewerAccess, serveOnLeader(s, (*leaderState).getSuggestions)},
-		{"POST /v1/scans", proposerAccess, serveOnLeader(s, (*leaderState).startScan)},
+		{"POST /v1/scans", proposerAccess, selfIdempotentHandler{serveOnLeader(s, (*leaderState).startScan)}},
 		{"GET /v1/scans/{id}", viewerAccess, serveOnLeader(s, (*leaderState).getScan)},
 
 		{"POST /v1/rollouts", proposerAccess, serveOnLeader(s, (*leaderState).startRollout)},
 		{"GET /v1/rollouts", viewerAccess, serveJSON(s.listRollouts)},
-		{"POST /v1/rollouts/resume", operatorAccess, s.refuseReusedKey(serveDecision(s, s.resumeAllRollouts))},
+		{"POST /v1/rollouts/resume", operatorAccess, serveDecision(s, s.resumeAllRollouts)},
 		{"GET /v1/rollouts/{id}", progressAccess, serveJSON(s.getRollout)},
 		{"GET /v1/rollouts/{id}/ownership", viewerAccess, serveJSON(s.getRolloutOwnership)},
 		{"POST /v1/rollouts/{id}/resume", ownerAccess, s.requireRolloutOwner(s.serveIntervention(s.rollouts.ResumeRollout))},
 		{"POST /v1/rollouts/{id}/abort", ownerAccess, s.requireRolloutOwner(s.serveIntervention(s.rollouts.AbortRollout))},
 		{"POST /v1/rollouts/{id}/revert", ownerAccess, s.requireRolloutOwner(s.serveIntervention(s.rollouts.RevertRollout))},
-		{"POST /v1/rehearsals/{id}/approve", ownerAccess, s.refuseReusedKey(serveOnLeader(s, (*leaderState).approveChange))},
+		{"POST /v1/rehearsals/{id}/approve", ownerAccess, serveOnLeader(s, (*leaderState).approveChange)},
 		{"GET /v1/approvals", viewerAccess, serveOnLeader(s, (*leaderState).listPendingApprovals)},
 		{"GET /v1/outcomes", viewerAccess, serveOnLeader(s, (*leaderState).listOutcomes)},
 		{"GET /v1/outcomes/{id}", viewerAccess, serveOnLeader(s, (*leaderState).getOutcome)},
 		{"GET /v1/history", viewerAccess, serveJSON(s.getHistory)},
 		{"GET /v1/config", viewerAccess, serveOnLeader(s, (*leaderState).getConfig)},
 		{"GET /v1/config/export", viewerAccess, serveOnLeader(s, (*leaderState).exportConfig)},
-		{"POST /v1/config/adopt", operatorAccess, s.refuseReusedKey(serveOnLeader(s, (*leaderState).adoptConfig))},
-		{"POST /v1/config/release", operatorAccess, s.refuseReusedKey(serveDecision(s, s.releaseConfig))},
+		{"POST /v1/config/adopt", operatorAccess, serveOnLeader(s, (*leaderState).adoptConfig)},
+		{"POST /v1/config/release", operatorAccess, serveDecision(s, s.releaseConfig)},
 		{"POST /v1/halts", haltAccess, serveJSON(s.createHalt)},
 		{"GET /v1/halts", monitorAccess, s.forwardIfUnrecovered(serveJSON(s.listHalts))},
 		{"GET /v1/halts/{id}", monitorAccess, s.forwardIfUnrecovered(serveJSON(s.getHalt))},
@@ -113,26 +113,26 @@ func (s *Server) listClientRoutes() []route {
 		{"GET /debug/pprof/{name}", operatorAccess, http.HandlerFunc(serveProfile)},
 		{"GET /v1/status", monitorAccess, s.forwardIfUnrecovered(http.HandlerFunc(s.serveStatus))},
 
-		{"POST /v1/chunks/missing", importerAccess, serveJSON(s.findMissingChunks)},
-		{"PUT /v1/chunks/{digest}", importerAccess, serveJSON(s.putChunk)},
+		{"POST /v1/chunks/missing", importerAccess, selfIdempotentHandler{serveJSON(s.findMissingChunks)}},
+		{"PUT /v1/chunks/{digest}", importerAccess, selfIdempotentHandler{serveJSON(s.putChunk)}},
 		{"GET /v1/chunks/{digest}", viewerAccess, http.HandlerFunc(s.serveChunk)},
-		{"POST /v1/snapshots", importerAccess, s.refuseReusedKey(serveJSON(s.createSnapshot))},
-		{"POST /v1/snapshots/announce", importerAccess, serveOnLeader(s, (*leaderState).announceSnapshot)},
-		{"POST /v1/snapshots/warm", importerAccess, serveOnLeader(s, (*leaderState).warmSnapshot)},
-		{"POST /v1/snapshots/prune", importerAccess, s.refuseReusedKey(serveJSON(s.pruneSnapshots))},
+		{"POST /v1/snapshots", importerAccess, serveJSON(s.createSnapshot)},
+		{"POST /v1/snapshots/announce", importerAccess, selfIdempotentHandler{serveOnLeader(s, (*leaderState).announceSnapshot)}},
+		{"POST /v1/snapshots/warm", importerAccess, selfIdempotentHandler{serveOnLeader(s, (*leaderState).warmSnapshot)}},
+		{"POST /v1/snapshots/prune", importerAccess, serveJSON(s.pruneSnapshots)},
 		{"GET /v1/snapshots", viewerAccess, serveJSON(s.listSnapshots)},
 		{"GET /v1/snapshots/{id}", viewerAccess, serveJSON(s.getSnapshot)},
-		{"DELETE /v1/snapshots/{id}", operatorAccess, s.refuseReusedKey(serveJSON(s.deleteSnapshot))},
+		{"DELETE /v1/snapshots/{id}", operatorAccess, serveJSON(s.deleteSnapshot)},
 
 		{"GET /v1/policy", viewerAccess, serveJSON(s.getPolicy)},
-		{"PUT /v1/policy", operatorAccess, s.refuseReusedKey(serveJSON(s.applyPolicy))},
+		{"PUT /v1/policy", operatorAccess, serveJSON(s.applyPolicy)},
 
-		{"POST /v1/tokens", operatorAccess, s.refuseReusedKey(serveJSON(s.createToken))},
+		{"POST /v1/tokens", operatorAccess, secretHandler{serveJSON(s.createToken)}},
 		{"GET /v1/tokens", operatorAccess, serveJSON(s.listTokens)},
-		{"DELETE /v1/tokens/{id}", operatorAccess, s.refuseReusedKey(serveJSON(s.revokeTokens))},
+		{"DELETE /v1/tokens/{id}", operatorAccess, serveJSON(s.revokeTokens)},
 
-		{"POST /v1/enrollment-tokens", ownerAccess, s.refuseReusedKey(serveJSON(s.createEnrollmentToken))},
-		{"POST /v1/revocations", operatorAccess, s.refuseReusedKey(serveOnLeader(s, (*leaderState).revokeCertificate))},
+		{"POST /v1/enrollment-tokens", ownerAccess, secretHandler{serveJSON(s.createEnrollmentToken)}},
+		{"POST /v1/revocations", operatorAccess, serveOnLeader(s, (*leaderState).revokeCertificate)},
 		{"POST /v1/leadership", operatorAccess, serveOnLeader(s, (*leaderState).transferLeadership)},
 		{"GET /v1/backup", operatorAccess, http.HandlerFunc(s.serveBackup)},
 
@@ -179,7 +179,7 @@ func (s *Server) listNodeRoutes() []route {
 func (s *Server) newRouter() http.Handler {
 	router := http.NewServeMux()
 	for _, entry := range s.listRoutes() {
-		handler := s.enforceAccess(entry.access, entry.handler)
+		handler := s.enforceAccess(entry.access, s.enforceIdempotency(entry))
 		if entry.access.certificateRole == "" {
 			handler = s.metrics.instrumentRoute(entry.pattern, handler)
 		}

@@ -181,6 +181,7 @@ func openServer(config Config, draining <-chan struct{}) (s *Server, err error) 
 	s.push = recordstore.New(s.ledger.Ledger, scenarioset.GetBuiltInReferences(), records.DefaultMaxReverseBake)
 	s.hub = supervisor.NewHub(s.ledger.Ledger, s.push, s.logger)
 	s.catalog = catalog.New(catalog.Config{Ledger: s.ledger, Blobs: s.blobs, Push: s.push, Logger: s.logger, IsRecordingLost: &s.hub.IsRecordingLost})
+	s.push.LoadRecording = s.catalog.LoadLatestRecording
 	s.hub.GetRecording = s.catalog.GetRecording
 	s.rollouts = rollouts.New(rollouts.Config{
 		Ledger: s.ledger, Catalog: s.catalog, Blobs: s.blobs, Push: s.push, Hub: s.hub, IsLeader: func() bool { return s.leaderState.Load() != nil },

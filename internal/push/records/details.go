@@ -3,6 +3,7 @@ package records
 import (
 	"encoding/json"
 
+	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/push/plan"
@@ -18,11 +19,17 @@ type Details struct {
 	ChangeName   string `json:"change_name,omitempty"`
 	// Snapshot is the one on which the request was admitted. plan.Rollout.Snapshot is that of the start.
 	Snapshot string `json:"snapshot"`
+	// RehearsedSnapshot is that of Rehearsal. A queued start needs it at its turn.
+	RehearsedSnapshot string `json:"rehearsed_snapshot,omitempty"`
 	// TargetHostCount counts the target hosts of that snapshot.
 	TargetHostCount int `json:"target_host_count"`
-	// Approval is the one under ApprovalKey, which the start consumes.
+	// Approval summarizes those under ApprovalKey, which the start consumes.
 	Approval    *ledger.Approval `json:"approval,omitempty"`
 	ApprovalKey string           `json:"approval_key,omitempty"`
+	// Premises holds the policy revision and the approvals on which the start was admitted. Starter is who it was admitted for.
+	// Both are nil for a start that release 0.5.0 or an earlier one has admitted.
+	Premises *ledger.Premises `json:"premises,omitempty"`
+	Starter  *Starter         `json:"starter,omitempty"`
 	// Workload is the service whose pods the rollout of a review updates. Its start consumes no approval, which the review's other objects need too.
 	Workload string `json:"workload,omitempty"`
 	// IsVerified is true if the change has no `accept` and no unverified key. Approval then covers no harm.
@@ -77,4 +84,11 @@ func ConvertRollout(old *legacy.Rollout) *plan.Rollout {
 		converted.Status = map[bool]plan.Status{false: plan.StatusForward, true: plan.StatusReversing}[old.IsReversing]
 	}
 	return converted
+}
+
+// Starter has the fields of access.Caller.
+type Starter struct {
+	Name  string   `json:"name"`
+	Role  api.Role `json:"role"`
+	Teams []string `json:"teams,omitempty"`
 }

@@ -25,6 +25,10 @@ var ErrContended = errors.New("the decision conflicts with those of another serv
 // A callback has exclusive access to the mirror, and delays permits and rollbacks while it runs. It must not block, call the Store,
 // or keep the mirror or its State. It may keep records, which are never modified.
 type Store struct {
+	// LoadRecording, unless it is nil, precedes each attempt of CommitDecision. It returns the ID of the ledger's latest recording,
+	// once it has passed that to SetRecording or has found it unreadable. Set it before the first use of the Store.
+	LoadRecording func(context.Context) (id string, err error)
+
 	ledger         *ledger.Ledger
 	builtIn        ledger.BuiltInScenarios
 	maxReverseBake time.Duration
@@ -134,7 +138,8 @@ func (s *Store) LockDecisions(ctx context.Context) (unlock func(), err error) {
 // Decider adds a command's effects to an empty decision. It may be called more than once.
 type Decider func(*ledger.View, *records.Mirror, *plan.Decision) error
 
-// CommitDecision commits what decide has decided, unless that is nothing or an earlier call with requestID has committed.
+// CommitDecision commits what decide has decided, unless an earlier call with requestID has committed. It commits an empty decision only
+// with a requestID, whose retry must not act on a later state. The ledger checks the policy revision and the recording that decide has had.
 // callTimeout bounds each call of the ledger. After maxAttemptCount conflicts with the decisions of other servers it returns ErrContended.
 func (s *Store) CommitDecision(ctx context.Context, requestID string, callTimeout time.Duration, decide Decider) error {
 	for range maxAttemptCount {
@@ -170,6 +175,12 @@ func (s *Store) waitForMigration(ctx context.Context, timeout time.Duration) err
 }
 
 func (s *Store) attemptDecision(ctx context.Context, requestID string, timeout time.Duration, decide Decider) (hasConflict bool, err error) {
+	premises := &ledger.Premises{}
+	if s.LoadRecording != nil {
+		if premises.Recording, err = s.LoadRecording(ctx); err != nil {
+			return false, err
+		}
+	}
 	unlock, err := s.LockDecisions(ctx)
 	if err != nil {
 		return false, err
@@ -182,10 +193,10 @@ func (s *Store) attemptDecision(ctx context.Context, requestID string, timeout t
 			return err
 		}
 		decision := mirror.State.BeginDecision(time.Now())
-		if err := decide(view, mirror, decision); err != nil || decision.IsEmpty() {
+		if err := decide(view, mirror, decision); err != nil || decision.IsEmpty() && requestID == "" {
 			return err
 		}
-		hasEffects = true
+		hasEffects, premises.PolicyRevision = true, view.GetPolicyRevision()
 		command, err = mirror.EncodeDecision(decision, s.builtIn)
 		return err
 	})
@@ -194,6 +205,7 @@ func (s *Store) attemptDecision(ctx context.Context, requestID string, timeout t
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	command.Premises = premises
 	err = s.ledger.CommitDecision(ctx, requestID, command)
-	return errors.Is(err, ledger.ErrConflict), err
+	return errors.Is(err, ledger.ErrConflict) || errors.Is(err, ledger.ErrOutdated), err
 }

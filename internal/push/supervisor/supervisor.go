@@ -208,7 +208,7 @@ func (r *gateRun) proposeDecision(output *gate.Output, command ledger.Decision, 
 	case err == nil:
 		r.gate.FinishProposal(gate.OutcomeCommitted)
 		r.logDecision(output)
-	case errors.Is(err, ledger.ErrNeedsVerdicts):
+	case errors.Is(err, ledger.ErrNeedsVerdicts), errors.Is(err, ledger.ErrOutdated):
 		r.gate.FinishProposal(gate.OutcomeNeedsVerdicts)
 	case errors.Is(err, ledger.ErrTooLarge):
 		r.gate.RejectOversizedProposal(output.Decision, err)

@@ -1,13 +1,10 @@
 package ledger
 
 import (
-	"context"
-	"iter"
-
 	"github.com/kobaltline/twin/internal/store/ledger/schema"
 )
 
-// tableApprovals maps an ApprovalKey to the approval that no start has consumed yet.
+// tableApprovals maps an ApprovalKey to the approval of a ledger version before 5 that no start has consumed yet.
 const tableApprovals Table = schema.TableApprovals
 
 type approveInput struct {
@@ -16,11 +13,6 @@ type approveInput struct {
 }
 
 var approveCommand = defineCommand("approve", version2, applyApprove)
-
-// ApproveChange records an approval under an ApprovalRequirement.ApprovalKey, and returns it.
-func (l *Ledger) ApproveChange(ctx context.Context, requestID, key string, approval Approval) (Approval, error) {
-	return approveCommand.execute(ctx, l, requestID, approveInput{key, approval})
-}
 
 func applyApprove(tx *transaction, input approveInput) (Approval, error) {
 	approval := input.Approval
@@ -34,7 +26,17 @@ func (v *View) GetApproval(key string) (Approval, bool) {
 	return getRecord[Approval](v, tableApprovals, key)
 }
 
-// ScanApprovals yields the result of GetApproval for every key.
-func (v *View) ScanApprovals() iter.Seq[Approval] {
-	return scanRecords[Approval](v, tableApprovals, "")
+// convertApproval returns an operator's consent with the scope that approval had in its release.
+func convertApproval(key string, approval Approval) Consent {
+	consent := Consent{
+		Key: key, Name: approval.ApprovedBy, Role: RoleOperator, ExpiresAt: approval.ExpiresAt, ID: "approval", Rehearsal: approval.Rehearsal, Reason: approval.Reason,
+		Risks: []Risk{{Kind: RiskHarm}, {Kind: RiskUnverified}, {Kind: RiskStale}},
+	}
+	for _, service := range approval.DriftedServices {
+		consent.Risks = append(consent.Risks, Risk{Service: service, Kind: RiskDrift})
+	}
+	for _, service := range approval.UnmonitoredServices {
+		consent.Risks = append(consent.Risks, Risk{Service: service, Kind: RiskUnmonitored})
+	}
+	return consent
 }

@@ -185,7 +185,7 @@ func TestRetriedPolicyDoesNotReplaceNewerOne(t *testing.T) {
 	changed, unsubscribe := f.Subscribe(ledger.TablePolicy)
 	defer unsubscribe()
 	for _, document := range []string{`{"max_stage_hosts":1}`, `{"max_stage_hosts":2}`, `{"max_stage_hosts":1}`} {
-		_, err := f.SetPolicy(ctx, "request"+document, json.RawMessage(document), "operator", "")
+		_, err := f.SetPolicy(ctx, "request"+document, json.RawMessage(document), "operator", nil)
 		testsupport.RequireNoError(t, err)
 	}
 	testsupport.WaitUntil(t, "the subscriber is notified", func() bool { return len(changed) > 0 })

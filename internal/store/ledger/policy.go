@@ -12,6 +12,8 @@ import (
 // policyRulesKey is the key of the PolicyRules in TablePolicy.
 const policyRulesKey = "rules"
 
+const policyCounter = "policies"
+
 // Policy is the stored policy: required scenarios and blast-radius limits.
 type Policy struct {
 	// Document is the JSON encoding of a spec.Policy.
@@ -39,19 +41,26 @@ type setPolicyInput struct {
 	// Rules is nil in an entry of version1.
 	Rules *PolicyRules `json:"rules,omitempty"`
 	// Difference is empty before version4.
-	Difference string `json:"difference,omitempty"`
+	Difference string    `json:"difference,omitempty"`
+	Premises   *Premises `json:"premises,omitempty"`
+}
+
+// PolicyDifference is the history's text for the change from Revision. SetPolicy refuses with ErrOutdated if that is no longer the current one.
+type PolicyDifference struct {
+	Revision uint64
+	Text     string
 }
 
 var setPolicyCommand = defineCommand("set_policy", version2, applySetPolicy)
 
-// SetPolicy replaces the policy with document. It refuses an invalid one with ErrInvalid. The history shows difference.
-func (l *Ledger) SetPolicy(ctx context.Context, requestID string, document json.RawMessage, appliedBy, difference string) (Policy, error) {
+// SetPolicy replaces the policy with document. It refuses an invalid one with ErrInvalid. difference may be nil.
+func (l *Ledger) SetPolicy(ctx context.Context, requestID string, document json.RawMessage, appliedBy string, difference *PolicyDifference) (Policy, error) {
 	input, err := newSetPolicyInput(document, appliedBy)
 	if err != nil {
 		return Policy{}, newRefusal(ErrInvalid, "the policy is invalid: %v", err)
 	}
-	if l.hasVersion4() {
-		input.Difference = difference
+	if difference != nil && l.hasVersion(version4) {
+		input.Difference, input.Premises = difference.Text, l.selectPremises(&Premises{PolicyRevision: difference.Revision})
 	}
 	return setPolicyCommand.execute(ctx, l, requestID, input)
 }
@@ -84,7 +93,10 @@ func computePolicyRules(document json.RawMessage) (PolicyRules, error) {
 
 func applySetPolicy(tx *transaction, input setPolicyInput) (Policy, error) {
 	policy := input.Policy
-	policy.Revision, policy.AppliedAt = tx.incrementCounter("policies"), tx.now
+	if err := tx.checkPremises(input.Premises); err != nil {
+		return Policy{}, err
+	}
+	policy.Revision, policy.AppliedAt = tx.incrementCounter(policyCounter), tx.now
 	tx.putRecord(TablePolicy, "", policy)
 	if input.Rules != nil {
 		tx.putRecord(TablePolicy, policyRulesKey, input.Rules)
@@ -101,6 +113,9 @@ func applySetPolicy(tx *transaction, input setPolicyInput) (Policy, error) {
 func (v *View) GetPolicy() (Policy, bool) {
 	return getRecord[Policy](v, TablePolicy, "")
 }
+
+// GetPolicyRevision returns the Revision of GetPolicy without decoding it.
+func (v *View) GetPolicyRevision() uint64 { return v.getCounter(policyCounter) }
 
 // getPolicyRules returns the rules of the current policy. A state of version1 has only the document. A replica
 // that cannot decode it stops, because a refusal would differ from the outcome on the other replicas.

@@ -20,10 +20,11 @@ var ErrNeedsVerdicts = &RefusalError{Code: "needs_verdicts", Message: "the decis
 
 var recordListDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxDecisionBytes))
 
-// Decision is one atomic change of the live push. The ledger checks its versions, verdicts, halts and host counts, and knows no other rule.
+// Decision is one atomic change of the live push. The ledger checks its versions, premises, verdicts, halts and host counts, and knows no other rule.
 type Decision struct {
 	Expected []RecordVersion `json:"expected"`
 	Records  RecordList      `json:"records"`
+	Premises *Premises       `json:"premises,omitempty"`
 	// IsStaged only stores Records as a part of the first decision, which follows and makes them count.
 	IsStaged bool `json:"staged,omitempty"`
 	// Evidence is nil if the decision needs no verdict.
@@ -124,9 +125,10 @@ func (l *RecordList) UnmarshalJSON(data []byte) error {
 
 var commitDecisionCommand = defineCommand("commit_decision", version4, applyCommitDecision)
 
-// CommitDecision applies decision, or refuses it with ErrConflict for a version, ErrNeedsVerdicts, or ErrGateRefused for a halt
+// CommitDecision applies decision, or refuses it with ErrConflict for a version, ErrOutdated, ErrNeedsVerdicts, or ErrGateRefused for a halt
 // or a host count. A retry with the same requestID returns the first outcome.
 func (l *Ledger) CommitDecision(ctx context.Context, requestID string, decision Decision) error {
+	decision.Premises = l.selectPremises(decision.Premises)
 	_, err := commitDecisionCommand.execute(ctx, l, requestID, decision)
 	return err
 }
@@ -137,7 +139,7 @@ func applyCommitDecision(tx *transaction, decision Decision) (none struct{}, err
 			return none, err
 		}
 	}
-	if err := cmp.Or(checkRecordKeys(decision.Records), tx.checkDirections(decision.Directions), tx.checkEvidence(&decision)); err != nil {
+	if err := cmp.Or(checkRecordKeys(decision.Records), tx.checkPremises(decision.Premises), tx.checkDirections(decision.Directions), tx.checkEvidence(&decision)); err != nil {
 		return none, err
 	}
 	if decision.IsStaged {

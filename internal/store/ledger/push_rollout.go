@@ -43,7 +43,7 @@ func (tx *transaction) updateRollouts(decision *Decision) error {
 		tx.putRecord(tableNeededControllers, digest, digest)
 	}
 	for _, key := range decision.ConsumedApprovals {
-		tx.batch.Delete(tableApprovals, key)
+		tx.consumeApprovals(key)
 	}
 	return nil
 }

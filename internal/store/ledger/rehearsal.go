@@ -27,6 +27,8 @@ type Rehearsal struct {
 	Scenarios []ScenarioReference `json:"scenarios"`
 	// Request is opaque to the ledger. It holds all that a server needs to schedule the rehearsal.
 	Request json.RawMessage `json:"request,omitempty"`
+	// Proposers holds the names of those whose own change this is. It is empty before version5, and for a rehearsal that the gate needs.
+	Proposers []string `json:"proposers,omitempty"`
 
 	// The ledger sets the remaining fields.
 	Sequence   uint64    `json:"sequence"`
@@ -70,6 +72,9 @@ var (
 // whether requestID was reused. It refuses with ErrNotFound if the snapshot does not exist, and with ErrConflict if
 // another request has used rehearsal.ID.
 func (l *Ledger) AcceptRehearsal(ctx context.Context, requestID string, rehearsal Rehearsal) (Rehearsal, error) {
+	if !l.hasVersion(version5) {
+		rehearsal.Proposers = nil
+	}
 	id, err := acceptRehearsalCommand.execute(ctx, l, rehearsal.Submitter+keySeparator+ensureRequestID(requestID), rehearsal)
 	if err != nil {
 		return Rehearsal{}, err
@@ -112,11 +117,12 @@ func applyAcceptRehearsal(tx *transaction, input Rehearsal) (string, error) {
 	tx.anticipateVerdicts(&input)
 	rehearsal := Rehearsal{
 		ID: input.ID, Submitter: input.Submitter, Change: input.Change, Snapshot: input.Snapshot,
-		Scenarios: input.Scenarios, Request: input.Request,
+		Scenarios: input.Scenarios, Request: input.Request, Proposers: input.Proposers,
 		Sequence: tx.incrementCounter("rehearsals"), Status: StatusAccepted, AcceptedAt: tx.now,
 	}
 	indexKey := formatIndexKey(rehearsal.Sequence)
 	tx.putRecord(TableRehearsals, rehearsal.ID, rehearsal)
+	tx.indexProposers(&rehearsal)
 	tx.putRecord(tableSequenceIndex, indexKey, rehearsal.ID)
 	tx.putRecord(tableUnfinishedIndex, indexKey, rehearsal.ID)
 	tx.putRecord(tableSubmitterIndex, rehearsal.Submitter+keySeparator+indexKey, rehearsal.ID)

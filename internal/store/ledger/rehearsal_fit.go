@@ -34,6 +34,7 @@ func applyFitRehearsal(tx *transaction, fit RehearsalFit) (string, error) {
 	}
 	rehearsal.Change, rehearsal.Request = fit.Change, fit.Request
 	tx.putRecord(TableRehearsals, fit.ID, rehearsal)
+	tx.indexProposers(&rehearsal)
 	for _, scenario := range rehearsal.Scenarios {
 		tx.batch.Delete(tableExecutions, fit.ID+keySeparator+scenario.Digest)
 	}

@@ -18,7 +18,9 @@ const requestIDSeparator = "#"
 var replanRefusals = map[string][]error{
 	"add_snapshot":    {errStaleEpoch},
 	"adopt_config":    {ErrConflict},
-	"commit_decision": {ErrConflict},
+	"commit_decision": {ErrConflict, ErrOutdated},
+	"save_admission":  {ErrOutdated},
+	"set_policy":      {ErrOutdated},
 	"revert_rollout":  {legacy.ErrRevertNeedsVerdicts},
 }
 
@@ -90,7 +92,7 @@ func (v *View) FindVersion2Outcome(kind, keyDigest string) (output json.RawMessa
 
 var saveTargetsCommand = defineCommand("save_targets", version3, func(_ *transaction, targets []string) ([]string, error) { return targets, nil })
 
-// SaveTargets stores the IDs on which a request is about to act, and returns those of its first attempt.
+// SaveTargets stores the IDs on which a request is about to act, or other texts of it, and returns those of its first attempt.
 // Before version3 it stores nothing.
 func (l *Ledger) SaveTargets(ctx context.Context, requestID string, targets []string) ([]string, error) {
 	isSupported := false
@@ -102,6 +104,12 @@ func (l *Ledger) SaveTargets(ctx context.Context, requestID string, targets []st
 		return targets, err
 	}
 	return saveTargetsCommand.execute(ctx, l, requestID, targets)
+}
+
+// FindTargets returns the outcome of SaveTargets for requestID, or nil.
+func (v *View) FindTargets(requestID string) []string {
+	targets, _, _ := saveTargetsCommand.findOutcome(v, requestID) // The command refuses nothing.
+	return targets
 }
 
 // FindAddedSnapshot returns the outcome of AddSnapshot for requestID.

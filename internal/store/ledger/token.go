@@ -208,7 +208,7 @@ func (tx *transaction) deleteExpiredTokens() {
 // RevokeTokens revokes and returns every token whose ID or name is idOrName. It refuses with
 // ErrNotFound if there is none, and with ErrConflict if no operator token without an expiry would remain.
 func (l *Ledger) RevokeTokens(ctx context.Context, requestID, idOrName, revokedBy string) (revoked []Token, err error) {
-	if l.hasVersion4() {
+	if l.hasVersion(version4) {
 		revoked, err = recordRevocationCommand.execute(ctx, l, requestID, revocation{idOrName, revokedBy})
 	} else {
 		revoked, err = revokeTokensCommand.execute(ctx, l, requestID, idOrName)
@@ -218,16 +218,6 @@ func (l *Ledger) RevokeTokens(ctx context.Context, requestID, idOrName, revokedB
 		return nil, newRefusal(ErrConflict, "the request's key was already used to revoke another token than %q", idOrName)
 	}
 	return revoked, err
-}
-
-// hasVersion4 is View.HasVersion4 for a proposer.
-func (l *Ledger) hasVersion4() (isUpgraded bool) {
-	// The read fails only once the replica is closed, and so does the proposal.
-	_ = l.ReadUnrecovered(func(view *View) error {
-		isUpgraded = view.HasVersion4()
-		return nil
-	})
-	return isUpgraded
 }
 
 func applyRevocation(tx *transaction, input revocation) ([]Token, error) {

@@ -206,3 +206,13 @@ func (l *Ledger) upgradeWhenSupported() {
 
 // HasCurrentConfig reports whether the ledger has version2, which added the desired config and the history.
 func (v *View) HasCurrentConfig() bool { return v.getVersion() >= version2 }
+
+// hasVersion reports whether the local replica has at least version. A proposer may use a stale answer, because the version only grows.
+func (l *Ledger) hasVersion(version int) (isUpgraded bool) {
+	// The read fails only once the replica is closed, and so does the proposal.
+	_ = l.ReadUnrecovered(func(view *View) error {
+		isUpgraded = view.getVersion() >= version
+		return nil
+	})
+	return isUpgraded
+}

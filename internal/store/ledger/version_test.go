@@ -105,14 +105,14 @@ func TestNewCommandsWaitUntilEveryReplicaSupportsThem(t *testing.T) {
 		testsupport.RequireValue(applyAddSnapshot(tx, addSnapshotInput{Snapshot: Snapshot{ID: "recording"}}))
 	})
 	first, second, older := c.startCurrentRelease(0), c.startCurrentRelease(1), c.startOlderRelease(2, version1)
-	_, err := first.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator", "")
+	_, err := first.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator", nil)
 	testsupport.RequireError(t, err, ErrUpgradePending)
 	token := createTokenInput{ID: "token", Name: "alice", Role: RoleOperator, Hash: hashSecret("secret")}
 	testsupport.RequireValue(createTokenCommand.execute(c.ctx, first, "", token))
 	testsupport.AssertEqual(t, "version with an older replica", c.readVersion(older), version1)
 
 	testsupport.RequireNoError(t, older.Close())
-	_, err = second.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator", "")
+	_, err = second.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator", nil)
 	testsupport.RequireError(t, err, ErrUpgradePending)
 
 	third := c.startCurrentRelease(2)
@@ -122,7 +122,7 @@ func TestNewCommandsWaitUntilEveryReplicaSupportsThem(t *testing.T) {
 		testsupport.AssertEqual(t, "latest recording", latest.ID, "recording")
 		testsupport.AssertEqual(t, "max_stage_hosts", view.getPolicyRules().MaxStageHosts, 7)
 	})
-	testsupport.RequireValue(second.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator", ""))
+	testsupport.RequireValue(second.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator", nil))
 
 	// After a downgrade, the replica stops even at a command that it knows.
 	testsupport.AssertEqual(t, "version", c.readVersion(third), supportedVersion)
@@ -144,7 +144,7 @@ func TestCommandsOfAReleasedVersionWorkUntilTheLastReplicaIsUpgraded(t *testing.
 			})
 			first, _, older := c.startCurrentRelease(0), c.startCurrentRelease(1), c.startOlderRelease(2, version)
 			testsupport.RequireError(t, first.upgradeState(c.ctx, version+1), ErrUpgradePending)
-			testsupport.RequireValue(first.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator", ""))
+			testsupport.RequireValue(first.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator", nil))
 			testsupport.AssertEqual(t, "version with an older replica", c.readVersion(older), version)
 
 			testsupport.RequireNoError(t, older.Close())
@@ -163,7 +163,7 @@ func TestReplicaThatDiffersFromTheMajorityStops(t *testing.T) {
 	first, second, diverged := c.startCurrentRelease(0), c.startCurrentRelease(1), c.startCurrentRelease(2)
 	testsupport.WaitUntil(t, "the diverged replica stops", func() bool { return diverged.Err() != nil })
 	testsupport.RequireError(t, diverged.Err(), replication.ErrDiverged)
-	testsupport.RequireValue(first.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator", ""))
+	testsupport.RequireValue(first.SetPolicy(c.ctx, "", json.RawMessage("{}"), "operator", nil))
 	testsupport.RequireNoError(t, second.Err())
 }
 
