@@ -13,8 +13,6 @@ const RedactedValue Value = "(secret)"
 // referencePattern matches the random reference with which a server replaces a secret value at submission.
 var referencePattern = regexp.MustCompile(`^secret:[0-9a-f]{16,}$`)
 
-var secretWords = []string{"password", "secret", "token", "credential"}
-
 // IsSecret reports whether only a key's hosts may see its value. The declaration of the key or of its nearest
 // parent decides, and otherwise the name. A key whose value the model reads is never secret.
 func (f *FleetConfig) IsSecret(key string) bool {
@@ -24,15 +22,20 @@ func (f *FleetConfig) IsSecret(key string) bool {
 	if f.AreKeysUnknown {
 		return true
 	}
+	if isSecret := f.findSecretDeclaration(key); isSecret != nil {
+		return *isSecret
+	}
+	return !f.isQuantitySetting(key) && isSecretName(key)
+}
+
+// findSecretDeclaration returns the field `secret` of key or of its nearest parent that has one, or nil.
+func (f *FleetConfig) findSecretDeclaration(key string) *bool {
 	for _, name := range listKeyAndParents(key) {
 		if isSecret := f.Keys[name].Secret; isSecret != nil {
-			return *isSecret
+			return isSecret
 		}
 	}
-	if f.isQuantitySetting(key) {
-		return false
-	}
-	return hasSecretWord(key)
+	return nil
 }
 
 // IsDeclaredPublic reports whether key itself has effects or `secret: false`.
@@ -64,7 +67,7 @@ func (f *FleetConfig) IsSecretValue(key string, value Value) bool {
 	return referencePattern.MatchString(string(value)) || f.RedactValue(key, value) == RedactedValue
 }
 
-// RedactValue returns the value to show for a key. A list or a text is secret if it holds a value with a secret name.
+// RedactValue returns the value to show for a key. A list or a text is secret if it holds a value with a secret name, or the form of a credential.
 func (f *FleetConfig) RedactValue(key string, value Value) Value {
 	if referencePattern.MatchString(string(value)) {
 		return value
@@ -72,21 +75,22 @@ func (f *FleetConfig) RedactValue(key string, value Value) Value {
 	if f.IsSecret(key) || strings.ContainsAny(string(value), "[{") && f.hasSecretMember(key, value.Decode()) {
 		return RedactedValue
 	}
-	if keysByName[key] == nil && len(f.Keys[key].Effects) == 0 && hasSecretWord(string(value)) && f.hasSecretText(key, value.Decode()) {
+	if keysByName[key] != nil || len(f.Keys[key].Effects) > 0 {
+		return value
+	}
+	if (mayHaveSecretName(string(value)) || hasCredential(string(value))) && f.hasSecretText(key, value.Decode()) {
 		return RedactedValue
 	}
 	return value
 }
 
-func hasSecretWord(text string) bool {
-	text = strings.ToLower(text)
-	return slices.ContainsFunc(secretWords, func(word string) bool { return strings.Contains(text, word) })
-}
-
-// textAssignmentPatterns capture the name in NAME=x, --NAME x, "NAME": x, and a line NAME: x. They are separate because their matches can overlap.
+// textAssignmentPatterns capture the name in NAME=x, --NAME x, "NAME": x, a line NAME: x, and the XML forms <NAME>x and name="NAME".
+// They are separate because their matches can overlap.
 var textAssignmentPatterns = []*regexp.Regexp{
 	regexp.MustCompile(`([\w.-]+)[ \t]*=`), regexp.MustCompile(`(?:^|\s)--?([\w.-]+) +[^\s-]`),
 	regexp.MustCompile(`"([\w.-]+)"\s*:`), regexp.MustCompile(`(?m)^[ \t-]*([\w.-]+):\s`),
+	regexp.MustCompile(`<(?:\w+:)?([\w.-]+)(?:\s[^<>]*)?>\s*(?:[^<\s]|<!\[CDATA\[)`), regexp.MustCompile(`\b(?i:name|key)\s*=\s*["']([\w.:-]+)["']`),
+	regexp.MustCompile(`<(?:name|key|param-name)>\s*([\w.-]+)\s*<`),
 }
 
 // tokenNumberPattern matches the assignment of a small number to a name that continues after "token". It captures the name and the number.
@@ -125,10 +129,13 @@ func removeQuantityTokens(text string) string {
 	})
 }
 
-// hasSecretText examines the assignments within strings. It reads the strings of a list as one command line.
+// hasSecretText examines the assignments and the credentials within strings. It reads the strings of a list as one command line.
 func (f *FleetConfig) hasSecretText(key string, decoded any) bool {
 	switch decoded := decoded.(type) {
 	case string:
+		if isSecret := f.findSecretDeclaration(key); (isSecret == nil || *isSecret) && hasCredential(decoded) {
+			return true
+		}
 		decoded = removeQuantityTokens(decoded)
 		for _, pattern := range textAssignmentPatterns {
 			for _, match := range pattern.FindAllStringSubmatch(decoded, -1) {

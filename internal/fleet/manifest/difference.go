@@ -77,7 +77,12 @@ func (d *difference) abbreviateObjects(before, after *Workload) {
 		}
 		d.Unset = slices.DeleteFunc(d.Unset, func(key string) bool { _, found := slices.BinarySearch(keys, key); return found })
 		prefix := cmp.Or(after.otherObjects[id].prefix, before.otherObjects[id].prefix)
-		d.Set[prefix+"sha256"] = spec.EncodeValue(fmt.Sprintf("%x", sha256.Sum256([]byte(spec.EncodeValue(after.otherObjects[id].tree)))))
+		key, content := prefix+"sha256", spec.EncodeValue(after.otherObjects[id].tree)
+		// A public digest would confirm a guess of the secret.
+		if defaults := new(spec.FleetConfig); !defaults.IsSecret(key) && defaults.IsSecretValue(key, content) {
+			key = prefix + "secret_sha256"
+		}
+		d.Set[key] = spec.EncodeValue(fmt.Sprintf("%x", sha256.Sum256([]byte(content))))
 	}
 }
 
