@@ -59,7 +59,7 @@ func TestNoRehearsalLetsAProposerApproveTheChange(t *testing.T) {
 	c.revertRollout(c.waitForStatus(bob.readID("rollout", "start", id), api.RolloutComplete).ID)
 	fred.rehearseFile(change)
 	for _, rehearsal := range testsupport.RequireValue(c.Client.ListRehearsals(t.Context(), "", 0)).Rehearsals {
-		if rehearsal.Submitter != "the gate" {
+		if rehearsal.Submitter != "the gate" && !rehearsal.Partial {
 			ann.expectExit(4, "approve", rehearsal.ID, "--reason", "my own")
 		}
 	}

@@ -170,9 +170,12 @@ func TestNobodyApprovesTheirOwnChange(t *testing.T) {
 	ann.expectExit(4, "approve", pipeline.rehearseFile("author: Ann, "+change), "--reason", "mine")
 	authored := pipeline.rehearseFile("author: ann, pull_request: 'https://git.example/7', " + change)
 	ann.expectExit(4, "approve", authored, "--reason", "mine")
-	assertContains(t, olga.expectExit(0, "approval", "list"), "by ann", "https://git.example/7")
-	olga.expectExit(0, "approve", authored, "--reason", "the same change")
+	olga.assertWaiting()
+	olga.expectExit(4, "approve", authored, "--reason", "the same change")
 	olga.expectExit(1, "rollout", "start", own)
+	abe := c.newMember("abe", "--team", "backend")
+	assertContains(t, abe.expectExit(0, "approval", "list"), "by ann", "https://git.example/7")
+	abe.expectExit(0, "approve", authored, "--reason", "a colleague's change")
 	pipeline.expectExit(0, "rollout", "start", authored)
 }
 

@@ -195,6 +195,20 @@ func TestAnotherTeamsReviewDoesNotHideTheOwners(t *testing.T) {
 	c.requireAdmission(before, after, true)
 }
 
+func TestAWorkloadsOwnerDecidesOnItsRollout(t *testing.T) {
+	c := startWebhookCluster(t)
+	c.Run("twin policy apply <(echo '{" + reviewtest.AnyAge + ", teams: {shop: {services: [web]}, data: {services: [api]}}}')")
+	before, after := version{1, 1000}, version{2, 1000}
+	manifests := &api.Manifests{Base: before.formatJSON("web") + before.formatJSON("api"), Head: after.formatJSON("web") + after.formatJSON("api")}
+	review := testsupport.RequireValue(c.gate.SubmitRehearsal(t.Context(), api.RehearsalRequest{Manifests: manifests}))
+	testsupport.RequireValue(c.gate.WaitForRehearsal(t.Context(), review.ID, nil))
+	c.requireAdmission(before, after, true)
+	request := api.ObjectAdmissionRequest{OldObject: before.formatJSON("web"), NewObject: after.formatJSON("web"), IsStaged: true}
+	abort := " twin rollout abort " + testsupport.RequireValue(c.gate.AdmitObject(t.Context(), request)).Rollout.ID
+	c.Expect(4, "TWIN_TOKEN=$(twin token create --name dora --team data)"+abort, "shop")
+	c.Run("TWIN_TOKEN=$(twin token create --name ann --team shop)" + abort)
+}
+
 func TestAnAdmissionUsesUpItsApproval(t *testing.T) {
 	c := startWebhookCluster(t)
 	c.Write("twin-review.yaml", "change: {accept: [{service: web, check: churn, up_to: 5}]}")

@@ -57,13 +57,13 @@ func (s *Service) ApproveRehearsal(
 func (s *Service) saveConsent(
 	ctx context.Context, call rollouts.Call, id string, described describedAdmission, decodeRequest func() (api.ApprovalRequest, error),
 ) (approval ledger.Approval, err error) {
+	if described.approvalKey == "" {
+		return approval, api.Errorf(api.CodeGateRefused, "%s", described.Refusal)
+	}
 	caller := access.GetCaller(ctx)
 	request, decodeError := decodeRequest()
 	if err := cmp.Or(described.rules.CheckApproval(described.proposal, caller), decodeError, checkExpectedState(call, described.Admission), checkReason(request.Reason)); err != nil {
 		return approval, err
-	}
-	if described.approvalKey == "" {
-		return approval, api.Errorf(api.CodeGateRefused, "%s", described.Refusal)
 	}
 	for _, service := range slices.Sorted(maps.Keys(described.Drift)) {
 		if request.DriftOnly != nil && !slices.Contains(request.DriftOnly, service) {

@@ -48,8 +48,9 @@ const maxStoredResponseBytes = 32 << 10
 // The submission of a rehearsal binds its key in its only command, which keeps two commits out of its latency.
 type selfIdempotentHandler struct{ http.Handler }
 
-// secretHandler has a response that the ledger must not hold. A retry gets another secret for the same token.
-type secretHandler struct{ http.Handler }
+// unstoredResponseHandler answers a retry itself, from the outcomes of its commands. Its response has a secret, which the ledger must not hold,
+// or is a decision of the gate, which holds only for the present state.
+type unstoredResponseHandler struct{ http.Handler }
 
 // usesIdempotencyKey is true for every route that can change the ledger, except for those that must work without a majority or a caller.
 func (entry route) usesIdempotencyKey() bool {
@@ -66,7 +67,7 @@ func (s *Server) enforceIdempotency(entry route) http.Handler {
 	if !entry.usesIdempotencyKey() {
 		return entry.handler
 	}
-	_, hasSecret := entry.handler.(secretHandler)
+	_, isUnstored := entry.handler.(unstoredResponseHandler)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get(api.RequestIDHeader) == "" || isDryRun(r) {
 			entry.handler.ServeHTTP(w, r)
@@ -78,7 +79,7 @@ func (s *Server) enforceIdempotency(entry route) http.Handler {
 			writeError(w, err)
 		case stored != nil:
 			writeJSON(w, http.StatusOK, stored)
-		case hasSecret || r.Header.Get(forwardedHeader) != "": // The forwarding server stores the response.
+		case isUnstored || r.Header.Get(forwardedHeader) != "": // The forwarding server stores the response.
 			entry.handler.ServeHTTP(w, r)
 		default:
 			s.serveAndStore(w, r, entry.handler)
@@ -145,7 +146,7 @@ func (s *Server) serveAndStore(w http.ResponseWriter, r *http.Request, handler h
 	response := &bufferedResponse{header: w.Header(), status: http.StatusOK}
 	handler.ServeHTTP(response, r)
 	w.Header().Del("Content-Length")
-	if response.status == http.StatusOK && response.Len() <= maxStoredResponseBytes && !isRefusedAdmission(response.Bytes()) {
+	if response.status == http.StatusOK && response.Len() <= maxStoredResponseBytes {
 		if err := s.ledger.CallWithTimeout(r.Context(), func(ctx context.Context) error {
 			_, err := s.ledger.SaveTargets(ctx, formatResponseID(r), []string{response.String()})
 			return err
@@ -156,14 +157,6 @@ func (s *Server) serveAndStore(w http.ResponseWriter, r *http.Request, handler h
 	}
 	w.WriteHeader(response.status)
 	_, _ = response.WriteTo(w) // An error means that the client has gone.
-}
-
-// isRefusedAdmission recognizes the one kind of refusal with HTTP status 200. Like any other it has not acted, and its retry is judged again.
-func isRefusedAdmission(body []byte) bool {
-	var decision struct {
-		Allowed *bool `json:"allowed"`
-	}
-	return json.Unmarshal(body, &decision) == nil && decision.Allowed != nil && !*decision.Allowed
 }
 
 func newReusedKeyError(r *http.Request) error {

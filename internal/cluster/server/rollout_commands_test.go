@@ -1,6 +1,7 @@
 package server
 
 import (
+	"net/http"
 	"sync"
 	"testing"
 	"time"
@@ -32,4 +33,17 @@ func TestConcurrentAbortsOnAllServersNeedNoRetry(t *testing.T) {
 		})
 	}
 	running.Wait()
+}
+
+func TestExpectedStateHoldsWithTheKeyOfAStart(t *testing.T) {
+	c := startRehearsalCluster(t, 1, Config{})
+	testsupport.RequireValue(c.operator.UploadSnapshot(t.Context(), newTestSnapshot(t, snapshottest.Fleet{End: time.Now().Truncate(time.Minute)})))
+	c.startWorker(reportPass)
+	rehearsal := c.waitForStatus(c.submitRehearsal(newRequest(1)), api.StatusPass)
+	request := rawRequest{method: http.MethodPost, path: "/v1/rollouts", token: c.clientConfig.Token, requestID: "build-4711", body: `{"rehearsal": "` + rehearsal.ID + `"}`}
+	id := c.sendRequest(request).ID
+	for _, action := range []string{"abort", "revert", "resume"} {
+		request.path, request.body = "/v1/rollouts/"+id+"/"+action+"?expected_state=earlier", "{}"
+		c.requireCode(c.sendRequest(request).Error, api.CodeConflict)
+	}
 }

@@ -97,9 +97,9 @@ func (s *Server) listGateRoutes() []route {
 		{"GET /v1/halts", monitorAccess, s.forwardIfUnrecovered(serveJSON(s.listHalts))},
 		{"GET /v1/halts/{id}", monitorAccess, s.forwardIfUnrecovered(serveJSON(s.getHalt))},
 
-		{"POST /v1/kubernetes/admissions", admitterAccess, serveOnLeader(s, (*leaderState).admitObject)},
+		{"POST /v1/kubernetes/admissions", admitterAccess, unstoredResponseHandler{serveOnLeader(s, (*leaderState).admitObject)}},
 		{"POST /v1/kubernetes/rollouts/{id}/abort", admitterAccess, serveOnLeader(s, (*leaderState).abortWorkloadRollout)},
-		{"POST /v1/kubernetes/steps", admitterAccess, serveOnLeader(s, (*leaderState).admitStep)},
+		{"POST /v1/kubernetes/steps", admitterAccess, unstoredResponseHandler{serveOnLeader(s, (*leaderState).admitStep)}},
 	}
 }
 
@@ -127,11 +127,11 @@ func (s *Server) listClientRoutes() []route {
 		{"GET /v1/policy", viewerAccess, serveJSON(s.getPolicy)},
 		{"PUT /v1/policy", operatorAccess, serveJSON(s.applyPolicy)},
 
-		{"POST /v1/tokens", operatorAccess, secretHandler{serveJSON(s.createToken)}},
+		{"POST /v1/tokens", operatorAccess, unstoredResponseHandler{serveJSON(s.createToken)}},
 		{"GET /v1/tokens", operatorAccess, serveJSON(s.listTokens)},
 		{"DELETE /v1/tokens/{id}", operatorAccess, serveJSON(s.revokeTokens)},
 
-		{"POST /v1/enrollment-tokens", ownerAccess, secretHandler{serveJSON(s.createEnrollmentToken)}},
+		{"POST /v1/enrollment-tokens", ownerAccess, unstoredResponseHandler{serveJSON(s.createEnrollmentToken)}},
 		{"POST /v1/revocations", operatorAccess, serveOnLeader(s, (*leaderState).revokeCertificate)},
 		{"POST /v1/leadership", operatorAccess, serveOnLeader(s, (*leaderState).transferLeadership)},
 		{"GET /v1/backup", operatorAccess, http.HandlerFunc(s.serveBackup)},

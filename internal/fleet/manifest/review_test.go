@@ -56,6 +56,28 @@ func TestWorkloadIsTheServiceOfItsNamespace(t *testing.T) {
 	}
 }
 
+func TestNoPublicValueOfAReviewDependsOnASecret(t *testing.T) {
+	fleet := newFleet(t, map[string]string{"web": "shop"})
+	const configMap = "{apiVersion: v1, kind: ConfigMap, metadata: {name: web}, data: {config: a, config.xml: '<password>CHANGEME</password>'}}"
+	withPassword := strings.Replace(reviewedDeployment, "image: ", "env: [{name: DB_PASSWORD, value: CHANGEME}], image: ", 1)
+	web := strings.ReplaceAll(reviewedDeployment, "cart", "web")
+	for _, test := range []struct{ base, head []string }{
+		{nil, []string{withPassword}},
+		{[]string{web, strings.NewReplacer("config: a", "config: b", "CHANGEME", "old").Replace(configMap)}, []string{web, configMap}},
+	} {
+		var digests, publicEdits []string
+		for _, password := range []string{"summer", "winter"} {
+			head := strings.ReplaceAll(convertToJSON(test.head...), "CHANGEME", password)
+			change, _, err := ReviewObjects(convertToJSON(test.base...), head, nil, nil, fleet)
+			testsupport.RequireNoError(t, err)
+			digests, publicEdits = append(digests, change.Digest()), append(publicEdits, fmt.Sprint(fleet.Config.RedactChange(change).GetEdit(change.Services.Names[0], "")))
+		}
+		if digests[0] == digests[1] || publicEdits[0] != publicEdits[1] {
+			t.Errorf("two passwords give the digests %q and the public edits %q; expected only the first to differ", digests, publicEdits)
+		}
+	}
+}
+
 func TestBindingCoversOnlyTheReviewedEdit(t *testing.T) {
 	head := strings.Replace(reviewedDeployment, "cart:1", "cart:2", 1)
 	_, bindings, err := ReviewObjects(convertToJSON(reviewedDeployment), convertToJSON(head), nil, nil, newFleet(t, map[string]string{"cart": "shop"}))

@@ -1,6 +1,8 @@
 package verdict
 
-// ListTruncatedKeys returns the keys that have as many entries as a verdict stores, and so may be unverified for further services.
+import "slices"
+
+// ListTruncatedKeys returns the keys that have as many entries as a verdict stores, and so may be unverified for further changed services.
 func ListTruncatedKeys(unverified []UnverifiedKey) (keys []string) {
 	counts := map[string]int{}
 	for _, entry := range unverified {
@@ -9,4 +11,15 @@ func ListTruncatedKeys(unverified []UnverifiedKey) (keys []string) {
 		}
 	}
 	return keys
+}
+
+// furtherHarmReason is short, because a change can harm thousands of services.
+var furtherHarmReason = formatReason("it is among further services that the change may harm", "that of the other harmed services", "theirs")
+
+// addHarm is addKeys for a service that the change need not edit. Its owner must approve, so a full list still gets its name.
+func (l *unverifiedList) addHarm(service string, keys []string, reason string) {
+	l.addKeys(service, keys, reason)
+	if len(keys) > 0 && !slices.ContainsFunc(*l, func(entry UnverifiedKey) bool { return entry.Service == service }) {
+		*l = append(*l, UnverifiedKey{Service: service, Key: keys[0], Reason: furtherHarmReason})
+	}
 }
