@@ -111,6 +111,8 @@ type Admission struct {
 	// Superseded describes LockingRollouts. ActiveRollout is the unfinished rollout of this same change.
 	Superseded    []RolloutSummary `json:"superseded,omitempty"`
 	ActiveRollout *RolloutSummary  `json:"active_rollout,omitempty"`
+	// EndedRollout is the newest rollout of this change since the rehearsal, if that has ended.
+	EndedRollout *RolloutSummary `json:"ended_rollout,omitempty"`
 	// State is the ExpectedStateParameter of an approval or a start that rests on this document.
 	State string `json:"state,omitempty"`
 }

@@ -126,6 +126,8 @@ type Rollout struct {
 	Edits    []KeyEdit      `json:"edits,omitempty"`
 	// Approval is the one that the start consumed.
 	Approval *Approval `json:"approval,omitempty"`
+	// Envelope is the rehearsal's, which the stages enforce. It is nil if the change has none, or its rollout has ended.
+	Envelope *spec.Envelope `json:"envelope,omitempty"`
 	// Narrowed replaces the rehearsal's fitted envelopes, because a stage has passed only with these.
 	Narrowed *spec.Envelopes `json:"narrowed,omitempty"`
 }

@@ -125,9 +125,22 @@ func describeAdmission(ctx context.Context, cluster *client.Client, id string, h
 	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
 	admission, err := cluster.GetAdmission(ctx, id)
-	switch {
-	case err != nil:
+	if err != nil {
 		return fmt.Sprintf("The gate's checks did not complete: %v\nNext: twin rollout start %s --dry-run", err, id)
+	}
+	switch ended := admission.EndedRollout; {
+	case ended == nil:
+		return describeNextCommand(admission, id, hasManifests)
+	case ended.Status == api.RolloutComplete && !hasManifests:
+		return fmt.Sprintf("Rollout %s has pushed this change.", ended.ID)
+	default:
+		ending := strings.TrimSuffix(fmt.Sprintf("Its rollout %s is %s: %s", ended.ID, ended.Phase, report.EscapeControls(ended.Reason)), ": ")
+		return ending + "\n" + describeNextCommand(admission, id, hasManifests)
+	}
+}
+
+func describeNextCommand(admission api.Admission, id string, hasManifests bool) string {
+	switch {
 	case admission.Ownership != nil && len(admission.Ownership.AwaitedTeams) > 0:
 		lines := append([]string{"Waits for: " + strings.Join(admission.Ownership.AwaitedTeams, ", ")}, admission.ApprovalScope...)
 		return fmt.Sprintf("A rollout needs an approval by someone other than its author:\n  %s\nNext, by them: twin approve %s --reason TEXT", report.JoinLines(lines), id)

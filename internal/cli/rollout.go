@@ -234,6 +234,9 @@ func writeRollout(output io.Writer, r api.Rollout) {
 	if r.Incident != "" {
 		fmt.Fprintf(output, "Incident:\t%q, declared by %s\n", r.Incident, r.StartedBy)
 	}
+	if r.Envelope != nil {
+		fmt.Fprintf(output, "Envelope:\t%v\n", r.Envelope)
+	}
 	if r.Narrowed != nil {
 		fmt.Fprintf(output, "Narrowed to:\t%v\n", r.Narrowed)
 	}

@@ -158,7 +158,7 @@ func (a *startAttempt) resolveStart(ctx context.Context) error {
 	// A rollout that waits for locks expects their owners to replace its old values.
 	mayHaveOtherOldValues := a.admitted != nil && a.admitted.WaitsForLocks
 	if err = cmp.Or(err, a.rehearsedEdits.CheckUnchanged(&pinned.Config, a.edits, mayHaveOtherOldValues)); err != nil {
-		return api.Errorf(api.CodeGateRefused, "the config has changed since rehearsal %s: %v; rehearse the change again", a.request.Rehearsal, err)
+		return api.Errorf(api.CodeGateRefused, "the config has changed since rehearsal %s: %v; %s", a.request.Rehearsal, err, a.describeRemedyOfChangedConfig())
 	}
 	a.details.ApprovalKey = a.rehearsedEdits.ComputeApprovalKey(a.details.ChangeDigest)
 	if mayHaveOtherOldValues && a.rehearsedEdits.CheckUnchanged(&pinned.Config, a.edits, false) != nil {
@@ -177,6 +177,20 @@ func (a *startAttempt) resolveStart(ctx context.Context) error {
 	a.queued.AcceptedServices = mix.ListAcceptedServices(&pinned.Fleet, a.change.Accept, a.targets)
 	a.details.UnmonitoredServices = a.hub.ListUnmonitoredServices(ctx, &policy.Policy, a.listServices())
 	return nil
+}
+
+// describeRemedyOfChangedConfig does not advise to repeat a change that was pushed, because a factor would apply twice.
+func (a *startAttempt) describeRemedyOfChangedConfig() string {
+	remedy := "rehearse the change again"
+	_ = a.ledger.ReadLocal(func(view *ledger.View) error { // The start is refused either way.
+		rehearsal, _ := view.GetRehearsal(a.details.Rehearsal)
+		pushed, err := records.FindRolloutAfter(view, rehearsal.ID, rehearsal.Change, rehearsal.AcceptedAt)
+		if pushed != nil && pushed.Status == plan.StatusComplete {
+			remedy = "rollout " + pushed.ID + " has pushed this change, and another rehearsal would apply it to the new values"
+		}
+		return err
+	})
+	return remedy
 }
 
 // ListServices returns the sorted services whose hosts get a value.

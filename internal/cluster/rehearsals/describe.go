@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/kobaltline/twin/api"
@@ -16,6 +15,7 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/replica"
 	"github.com/kobaltline/twin/internal/cluster/scenarioset"
 	"github.com/kobaltline/twin/internal/cluster/scheduler"
+	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -65,16 +65,29 @@ func (s *Service) SummarizeRehearsals(ctx context.Context, selectRecords func(*l
 	return list, err
 }
 
-// markApproved sets Approved in each of summaries.
+// markApproved sets Approved in each of summaries. It sets none if the records of the live push cannot be read, because verdicts must stay readable without them.
 func (s *Service) markApproved(summaries []api.RehearsalSummary) {
-	getApprovedChanges := sync.OnceValue(s.findApprovedChanges)
-	for index, summary := range summaries {
-		summaries[index].Approved = summary.NeedsApproval && getApprovedChanges()[summary.Change]
+	if !slices.ContainsFunc(summaries, func(summary api.RehearsalSummary) bool { return summary.NeedsApproval }) {
+		return
+	}
+	isApproved := s.findApprovedChanges()
+	_ = s.ledger.ReadLocal(func(view *ledger.View) error {
+		for index := range summaries {
+			setApproved(view, &summaries[index], isApproved)
+		}
+		return nil
+	})
+}
+
+// setApproved takes the result of findApprovedChanges. A change that was pushed has consumed its approval, and needs no other.
+func setApproved(view *ledger.View, summary *api.RehearsalSummary, isApproved map[string]bool) {
+	if summary.NeedsApproval {
+		pushed, _ := records.FindRolloutAfter(view, summary.ID, summary.Change, summary.SubmittedAt)
+		summary.Approved = isApproved[summary.Change] || pushed != nil && pushed.Status == plan.StatusComplete
 	}
 }
 
-// findApprovedChanges returns the digests of the changes whose risks were all approved when the last owner saw them, or with an unfinished rollout, whose start has consumed one.
-// It is empty if the records of the live push cannot be read, because verdicts must stay readable without them.
+// findApprovedChanges returns the digests of the changes whose risks were all approved when the last owner saw them, or with an unfinished rollout.
 func (s *Service) findApprovedChanges() map[string]bool {
 	isApproved := map[string]bool{}
 	_ = s.push.ReadLocal(func(view *ledger.View, mirror *records.Mirror) error {

@@ -42,6 +42,12 @@ func (s *Search) matchesRehearsal(record *rehearsalrecord.Record, summary api.Re
 	if summary.ChangeName == "" {
 		terms = append(terms, summary.Change)
 	}
+	if summary.NeedsApproval && !summary.Approved {
+		terms = append(terms, "needs approval")
+	}
+	if summary.FailedElsewhere { // It must not look like a pass, which could start.
+		terms, summary.Status = append(terms, "elsewhere"), api.StatusFail
+	}
 	if summary.Partial {
 		terms = append(terms, "partial")
 	}
@@ -70,7 +76,11 @@ func (s *Search) matchesRehearsal(record *rehearsalrecord.Record, summary api.Re
 // SearchRehearsals returns one page of matches, newest first.
 func (s *Service) SearchRehearsals(ctx context.Context, search Search) (api.RehearsalList, error) {
 	list := api.RehearsalList{Rehearsals: []api.RehearsalSummary{}}
-	err := s.ledger.ReadWithTimeout(ctx, func(view *ledger.View) error {
+	if err := s.ledger.ReadWithTimeout(ctx, func(*ledger.View) error { return nil }); err != nil {
+		return list, err
+	}
+	isApproved := s.findApprovedChanges()
+	err := s.ledger.ReadLocal(func(view *ledger.View) error {
 		policy, err := s.ledger.ReadPolicy(view)
 		if err != nil {
 			return err
@@ -87,12 +97,11 @@ func (s *Service) SearchRehearsals(ctx context.Context, search Search) (api.Rehe
 				return err
 			}
 			summary := s.summarizeRecord(view, record, policy.Required)
-			if search.matchesRehearsal(record, summary) {
+			if setApproved(view, &summary, isApproved); search.matchesRehearsal(record, summary) {
 				list.Rehearsals = append(list.Rehearsals, summary)
 			}
 		}
 		return nil
 	})
-	s.markApproved(list.Rehearsals)
 	return list, err
 }

@@ -31,18 +31,18 @@ func DescribeAcceptanceRisk(acceptance spec.Acceptance) string {
 }
 
 func describeAcceptedHarm(acceptance spec.Acceptance, verdicts []verdict.Verdict) string {
-	description, highest := "no verdict records the harm", spec.Ratio(0)
+	description, largestIncrease := "no verdict records the harm", spec.Ratio(0)
 	for index := range verdicts {
 		judged := &verdicts[index]
 		if judged.ModelVersion < acceptedHarmModelVersion || len(acceptance.Scenarios) > 0 && !slices.Contains(acceptance.Scenarios, judged.Scenario) {
 			continue
 		}
-		if highest == 0 {
+		if largestIncrease == 0 {
 			description = "no increase was measured"
 		}
 		for _, harm := range judged.AcceptedHarm {
-			if harm.Service == acceptance.Service && string(harm.Check) == acceptance.Check && harm.Candidate > highest {
-				highest = harm.Candidate
+			if harm.Service == acceptance.Service && string(harm.Check) == acceptance.Check && harm.Candidate-harm.Control > largestIncrease {
+				largestIncrease = harm.Candidate - harm.Control
 				description = fmt.Sprintf("measured %s instead of %s, in %s",
 					FormatMeasure(harm.Check, harm.Candidate), FormatMeasure(harm.Check, harm.Control), judged.Scenario)
 			}

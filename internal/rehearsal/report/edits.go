@@ -59,6 +59,10 @@ func ListEdits(assessment verdict.Assessment) []string {
 	var changed []verdict.KeyEdit
 	var unchangedKeys []string
 	for _, edit := range assessment.Edits {
+		serviceWide := edit
+		if serviceWide.Zone = ""; edit.Zone != "" && slices.Contains(assessment.Edits, serviceWide) {
+			continue
+		}
 		if isKeyChanged[edit.Key] {
 			changed = append(changed, edit)
 		} else {

@@ -6,13 +6,13 @@ import (
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 )
 
-// mergeAcceptedHarm adds further to harms, and keeps the highest value of each subject.
+// mergeAcceptedHarm adds further to harms, and keeps the largest increase of each subject.
 func mergeAcceptedHarm(harms, further []Violation) []Violation {
 	for _, harm := range further {
 		index := slices.IndexFunc(harms, func(other Violation) bool { return other.Service == harm.Service && other.Check == harm.Check })
 		if index < 0 {
 			harms = append(harms, harm)
-		} else if harm.Candidate > harms[index].Candidate {
+		} else if harm.Candidate-harm.Control > harms[index].Candidate-harms[index].Control {
 			harms[index] = harm
 		}
 	}
@@ -25,7 +25,7 @@ func (t *trial) listAcceptedHarm() (harms []Violation) {
 		limit, isAccepted := t.acceptedLimits[current.Subject]
 		var worst Violation
 		for index, m := range current.measurements {
-			if isAccepted && m.Candidate > max(m.Control, worst.Candidate) {
+			if isAccepted && m.Candidate-m.Control > worst.Candidate-worst.Control {
 				worst = Violation{
 					Check: m.Check, Service: t.getServiceName(m.Service), Control: m.Control, Candidate: m.Candidate, Limit: limit, Replicate: index,
 				}

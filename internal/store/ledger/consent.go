@@ -47,6 +47,8 @@ type Consent struct {
 	ID        string `json:"id,omitempty"`
 	Rehearsal string `json:"rehearsal,omitempty"`
 	Reason    string `json:"reason,omitempty"`
+	// EventSequence is that of its event in the history. The ledger sets it.
+	EventSequence uint64 `json:"event_sequence,omitempty"`
 	// Risks holds all that were shown, also those of other owners.
 	Risks []Risk `json:"risks,omitempty"`
 }
@@ -102,6 +104,7 @@ func (v *View) FindConsent(requestID string) (approval Approval, found bool, err
 }
 
 func applyApproveRisks(tx *transaction, input saveConsentInput) (Approval, error) {
+	input.EventSequence = tx.getCounter(eventCounter) + 1
 	_, err := applySaveConsent(tx, input)
 	return input.GetApproval(), err
 }
@@ -121,6 +124,16 @@ func applySaveConsent(tx *transaction, input saveConsentInput) (none struct{}, e
 func applyDeleteConsents(tx *transaction, key string) (none struct{}, err error) {
 	tx.deleteConsents(key+keySeparator, func(Consent) bool { return true })
 	return none, nil
+}
+
+// indexApprovals adds the events of the consents in premises to the history of the rollout that starts on them.
+func (tx *transaction) indexApprovals(rolloutID string, premises *Premises) {
+	for _, consent := range tx.ListConsents(premises.ApprovalKey, tx.now) {
+		key := formatIndexKey(consent.EventSequence)
+		if event, found := getRecord[Event](tx.View, TableHistory, key); found && slices.Contains(premises.Consents, consent.ID) {
+			tx.putRecord(tableHistoryIndex, rolloutID+keySeparator+key, event)
+		}
+	}
 }
 
 // consumeApprovals leaves no approval of key for a further start.

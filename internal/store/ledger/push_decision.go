@@ -163,7 +163,9 @@ func applyCommitDecision(tx *transaction, decision Decision) (none struct{}, err
 	}
 	tx.recordPushChanges(keys)
 	for _, event := range decision.Events {
-		tx.recordEvent(event)
+		if tx.recordEvent(event); event.Kind == EventStarted && decision.Premises != nil {
+			tx.indexApprovals(event.Rollout, decision.Premises)
+		}
 	}
 	return none, cmp.Or(tx.updateRollouts(&decision), tx.updateHalts(&decision))
 }

@@ -6,6 +6,7 @@ const UNIT_SECONDS: Record<string, number> = { h: 3600, m: 60, s: 1, ms: 0.001 }
 const DISPLAY_UNIT_SECONDS = { days: 86_400, h: 3600, min: 60 };
 const NO_BREAK_SPACE = "\u00a0";
 const LISTED_NAME_COUNT = 6;
+const ROUNDING_ERROR = 1e-9;
 const plainNumber = new Intl.NumberFormat("en", { maximumFractionDigits: 1 });
 const compactNumber = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 });
 const percentage = new Intl.NumberFormat("en", { style: "percent", maximumSignificantDigits: 3 });
@@ -22,7 +23,7 @@ const dateAndTime = new Intl.DateTimeFormat(undefined, {
 
 export const formatNumber = (value: number) => plainNumber.format(value);
 export const formatCompact = (value: number) => compactNumber.format(value);
-export const formatPercent = (fraction: number) => percentage.format(fraction);
+export const formatPercent = (fraction: number) => percentage.format(Math.abs(fraction) < ROUNDING_ERROR ? 0 : fraction);
 export const formatTimestamp = (timestamp: string) => dateAndTime.format(new Date(timestamp));
 // Rehearsal and rollout IDs have 16 digits, and the CLI needs all of them.
 export const formatDigest = (digest: string) => digest.slice(0, 16);

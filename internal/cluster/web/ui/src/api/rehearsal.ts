@@ -56,6 +56,7 @@ export interface Admission {
   approval_scope?: string[];
   superseded?: RolloutSummary[];
   active_rollout?: RolloutSummary;
+  ended_rollout?: RolloutSummary;
   ownership?: { awaited_teams?: string[]; approved_by?: string[]; approval_refusal?: string; start_refusal?: string };
   state: string;
 }

@@ -1,6 +1,7 @@
 import { parseDocument } from "./json";
 
 const STORAGE_KEY = "twin-cookie-key";
+const SIGN_OUT_RETRY_MILLISECONDS = 2000;
 
 // Release 0.4.0 kept the token itself here.
 localStorage.removeItem("twin-token");
@@ -37,9 +38,17 @@ function storeCookieKey(key: string | null, cause?: ApiError): void {
   dispatchEvent(new Event(SIGN_IN_EVENT));
 }
 
+/** Repeats the request until a server has revoked the sign-in, or the tab is closed. */
+function revokeSignIn(cookieKey: string): void {
+  sendRequest("/v1/sign-out", { body: {}, cookieKey }).catch((error: ApiError) => {
+    if (error.isRetryable) setTimeout(revokeSignIn, SIGN_OUT_RETRY_MILLISECONDS, cookieKey);
+  });
+}
+
 /** Signs out at once, also if no server answers. */
 export function signOut(cause?: ApiError): void {
-  if (loadCookieKey()) sendRequest("/v1/sign-out", { body: {} }).catch(() => {});
+  const cookieKey = loadCookieKey();
+  if (cookieKey) revokeSignIn(cookieKey);
   storeCookieKey(null, cause);
 }
 

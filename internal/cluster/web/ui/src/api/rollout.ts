@@ -28,6 +28,7 @@ export interface Rollout extends RolloutSummary {
   stages: RolloutStage[];
   edits?: KeyEdit[];
   approval?: Approval;
+  envelope?: Envelope;
   /** Replaces the rehearsal's fitted envelopes, because a stage has passed only with these. */
   narrowed?: { envelope: Envelope; service_envelopes?: Record<string, Envelope> };
   next_step: string;

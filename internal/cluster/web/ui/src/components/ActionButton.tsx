@@ -42,7 +42,11 @@ function ConfirmationDialog({ action: { label, children }, onConfirm, onClose }:
   const dialog = useRef<HTMLDialogElement>(null);
   const [isSending, setIsSending] = useState(false);
   const [error, setError] = useState<ApiError>();
-  useLayoutEffect(() => dialog.current!.showModal(), []);
+  useLayoutEffect(() => {
+    dialog.current!.showModal();
+    // The focused control is at the end, and the text to confirm at the start.
+    dialog.current!.scrollTop = 0;
+  }, []);
   const submitForm = async (event: SubmitEvent) => {
     event.preventDefault();
     if (isSending) return;

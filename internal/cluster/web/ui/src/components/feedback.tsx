@@ -1,5 +1,6 @@
 // Components that show state: badges, progress, notices and loading.
 import type { ComponentChildren } from "preact";
+import { useLayoutEffect, useState } from "preact/hooks";
 import type { Resource } from "../api/resource";
 import { formatNumber } from "../format";
 
@@ -68,6 +69,36 @@ export function Notice({ severity, children }: { severity: Severity; children: C
   );
 }
 
+/** The mounted UniqueErrors, oldest first. */
+const mountedErrors = new Set<{ text: string; setIsFirst: (isFirst: boolean) => void }>();
+
+function selectFirstErrors(): void {
+  const texts = new Set<string>();
+  for (const { text, setIsFirst } of mountedErrors) {
+    setIsFirst(!texts.has(text));
+    texts.add(text);
+  }
+}
+
+/** An error notice, unless another one has the same text, as when a page's only server is lost. */
+function UniqueError({ text }: { text: string }) {
+  const [isFirst, setIsFirst] = useState(false);
+  useLayoutEffect(() => {
+    const entry = { text, setIsFirst };
+    mountedErrors.add(entry);
+    selectFirstErrors();
+    return () => {
+      mountedErrors.delete(entry);
+      selectFirstErrors();
+    };
+  }, [text]);
+  return isFirst ? (
+    <Notice severity="error">
+      <Message text={text} />
+    </Notice>
+  ) : null;
+}
+
 interface LoadedProps<Document> {
   resource: Resource<Document>;
   loadingText?: string;
@@ -86,11 +117,9 @@ export function Loaded<Document>({
   return (
     <>
       {error && (
-        <Notice severity="error">
-          {data && !isErrorUnrelated && "This view is out of date: "}
-          <Message text={error.message} />
-          {error.isRetryable && ". Retrying…"}
-        </Notice>
+        <UniqueError
+          text={`${data && !isErrorUnrelated ? "This view is out of date: " : ""}${error.message}${error.isRetryable ? ". Retrying…" : ""}`}
+        />
       )}
       {data ? children(data) : !error && <p class="empty loading">{loadingText}</p>}
     </>

@@ -9,7 +9,7 @@ import { formatChangeName, formatDigest, formatDuration, formatNumber, formatTim
 import { getRehearsalUrl, useFilterParameter, useUrlParameter } from "../routing";
 
 const LIST_LIMIT = 1024;
-const STATUSES = ["queued", "running", "pass", "fail", "incomplete"];
+const STATUSES = ["queued", "running", "pass", "needs approval", "fail", "incomplete"];
 
 function renderScenarioCount(rehearsal: RehearsalSummary) {
   if (hasEnded(rehearsal)) return rehearsal.scenario_count;

@@ -6,10 +6,13 @@ import { ActionButton } from "../components/ActionButton";
 import { Badge, Loaded, Message, Notice } from "../components/feedback";
 import { Lines } from "../components/layout";
 import { formatChangeName, formatTimestamp } from "../format";
+import { RolloutBadges } from "../rollouts/RolloutBadges";
 import { getRolloutUrl } from "../routing";
 
 /** Each check resolves every edit on the leader. An action on this page reloads it at once. */
 const POLLING = { intervalMilliseconds: 15_000 };
+
+const NOT_BLANK_PATTERN = String.raw`.*\S.*`;
 
 interface StartProps {
   rehearsal: Rehearsal;
@@ -31,7 +34,7 @@ function ApproveButton({ rehearsal, edits, admission }: AdmissionProps) {
       <Lines lines={edits} />
       <h3>What you approve</h3>
       <Lines lines={admission.approval_scope ?? ["This change to your team's services"]} />
-      <input name="reason" aria-label="Reason" placeholder="Reason" required />
+      <input name="reason" aria-label="Reason" placeholder="Reason" required pattern={NOT_BLANK_PATTERN} />
     </ActionButton>
   );
 }
@@ -92,16 +95,46 @@ function IncidentButton({ rehearsal, edits, admission: { superseded = [], state 
         </p>
       ))}
       {superseded.map(renderAbort)}
-      <input name="incident" aria-label="Incident" placeholder="Incident" required />
+      <input name="incident" aria-label="Incident" placeholder="Incident" required pattern={NOT_BLANK_PATTERN} />
     </ActionButton>
   );
 }
 
-function ActiveRollout({ rollout }: { rollout: RolloutSummary }) {
+function QueueButton({ rehearsal, edits }: AdmissionProps) {
   return (
-    <Notice severity="info">
-      This change is {rollout.direction === "reverse" ? "being rolled back" : "rolling out"}:{" "}
-      <a href={getRolloutUrl(rollout.id)}>rollout {rollout.id}</a> <Badge status={rollout.phase} />
+    <ActionButton<Rollout>
+      label="Queue"
+      requiredRole="proposer"
+      isPrimary
+      path="/v1/rollouts"
+      body={{ rehearsal: rehearsal.id, queue: true }}
+      getNextUrl={({ id }) => getRolloutUrl(id)}
+    >
+      <p>This pushes {formatChangeName(rehearsal)} once the rollouts that own its keys have ended. It aborts none.</p>
+      <Lines lines={edits} />
+    </ActionButton>
+  );
+}
+
+function describeRollout({ status, phase, direction }: RolloutSummary): string {
+  if (status === "complete") return "has been pushed";
+  if (status === "reverted") return "was rolled back";
+  if (status === "aborted") return phase === "refused" ? "was refused at its start" : "was aborted";
+  if (status === "halted") return "is halted";
+  if (phase === "queued") return "is queued";
+  return direction === "reverse" ? "is being rolled back" : "is rolling out";
+}
+
+function RolloutNotice({ rollout }: { rollout: RolloutSummary }) {
+  const { id, status, reason, harm } = rollout;
+  return (
+    <Notice severity={(status === "running" || status === "complete") && !harm ? "info" : "warning"}>
+      This change {describeRollout(rollout)}: <a href={getRolloutUrl(id)}>rollout {id}</a> <RolloutBadges rollout={rollout} />
+      {reason && (
+        <p>
+          <Message text={reason} />
+        </p>
+      )}
     </Notice>
   );
 }
@@ -111,9 +144,12 @@ function AdmissionDetails(props: AdmissionProps) {
   const { awaited_teams: awaitedTeams, approved_by: approvers, ...ownership } = props.admission.ownership ?? {};
   const [mayApprove, mayStart] = [!ownership.approval_refusal, !ownership.start_refusal];
   const isReview = props.rehearsal.has_manifests;
-  if (activeRollout) return <ActiveRollout rollout={activeRollout} />;
+  const endedRollout = props.admission.ended_rollout;
+  if (activeRollout) return <RolloutNotice rollout={activeRollout} />;
+  if (endedRollout?.status === "complete" && !isReview) return <RolloutNotice rollout={endedRollout} />;
   return (
     <>
+      {endedRollout && <RolloutNotice rollout={endedRollout} />}
       {awaitedTeams && <Notice severity="warning">This change waits for the approval of: {awaitedTeams.join(", ")}.</Notice>}
       {approvers && !approval && <p>Approved by {approvers.join(", ")}.</p>}
       {refusal || !mayStart ? (
@@ -121,9 +157,13 @@ function AdmissionDetails(props: AdmissionProps) {
           A rollout cannot start now: <Message text={ownership.start_refusal ?? refusal ?? ""} />
         </Notice>
       ) : (
-        <Notice severity="success">
-          {isReview ? "The reviewed manifests can be applied." : "A rollout can start."} If the recording or the config has
-          changed since, the change is first rehearsed again.
+        <Notice severity={endedRollout ? "info" : "success"}>
+          {isReview
+            ? "The reviewed manifests can be applied."
+            : endedRollout
+              ? "The gate would admit another start."
+              : "A rollout can start."}{" "}
+          If the recording or the config has changed since, the change is first rehearsed again.
         </Notice>
       )}
       {approval && (
@@ -133,6 +173,7 @@ function AdmissionDetails(props: AdmissionProps) {
       )}
       <div class="toolbar">
         {(needsApproval || awaitedTeams) && mayApprove && <ApproveButton {...props} />}
+        {mayStart && !isReview && superseded.length > 0 && !needsApproval && <QueueButton {...props} />}
         {mayStart && !isReview && (!refusal || (superseded.length > 0 && !needsApproval)) && <StartButton {...props} />}
         {mayStart && props.admission.allows_incident && <IncidentButton {...props} />}
         {superseded.map(({ id }) => (

@@ -22,8 +22,17 @@ function Confirmations({ haltId }: { haltId: string }) {
   );
 }
 
-function ResumeButton({ halt, rollouts }: { halt: Halt; rollouts: RolloutSummary[] }) {
+interface HaltProps {
+  halt: Halt;
+  /** All that are in force. */
+  halts: Halt[];
+  rollouts: RolloutSummary[];
+}
+
+function ResumeButton({ halt, halts, rollouts }: HaltProps) {
   const rollout = rollouts.find(({ id }) => id === halt.rollout);
+  const isOverridden = (other: Halt) => other.all && other.committed && !rollout?.halts.some(({ id }) => id === other.id);
+  const overriddenHalts = rollout ? halts.filter(isOverridden) : [];
   const path = halt.rollout ? encodeUrl`/v1/rollouts/${halt.rollout}/resume` : "/v1/rollouts/resume";
   return (
     <ActionButton
@@ -36,6 +45,12 @@ function ResumeButton({ halt, rollouts }: { halt: Halt; rollouts: RolloutSummary
       <p>This clears the halt by {halt.created_by}. Hosts change again unless another halt stops them.</p>
       {halt.reason && <p>Its reason: {halt.reason}</p>}
       {rollout?.direction === "reverse" && <p>What continues is the rollback of {formatChangeName(rollout)}.</p>}
+      {overriddenHalts.map((other) => (
+        <Notice severity="warning">
+          The halt of all rollouts by {other.created_by} does not stop this{" "}
+          {rollout?.direction === "reverse" ? "rollback" : "incident"}.
+        </Notice>
+      ))}
       {rollout?.waiting_for && (
         <p>
           It waits for <Message text={rollout.waiting_for} />
@@ -52,7 +67,7 @@ function isExempt(rollout: RolloutSummary, halt: Halt): boolean {
   );
 }
 
-function HaltPanel({ halt, rollouts, isInitiallyOpen }: { halt: Halt; rollouts: RolloutSummary[]; isInitiallyOpen: boolean }) {
+function HaltPanel({ halt, halts, rollouts, isInitiallyOpen }: HaltProps & { isInitiallyOpen: boolean }) {
   const [isOpen, setIsOpen] = useState(isInitiallyOpen);
   const exemptNames = rollouts.filter((rollout) => isExempt(rollout, halt)).map(formatChangeName);
   const incidents = rollouts.filter(({ id, status }) => status === "running" && halt.incident_rollouts?.includes(id));
@@ -82,7 +97,7 @@ function HaltPanel({ halt, rollouts, isInitiallyOpen }: { halt: Halt; rollouts: 
         <button aria-expanded={isOpen} onClick={() => setIsOpen(!isOpen)}>
           {isOpen ? "Hide agents" : "Show agents"}
         </button>
-        {halt.committed && <ResumeButton halt={halt} rollouts={rollouts} />}
+        {halt.committed && <ResumeButton halt={halt} halts={halts} rollouts={rollouts} />}
       </div>
       {isOpen && <Confirmations haltId={halt.id} />}
     </Panel>
@@ -91,16 +106,19 @@ function HaltPanel({ halt, rollouts, isInitiallyOpen }: { halt: Halt; rollouts: 
 
 /** The halts that apply to one rollout, or to any without rolloutId. rollouts holds those that the page has loaded. */
 export function Halts({ rolloutId, rollouts }: { rolloutId?: string; rollouts: RolloutSummary[] }) {
-  const list = useResource<{ halts: Halt[] }>("/v1/halts", { intervalMilliseconds: 500 });
+  const list = useResource<{ halts: Halt[]; stale?: boolean }>("/v1/halts", { intervalMilliseconds: 500 });
   const appliesToRollout = (halt: Halt) => !rolloutId || halt.all || halt.rollout === rolloutId;
   if (!list.data && !list.error) return null;
   return (
     <Loaded resource={list}>
-      {({ halts }) =>
-        halts
-          .filter(appliesToRollout)
-          .map((halt) => <HaltPanel key={halt.id} halt={halt} rollouts={rollouts} isInitiallyOpen={halt.rollout === rolloutId} />)
-      }
+      {({ halts, stale }) => (
+        <>
+          {stale && <Notice severity="warning">This server reaches no majority, so it may not know all halts.</Notice>}
+          {halts.filter(appliesToRollout).map((halt) => (
+            <HaltPanel key={halt.id} halt={halt} halts={halts} rollouts={rollouts} isInitiallyOpen={halt.rollout === rolloutId} />
+          ))}
+        </>
+      )}
     </Loaded>
   );
 }

@@ -1,7 +1,7 @@
 import { encodeUrl } from "../api/request";
 import { useResource } from "../api/resource";
 import { type RolloutSummary } from "../api/rollout";
-import { Badge, Loaded, ProgressBar } from "../components/feedback";
+import { Loaded, ProgressBar } from "../components/feedback";
 import { FilterInput, PageHeader, Panel, StatusSelect } from "../components/layout";
 import { type Column, Table } from "../components/Table";
 import { matchesFilter } from "../filter";
@@ -10,24 +10,13 @@ import { getRolloutUrl, useFilterParameter } from "../routing";
 import { HaltButton } from "./HaltButton";
 import { Halts } from "./Halts";
 import { History } from "./History";
+import { RolloutBadges } from "./RolloutBadges";
 
 const LIST_LIMIT = 1000;
 
-const renderStatus = (row: RolloutSummary) => (
-  <>
-    <Badge status={row.phase} />
-    {row.harm && (
-      <>
-        {" "}
-        <Badge status="harmed" severity="error" />
-      </>
-    )}
-  </>
-);
-
 const COLUMNS: Column<RolloutSummary>[] = [
   { title: "Change", renderCell: (row) => <a href={getRolloutUrl(row.id)}>{formatChangeName(row)}</a> },
-  { title: "Status", renderCell: renderStatus },
+  { title: "Status", renderCell: (row) => <RolloutBadges rollout={row} /> },
   { title: "Updated hosts", renderCell: (row) => <ProgressBar value={row.updated_host_count} max={row.target_host_count} /> },
   { title: "ID", renderCell: (row) => <code>{formatDigest(row.id)}</code> },
   { title: "Started by", renderCell: (row) => row.started_by },

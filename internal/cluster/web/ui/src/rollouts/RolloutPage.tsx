@@ -12,9 +12,10 @@ import { OutcomePanel } from "./Outcomes";
 import { RolloutActions } from "./RolloutActions";
 import { Edits, Health, HostProblems, Stages } from "./tables";
 
+const formatFactors = ({ cpu_cost, startup_time }: Envelope) =>
+  `${cpu_cost} times the CPU and ${startup_time} times the startup time`;
+
 function describeNarrowed({ envelope, service_envelopes = {} }: NonNullable<Rollout["narrowed"]>) {
-  const formatFactors = ({ cpu_cost, startup_time }: Envelope) =>
-    `${cpu_cost} times the CPU and ${startup_time} times the startup time`;
   const services = Object.entries(service_envelopes).map(([service, own]) => `; for ${service}, ${formatFactors(own)}`);
   return `A stage passed only with a narrower envelope. The stages now allow ${formatFactors(envelope)}${services.join("")}.`;
 }
@@ -49,6 +50,9 @@ function RolloutDetails({ rollout }: { rollout: Rollout }) {
           [rollout.coming_stages ? "Next stage" : "Next step"]: rollout.next_step,
         }}
       />
+      {rollout.envelope && !rollout.narrowed && (
+        <p class="secondary">The stages allow at most {formatFactors(rollout.envelope)}.</p>
+      )}
       <div class="columns">
         <Edits rollout={rollout} />
         <Health rollout={rollout} />

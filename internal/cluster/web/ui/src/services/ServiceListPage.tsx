@@ -14,7 +14,7 @@ const COLUMNS: Column<ServiceSummary>[] = [
 ];
 
 export function ServiceListPage() {
-  const list = useResource<{ services: ServiceSummary[] }>("/v1/services");
+  const list = useResource<{ services: ServiceSummary[] }>("/v1/services", { intervalMilliseconds: 5000 });
   const [filter, setFilter] = useFilterParameter("q");
   return (
     <>

@@ -2,10 +2,11 @@ import { encodeUrl } from "../api/request";
 import { useResource } from "../api/resource";
 import { type KeyEdit } from "../api/rollout";
 import type { Config, Service, ServiceCall } from "../api/service";
-import { Badge, Loaded } from "../components/feedback";
+import { Loaded } from "../components/feedback";
 import { PageHeader, Panel } from "../components/layout";
 import { Table } from "../components/Table";
 import { formatChangeName, formatCount, formatOldValue, formatPercent, formatTimestamp, formatValue } from "../format";
+import { RolloutBadges } from "../rollouts/RolloutBadges";
 import { getRolloutUrl, getServiceUrl } from "../routing";
 import { ScanButton } from "../scan/ScanPage";
 import { CurrentConfig } from "./CurrentConfig";
@@ -56,7 +57,7 @@ function PastChanges({ service }: { service: Service }) {
         emptyText="No rollout has changed this service."
         columns={[
           { title: "Change", renderCell: (row) => <a href={getRolloutUrl(row.id)}>{formatChangeName(row)}</a> },
-          { title: "Status", renderCell: (row) => <Badge status={row.phase} /> },
+          { title: "Status", renderCell: (row) => <RolloutBadges rollout={row} /> },
           { title: "Edits", renderCell: (row) => row.edits?.map(renderEdit) },
           { title: "Started by", renderCell: (row) => row.started_by },
           { title: "Started", renderCell: (row) => formatTimestamp(row.started_at) },
