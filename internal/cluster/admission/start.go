@@ -37,14 +37,15 @@ func (s *Service) StartRollout(ctx context.Context, call rollouts.Call, request 
 	awaitsLocks := request.Queue
 	if errors.Is(err, ledger.ErrNotFound) {
 		var a *startAttempt
-		if a, err = s.admitRequest(ctx, call, request); err != nil {
-			return api.Rollout{}, err
-		}
-		if request.DryRun {
+		if a, err = s.admitRequest(ctx, call, request); err == nil && request.DryRun {
 			return a.describeDryRun(), nil
 		}
-		err = a.queueRollout(ctx)
-		awaitsLocks = a.describeLockWait() != ""
+		if err == nil {
+			err = a.queueRollout(ctx)
+			awaitsLocks = a.describeLockWait() != ""
+		} else if _, readError := s.rollouts.DescribeRollout(ctx, id, false); readError == nil {
+			err = nil // An earlier attempt has committed meanwhile. Its locks or its use of the approvals have refused this one.
+		}
 	}
 	if err == nil && !awaitsLocks {
 		err = s.waitForStart(ctx, id)

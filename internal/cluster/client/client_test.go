@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kobaltline/twin/api"
@@ -143,4 +144,19 @@ func TestListHaltsSkipsAServerWithoutAMajority(t *testing.T) {
 	}
 	c := testsupport.RequireValue(New(startServers(t, respondWithList(api.HaltList{IsStale: true}), respondWithList(api.HaltList{Halts: []api.HaltProgress{{}}}))))
 	testsupport.AssertEqual(t, "halt count", len(testsupport.RequireValue(c.ListHalts(t.Context())).Halts), 1)
+}
+
+func TestFailoverTimeoutStartsAgainAfterALongAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &Client{FailoverTimeout: DefaultFailoverTimeout, servers: []string{"server"}, preferredIndex: new(atomic.Int64)}
+		attemptDurations := []time.Duration{0, time.Minute, 0}
+		_, err := callWithFailover(t.Context(), c, func(string) (none struct{}, err error) {
+			if len(attemptDurations) > 0 {
+				time.Sleep(attemptDurations[0])
+				attemptDurations, err = attemptDurations[1:], api.Errorf(api.CodeUnavailable, "the leader has changed")
+			}
+			return none, err
+		})
+		testsupport.RequireNoError(t, err)
+	})
 }

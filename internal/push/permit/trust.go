@@ -54,9 +54,12 @@ func isVerified(recording *rollout.Recording, identity plan.Identity, scope twin
 
 // mayClaimOtherService reports whether an agent whose certificate names only its machine could otherwise read the values of a second
 // service: a recording lists the machine, the name is one of many that the certificate covers, or it has named another service that has values.
-// Only a verification ends that.
+// Only a verification ends that. A lost recording may have listed any machine, so no new claim of a service with values is then trusted.
 func mayClaimOtherService(state *plan.State, recording *rollout.Recording, identity plan.Identity, previous *plan.Host) bool {
 	if name := identity.Name; recording.HasMember(name) || recording.IsSharedMachine(name) || strings.Contains(name, "/") || previous.Trust == plan.TrustNone {
+		return true
+	}
+	if recording.ID == "" && previous.Service != identity.Service && len(state.GetService(identity.Service).Committed.Paths) > 0 {
 		return true
 	}
 	return previous.Service != "" && previous.Service != identity.Service && len(state.GetService(previous.Service).Committed.Paths) > 0

@@ -8,6 +8,7 @@ import (
 	"github.com/kobaltline/twin/internal/push/revision"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func TestAgentReadsTheValuesOfOnlyOneService(t *testing.T) {
@@ -50,6 +51,22 @@ func TestAgentReadsTheValuesOfOnlyOneService(t *testing.T) {
 		identity := IdentifyHost(state, recording, &twinv1.PermitRequest{Host: test.host, Service: test.service, CertificateScope: test.scope})
 		testsupport.AssertEqual(t, name, identity.Trust, test.expected)
 	}
+}
+
+func TestNoNewClaimIsTrustedWhileTheRecordingIsLost(t *testing.T) {
+	state := plan.NewState()
+	state.SetService(&plan.Service{Name: "web", Committed: revision.Revision{Paths: revision.NewPaths("mode")}})
+	state.SetHost("known", &plan.Host{Identity: plan.Identity{Name: "known", Service: "web", Trust: plan.TrustVerified}})
+	for host, expected := range map[string]plan.Trust{"known": plan.TrustVerified, "new": plan.TrustNone} {
+		request := &twinv1.PermitRequest{Host: host, Service: "web", CertificateScope: twinv1.CertificateScope_CERTIFICATE_SCOPE_HOST}
+		testsupport.AssertEqual(t, host, IdentifyHost(state, &rollout.Recording{}, request).Trust, expected)
+	}
+}
+
+func TestAnUnlistedMachineGetsNoValuesOfTheServiceThatItNames(t *testing.T) {
+	request := &twinv1.PermitRequest{Host: "new", Service: "web", CertificateScope: twinv1.CertificateScope_CERTIFICATE_SCOPE_HOST}
+	trust := IdentifyHost(plan.NewState(), &rollout.Recording{ID: "recording"}, request).Trust
+	knownbug.Expect(t, "agent-reads-values-of-other-service", trust == plan.TrustUnverified, "the machine gets the values that are not secret")
 }
 
 func TestSpareIsNoHostOfThePlatform(t *testing.T) {

@@ -46,3 +46,15 @@ func TestReadersShareASnapshotOfTheAgentsUntilOneConnectsOrItExpires(t *testing.
 		testsupport.AssertEqual(t, "version after it", sendAndRead("b", 2), 2)
 	})
 }
+
+func TestAConfirmationEndsOnceItsHostHasDroppedTheHalt(t *testing.T) {
+	p := newPresence()
+	prompt, slow := addTestSession(p), addTestSession(p)
+	sendAndCount := func(session *relaySession, version uint64, halts ...string) int {
+		p.updateSession(session, &twinv1.WatchRequest{Hosts: []*twinv1.HostPresence{{Host: "a", Instance: "instance", Version: version, Halts: halts}}})
+		hosts, _ := p.confirmations.Peek("freeze")
+		return len(hosts)
+	}
+	counts := []int{sendAndCount(prompt, 1, "freeze"), sendAndCount(prompt, 2), sendAndCount(slow, 1, "freeze"), sendAndCount(slow, 3, "freeze")}
+	testsupport.AssertEqual(t, "counts of confirmations", counts, []int{1, 0, 0, 1})
+}

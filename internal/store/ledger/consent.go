@@ -165,7 +165,7 @@ func (v *View) ListConsents(key string, now time.Time) []Consent {
 func (v *View) MapConsents(now time.Time) map[string][]Consent {
 	consents, byKey := slices.Collect(scanRecords[Consent](v, tableConsents, "")), map[string][]Consent{}
 	for key, encoded := range v.reader.Scan(tableApprovals, "") {
-		consents = append(consents, convertApproval(string(key), decodeRecord[Approval](v, encoded)))
+		consents = append(consents, convertApproval(key, decodeRecord[Approval](v, encoded)))
 	}
 	for _, consent := range removeInvalidConsents(consents, now) {
 		byKey[consent.Key] = append(byKey[consent.Key], consent)

@@ -36,6 +36,9 @@ func (tx *transaction) recordHalt(input HaltRecord, cause string) (HaltRecord, e
 		return input, newRefusal(ErrInvalid, "%v", err)
 	}
 	if saved, found := tx.GetHalt(input.ID); found {
+		if tx.HasVersion5() && saved.IsRecovered() && !input.IsRecovered() && saved.Rollout == input.Rollout && !saved.IsCleared {
+			return tx.setHaltAuthor(saved, input), nil
+		}
 		return saved, nil
 	}
 	halt := HaltRecord{ID: input.ID, Rollout: input.Rollout, CreatedBy: input.CreatedBy, CreatedAt: tx.now, Reason: input.Reason}
@@ -45,6 +48,20 @@ func (tx *transaction) recordHalt(input HaltRecord, cause string) (HaltRecord, e
 		tx.recordEvent(Event{Kind: EventHalted, Actor: halt.CreatedBy, Rollout: halt.Rollout, Halt: halt.ID, Detail: cmp.Or(cause, halt.Reason)})
 	}
 	return halt, nil
+}
+
+// setHaltAuthor gives a halt the authenticated author and reason of its request, which a relay's report of it has overtaken.
+func (tx *transaction) setHaltAuthor(saved, request HaltRecord) HaltRecord {
+	saved.CreatedBy, saved.Reason = request.CreatedBy, request.Reason
+	tx.putHalt(saved)
+	for event := range tx.ScanHistory("") {
+		if event.Kind == EventHalted && event.Halt == saved.ID {
+			event.Actor, event.Detail = saved.CreatedBy, saved.Reason
+			tx.putEvent(event)
+			break
+		}
+	}
+	return saved
 }
 
 // ResumeRollouts clears those of the named halts that belong to intervention.Rollout, or the

@@ -73,10 +73,14 @@ func (h *HaltRecord) GetHalt() *twinv1.Halt {
 	return &twinv1.Halt{Id: h.ID, Rollout: h.Rollout, CreatedBy: h.CreatedBy, Reason: h.Reason}
 }
 
+const recoveredSuffix = " (as a relay or an agent reports)"
+
+// IsRecovered reports whether the record is a result of NewRecoveredHalt.
+func (h *HaltRecord) IsRecovered() bool { return strings.HasSuffix(h.CreatedBy, recoveredSuffix) }
+
 // NewRecoveredHalt returns the record of a halt that no server had committed. Its author and reason are not authenticated.
 func NewRecoveredHalt(halt *twinv1.Halt) HaltRecord {
-	const suffix = " (as a relay or an agent reports)"
-	author := fmt.Sprintf("%.80s%s", cmp.Or(strings.TrimSuffix(halt.GetCreatedBy(), suffix), "unknown"), suffix)
+	author := fmt.Sprintf("%.80s%s", cmp.Or(strings.TrimSuffix(halt.GetCreatedBy(), recoveredSuffix), "unknown"), recoveredSuffix)
 	return HaltRecord{ID: halt.GetId(), Rollout: halt.GetRollout(), CreatedBy: author, Reason: NormalizeHaltReason(halt.GetReason())}
 }
 
