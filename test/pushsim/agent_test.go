@@ -29,6 +29,7 @@ var errReadOnly = errors.New("read-only file system")
 
 // agent drives the agent's state machine and a real config file, in the order of package agent but without its goroutines.
 type agent struct {
+	dottedNames map[string]uint64
 	*checker.Host
 	world *world
 	path  string
@@ -179,6 +180,9 @@ func (a *agent) readValues(keys []string) map[string]string {
 	for _, key := range keys {
 		values[key] = testsupport.RequireValue(a.readDocument().GetValue(key))
 	}
+	if len(keys) > 0 {
+		a.dottedNames = a.readDocument().IndexDottedNames(keys)
+	}
 	return values
 }
 
@@ -213,6 +217,7 @@ func (a *agent) step() {
 	}
 	a.nextPollAt = w.now + pollInterval/2 + w.random.IntN(pollInterval/2)
 	request.Host, request.Service, request.Controller, request.Unavailable = a.Name, a.Service, a.IsController, !a.isHealthy
+	request.DottedNames = a.dottedNames
 	if request.DiskId = a.diskID; a.isConnected {
 		w.sendMessage(func() { w.servers[w.random.IntN(len(w.servers))].answerRequest(a, request) })
 	}

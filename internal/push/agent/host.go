@@ -27,6 +27,8 @@ type hostMessage = *twinv1.AgentMessage
 type target interface {
 	// readValues returns the JSON text of those of keys that the config has.
 	readValues(keys []string) (map[string]string, error)
+	// getDottedNames returns PermitRequest.DottedNames for the last readValues.
+	getDottedNames() map[string]uint64
 	// prepareWrite saves what a restart or a revert needs to know about the write of permit.
 	prepareWrite(permit *twinv1.Permit) error
 	readWriteConditions() configfile.WriteConditions
@@ -147,6 +149,7 @@ func (h *host) pollRequest(now time.Duration) *twinv1.PermitRequest {
 	}
 	if request != nil {
 		request.Controller, request.Unavailable = h.agent.config.IsController, !h.isHealthy(now)
+		request.DottedNames = h.target.getDottedNames()
 		request.DiskId, request.Positions = h.agent.store.diskID, h.agent.positions.List()
 		h.nextPollAt = now + minPollInterval + rand.N(rollout.MaxPollInterval-minPollInterval)
 	}

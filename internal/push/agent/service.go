@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -69,8 +70,9 @@ type fileTarget struct {
 	cpu         cpuMeter
 	cpuWarnings rate.Sometimes
 	// The next write requires that the file still has the content of document, unless that is nil, and restores the spellings of originals.
-	document  *configfile.Document
-	originals []configfile.Original
+	document    *configfile.Document
+	originals   []configfile.Original
+	dottedNames atomic.Pointer[map[string]uint64]
 	// isReloadFailed makes the host unhealthy until the next successful reload.
 	isReloadFailed, isCheckFailed atomic.Bool
 	// ownValuesMutex guards storedOwnValues, which mirrors ownValuesKey.
@@ -108,7 +110,14 @@ func (t *fileTarget) readValues(keys []string) (map[string]string, error) {
 			values[key], err = document.GetValue(key)
 		}
 	}
+	if err == nil {
+		t.dottedNames.Store(new(document.IndexDottedNames(keys)))
+	}
 	return values, err
+}
+
+func (t *fileTarget) getDottedNames() map[string]uint64 {
+	return *cmp.Or(t.dottedNames.Load(), new(map[string]uint64))
 }
 
 func (t *fileTarget) writeValues(values map[string]string) (err error) {

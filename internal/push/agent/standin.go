@@ -153,3 +153,5 @@ func (t *standInTarget) prepareWrite(*twinv1.Permit) error { return nil }
 func (t *standInTarget) finishWrite() error { return nil }
 
 func (t *standInTarget) readWriteConditions() (none configfile.WriteConditions) { return none }
+
+func (t *standInTarget) getDottedNames() map[string]uint64 { return nil }

@@ -133,6 +133,24 @@ func (d *Document) resolvePath(key string) (path []string) {
 	return path
 }
 
+// IndexDottedNames returns revision.Leaf.DottedNames for those of keys that the file spells with a dot inside a name.
+// It omits built-in keys, which have a spelling of their own.
+func (d *Document) IndexDottedNames(keys []string) map[string]uint64 {
+	masks := map[string]uint64{}
+	for _, key := range keys {
+		path, firstDot := d.resolvePath(key), 0
+		if len(path) > strings.Count(key, ".") || spec.IsBuiltInKey(key) || d.findNode(path) == nil {
+			continue
+		}
+		for _, name := range path {
+			dotCount := strings.Count(name, ".")
+			masks[key] |= (1<<dotCount - 1) << firstDot
+			firstDot += dotCount + 1
+		}
+	}
+	return masks
+}
+
 // findNode returns the value at path, or nil.
 func (d *Document) findNode(path []string) *yaml.Node {
 	node := d.root.Content[0]

@@ -95,6 +95,9 @@ func newReport(request Request) *plan.Report {
 	report.Identity, report.Instance, report.DiskID = request.Identity, request.GetInstance(), request.GetDiskId()
 	report.RequestID, report.Challenge, report.Error = request.GetId(), request.GetChallenge(), cmp.Or(report.Error, request.GetError())
 	report.IsUnavailable, report.IsUnhealthy = request.GetUnavailable(), request.GetUnhealthy()
+	for _, key := range slices.Sorted(maps.Keys(request.GetDottedNames())) {
+		report.DottedNames = append(report.DottedNames, revision.Leaf{Path: revision.Path(key), DottedNames: request.GetDottedNames()[key]})
+	}
 	return &report
 }
 

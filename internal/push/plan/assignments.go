@@ -19,6 +19,10 @@ func (v *hostView) listAssignments(write *Write) (keys revision.Paths, values ma
 		}
 	}
 	for _, change := range write.Changes {
+		if v.keepsFlatName(write, change.Path) {
+			keys, values[change.Path] = append(keys, change.Path), string(change.To)
+			continue
+		}
 		isAmbiguous := func(path revision.Path) bool { return target.Has(path) && hasMember(target, path) }
 		key := v.findAddressablePath(write, change, origin)
 		hasAmbiguousMember := isAmbiguous(key)

@@ -239,8 +239,12 @@ func (v Values) SetLeaves(leaves ...Leaf) Values {
 	if len(leaves) == 0 {
 		return v
 	}
-	displacing := NewValues(leaves...).ListPaths()
-	return v.Select(func(path Path) bool { return !displacing.Overlaps(path) }).ReplaceLeaves(leaves...)
+	added := NewValues(leaves...)
+	members := added.ListPaths()
+	parents := members.Select(func(path Path) bool { return !added.GetLeaf(path).IsFlatName() && !v.GetLeaf(path).IsFlatName() })
+	return selectElements(v, func(leaf Leaf) bool {
+		return !parents.Covers(leaf.Path) && (leaf.IsFlatName() || !members.hasMember(leaf.Path))
+	}).ReplaceLeaves(leaves...)
 }
 
 // ApplyChanges returns v with each Change.To.
