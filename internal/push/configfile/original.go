@@ -183,7 +183,7 @@ func (d *Document) restoreMemberOriginals(key string, originals []Original, prev
 		return err == nil && isEqualValue(value, original.Value)
 	}
 	restored := slices.DeleteFunc(slices.Clone(originals), func(original Original) bool {
-		return !strings.HasPrefix(original.Key, key+".") || !hasValue(d, original) || hasValue(previous, original)
+		return original.IsEmptySection() || !strings.HasPrefix(original.Key, key+".") || !hasValue(d, original) || hasValue(previous, original)
 	})
 	// Only an entry that is added again takes its position, and so does a mapping that the removals have emptied.
 	var err error
