@@ -144,6 +144,7 @@ func (t *fileTarget) prepareWrite(permit *twinv1.Permit) error {
 		return err
 	}
 	t.document, t.originals = document, nil
+	document.IsRevert = rollout.IsRevert(permit)
 	document.NestedKeys, document.Order = permit.GetNestedKeys(), map[string][]string{}
 	for pointer, names := range permit.GetOrders() {
 		document.Order[pointer] = names.GetNames()

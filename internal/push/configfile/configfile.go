@@ -26,6 +26,8 @@ type Document struct {
 	Order map[string][]string
 	// NestedKeys holds the built-in keys that a write adds as it does application keys.
 	NestedKeys []string
+	// IsRevert is true if the next write undoes earlier ones. It then removes no dotted name beside a key's value.
+	IsRevert bool
 
 	path string
 	// content is that of the file at the last read or write.
@@ -211,6 +213,9 @@ func (d *Document) setValue(key, text string) error {
 
 // removeKey also removes an empty mapping whose last member the file spells as a dotted name beside it, as it would a nested one.
 func (d *Document) removeKey(key string) error {
+	if d.IsRevert && d.hasNamesBesideValue(key) {
+		return d.removePaths([][]string{d.resolvePath(key)})
+	}
 	paths := d.listPaths(key)
 	var emptyParents []string
 	for end := strings.LastIndexByte(key, '.'); end > 0 && len(paths) > 0; end = strings.LastIndexByte(key[:end], '.') {
@@ -225,6 +230,12 @@ func (d *Document) removeKey(key string) error {
 		}
 	}
 	return err
+}
+
+// hasNamesBesideValue reports whether key has a value that is no mapping, and dotted names that extend it, which GetValue omits.
+func (d *Document) hasNamesBesideValue(key string) bool {
+	node := d.findNode(d.resolvePath(key))
+	return node != nil && node.Kind != yaml.MappingNode && len(listDottedMembers(d.root.Content[0], key)) > 0
 }
 
 // listPaths returns the paths of the entries that hold key or its members.

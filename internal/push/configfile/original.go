@@ -198,11 +198,12 @@ func (d *Document) restoreMemberOriginals(key string, originals []Original, prev
 
 func (d *Document) restoreOriginal(original Original) error {
 	// The dotted names beside a value are no part of it, unless the key's removal or a mapping has replaced them.
-	path := d.resolvePath(original.Key)
-	if current := d.findNode(path); current != nil && current.Kind != yaml.MappingNode && !strings.HasPrefix(original.Value, "{") {
-		if index := slices.IndexFunc(original.Entries, func(entry originalEntry) bool { return slices.Equal(entry.Path, path) }); index >= 0 {
-			return d.restoreEntry(original.Entries[index])
+	if path := d.resolvePath(original.Key); d.hasNamesBesideValue(original.Key) {
+		index := slices.IndexFunc(original.Entries, func(entry originalEntry) bool { return slices.Equal(entry.Path, path) })
+		if index < 0 {
+			return d.removePaths([][]string{path})
 		}
+		return d.restoreEntry(original.Entries[index])
 	}
 	addedPaths := slices.DeleteFunc(d.listPaths(original.Key), func(path []string) bool {
 		return slices.ContainsFunc(original.Entries, func(entry originalEntry) bool { return slices.Equal(entry.Path, path) })

@@ -72,6 +72,17 @@ func TestRevertKeepsEditsOfADottedNameBesideItsKey(t *testing.T) {
 	testsupport.AssertEqual(t, "content", string(reverted), "log:\n  org.a: info\n  org.a.sql: edited\n  org.a.type: added\n")
 }
 
+func TestRevertOfANewKeyKeepsTheDottedNamesBesideIt(t *testing.T) {
+	for _, content := range []string{"root: info\nshop.db: info\n", "root: info\n"} {
+		document := testsupport.RequireValue(parseContent("a.yaml", []byte(content)))
+		old, originals := testsupport.RequireValue(document.GetValue("shop")), testsupport.RequireValue(document.AddOriginal(nil, "shop", "api"))
+		document = testsupport.RequireValue(parseContent("a.yaml", []byte("root: info\nshop.db: edited\nshop: warn\nshop.web: added\n")))
+		document.IsRevert = true
+		reverted := testsupport.RequireValue(document.applyValues(map[string]string{"shop": old}, originals))
+		testsupport.AssertEqual(t, "content", string(reverted), "root: info\nshop.db: edited\nshop.web: added\n")
+	}
+}
+
 func TestRevertOfAMappingRestoresTheOriginalsOfItsMembers(t *testing.T) {
 	const content = "sites:\n  public: off # never on\n  mode: 0640\n  url: !ENV URL\n  www.example.com: 80\nlast: 1\n"
 	document := testsupport.RequireValue(parseContent("a.yaml", []byte(content)))

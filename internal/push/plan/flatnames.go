@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -25,8 +27,9 @@ func (s *State) listFlatNameParents(target *Target) (parents revision.Paths) {
 			}
 		}
 	}
+	leaves := slices.SortedFunc(maps.Values(dotted), func(a, b revision.Leaf) int { return cmp.Compare(a.Path, b.Path) })
 	for _, edit := range target.Edits {
-		for _, leaf := range dotted {
+		for _, leaf := range leaves {
 			if leaf.IsFlatName() && leaf.Path != edit.Path && leaf.Path.Contains(edit.Path) {
 				addParent(leaf.Path)
 			} else if isScalar(edit) && leaf.SplitsName(edit.Path) {
