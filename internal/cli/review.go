@@ -129,12 +129,19 @@ func diffReviewedFiles(ctx context.Context, judge reviewer, files []render.File,
 			}
 		}
 		if !isKnown {
-			omissions = append(omissions, manifest.Omission{Name: file.Path, Reason: "which no source renders, and which has no service; state its source, or ignore it, in " + render.ConfigFileName})
+			omissions = append(omissions, manifest.Omission{Name: file.Path, Reason: "which no source renders, and which has no service; " + render.RemedyStateSource})
+			continue
+		}
+		if _, err := spec.LoadValues(file.OldPath); err != nil {
+			omissions = append(omissions, manifest.Omission{Name: file.Path, Reason: "whose old values are unknown, because it does not parse at the base"})
 			continue
 		}
 		change, err := diffFiles(file.OldPath, file.NewPath, service)
 		if err != nil {
 			return nil, nil, spec.Errorf("", 0, "%s", strings.NewReplacer(file.OldPath, file.Path+" (base)", file.NewPath, file.Path).Replace(err.Error()))
+		}
+		if change != nil && !change.IsFromFile && file.Service == "" {
+			omissions = append(omissions, manifest.Omission{Name: file.Path, Reason: "which holds values of a chart that no source renders with it; " + render.RemedyStateSource})
 		}
 		if change != nil {
 			changes, review.Changed = append(changes, change), append(review.Changed, file.Path)

@@ -9,3 +9,4 @@ So it did for an object under `if .Release.IsUpgrade`, and for one in `crds`. Th
 - Later, by another tester: one condition that did not render, as with a `required` value under OpenShift's API, hid the objects of all others. Only that condition is now dropped.
 - Remains: conditional fields of an unconditional object, and `lookup`. The manual states both.
 - Test: `TestObjectsThatDependOnTheClusterAreReviewed`
+- Since 0.6.0: In a review, a differing conditional field needs an approval, and so does the edit of a template with `lookup`, or of values that it names (TestEveryChangedFileIsAccountedFor).

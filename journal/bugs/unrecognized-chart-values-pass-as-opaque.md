@@ -7,3 +7,4 @@
 - Rejected: a marker key, which agents would write into the application's file; an approval for every unknown key of a workload, which would block hand-written changes.
 - Limit: a copy of such a file outside its chart, for a fleet that was not imported from Kubernetes, cannot be told from an application's file.
 - Tests: TestFileOfAChartIsNoApplicationFile, TestKeyOfAFileIsUnverifiedForAKubernetesWorkload.
+- Since 0.6.0: In a review, a file that a deployer or a tool such as Helmfile passes to a chart needs an approval, whatever its name and fields (TestEveryChangedFileIsAccountedFor).

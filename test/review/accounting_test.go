@@ -131,6 +131,10 @@ func TestEveryChangedFileIsAccountedFor(t *testing.T) {
 	formatFlux := func(fields string) string {
 		return formatObject("kustomize.toolkit.fluxcd.io/v1", "Kustomization", "web", "spec: {path: ./base, "+fields+"}")
 	}
+	formatArgo := func(fields string) files {
+		return files{"argo.yaml": formatObject("argoproj.io/v1alpha1", "Application", "web", "spec: {source: {path: charts/web, helm: {"+fields+"}}}")}
+	}
+	statedValues := mergeFiles(chartFiles, files{"charts/web/eu.yaml": "a: 1", "twin-review.yaml": "sources: [{path: charts/web, values: [charts/web/eu.yaml]}]"})
 	const dependencies = "dependencies: [{name: %s, version: 1.0.0, repository: 'file://../%[1]s'}]"
 	checkCommits(t, map[string]commitCase{
 		"inert files":      {chartFiles, files{"charts/web/README.md": "a", "main.go": "package main", ".github/workflows/ci.yaml": "on: push", "package.json": "{}"}, ""},
@@ -145,14 +149,19 @@ func TestEveryChangedFileIsAccountedFor(t *testing.T) {
 		"linked manifest":                 {files{"web.yaml": linkPrefix + "text", "text": formatWeb("6", "")}, files{"text": formatWeb("1", "")}, changedWeb},
 		"component of Flux": {mergeFiles(baseFiles, files{"flux.yaml": formatFlux("components: [../size]"), "size/kustomization.yaml": formatComponent(6)}),
 			files{"size/kustomization.yaml": formatComponent(1)}, "approval: size; approval: size/kustomization.yaml"},
-		"patches of Flux": {mergeFiles(baseFiles, files{"flux.yaml": formatFlux("patches: [{patch: a}]")}), files{"base/web.yaml": formatWeb("7", "")}, changedWeb + "; approval: base"},
-		"plain Flux":      {mergeFiles(baseFiles, files{"flux.yaml": formatFlux("postBuild: {substitute: {a: b}}, patches: [{patch: a, target: {kind: Service}}]")}), files{"base/web.yaml": formatWeb("7", "")}, changedWeb},
-		"values of Argo CD": {mergeFiles(chartFiles, files{"argo.yaml": formatObject("argoproj.io/v1alpha1", "Application", "web", "spec: {source: {path: charts/web, helm: {values: 'a: 1'}}}")}),
-			chartCut, changedWeb + "; approval: charts/web"},
-		"values of Helmfile":    {mergeFiles(chartFiles, files{"helmfile.yaml": "releases: [{chart: ./charts/web, values: [{a: 1}]}]"}), chartCut, changedWeb + "; approval: charts/web"},
-		"unread values":         {mergeFiles(chartFiles, files{"charts/web/eu.yaml": "a: 1"}), chartCut, changedWeb + "; approval: charts/web"},
-		"values of a test":      {mergeFiles(chartFiles, files{"charts/web/ci/values.yaml": "count: 1"}), chartCut, changedWeb},
-		"namespace like a path": {mergeFiles(chartFiles, files{"kustomization.yaml": "{namespace: web, resources: []}"}), chartCut, changedWeb},
+		"patches of Flux":                {mergeFiles(baseFiles, files{"flux.yaml": formatFlux("patches: [{patch: a}]")}), files{"base/web.yaml": formatWeb("7", "")}, changedWeb + "; approval: base"},
+		"plain Flux":                     {mergeFiles(baseFiles, files{"flux.yaml": formatFlux("postBuild: {substitute: {a: b}}, patches: [{patch: a, target: {kind: Service}}]")}), files{"base/web.yaml": formatWeb("7", "")}, changedWeb},
+		"values of Argo CD":              {mergeFiles(chartFiles, formatArgo("values: 'a: 1'")), chartCut, changedWeb + "; approval: charts/web"},
+		"parameter beside stated values": {mergeFiles(statedValues, formatArgo("valueFiles: [eu.yaml], parameters: [{name: a, value: '2'}]")), chartCut, changedWeb + "; approval: charts/web"},
+		"all values stated":              {mergeFiles(statedValues, formatArgo("valueFiles: [values.yaml, eu.yaml], parameters: [{name: a, value: '1'}]")), chartCut, changedWeb},
+		"values with objects":            {nil, files{"a.yaml": "extra: [{apiVersion: v1, metadata: {}}]"}, "file: a.yaml"},
+		"values of a remote chart": {files{"argo.yaml": formatObject("argoproj.io/v1alpha1", "Application", "web", "spec: {sources: [{chart: web, helm: {valueFiles: [$own/web.yaml]}}]}")},
+			files{"web.yaml": "a: 1"}, "approval: web.yaml"},
+		"values that Helmfile names": {files{"helmfile.yaml": "releases: [{chart: a/web, values: [web.yaml]}]"}, files{"web.yaml": "a: 1"}, "approval: web.yaml"},
+		"values of Helmfile":         {mergeFiles(chartFiles, files{"helmfile.yaml": "releases: [{chart: ./charts/web, values: [{a: 1}]}]"}), chartCut, changedWeb + "; approval: charts/web"},
+		"unread values":              {mergeFiles(chartFiles, files{"charts/web/eu.yaml": "a: 1"}), chartCut, changedWeb + "; approval: charts/web"},
+		"values of a test":           {mergeFiles(chartFiles, files{"charts/web/ci/values.yaml": "count: 1"}), chartCut, changedWeb},
+		"namespace like a path":      {mergeFiles(chartFiles, files{"kustomization.yaml": "{namespace: web, resources: []}"}), chartCut, changedWeb},
 		"kustomization beside a chart": {mergeFiles(chartFiles, files{"charts/web/kustomization.yaml": "resources: []", "eu.yaml": "count: 6",
 			"twin-review.yaml": "sources: [{path: charts/web, values: [eu.yaml]}]"}), files{"eu.yaml": "count: 1"}, changedWeb},
 		"dependency of a dependency": {mergeFiles(chartFiles, files{
@@ -202,6 +211,7 @@ func TestOnlyTheHeadsEditsRefuseAReview(t *testing.T) {
 		"equal hooks": {files{"a.yaml": formatHook("a"), "b.yaml": formatHook("b"), "web.yaml": formatWeb("6", "")}, files{"web.yaml": formatWeb("7", "")}, changedWeb},
 		"repair": {mergeFiles(baseFiles, files{"eu/kustomization.yaml": "resources: [../bases]"}), files{"eu/kustomization.yaml": formatOverlay(6)},
 			changedWeb + " (new); approval: eu"},
+		"invalid object in the base":     {files{"web.yaml": formatWeb("six", "")}, files{"web.yaml": formatWeb("6", "")}, "approval: Deployment shop/web"},
 		"file outside the kustomization": {files{"web.yaml": formatWeb("6", ""), "eu/kustomization.yaml": "resources: [../web.yaml]"}, files{"web.yaml": formatWeb("7", "")}, changedWeb},
 		"file outside the repository":    {nil, files{"eu/kustomization.yaml": "resources: [" + outside + "]"}, "error: eu does not render"},
 		"relative path to that file":     {nil, files{"eu/kustomization.yaml": "resources: [" + strings.Repeat("../", 20) + outside + "]"}, "error: eu does not render"},

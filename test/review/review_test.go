@@ -110,6 +110,12 @@ func TestFileOfAServiceIsReviewed(t *testing.T) {
 	reviewEdit(r, 0, "api: pool", "1.15 times the CPU")
 	r.Replace("config/web.yaml", "15s", "240s")
 	reviewEdit(r, 1, "## FAIL: web: startup", "repair.restart")
+	r.Write("config/web.yaml", "startup_time: [")
+	reviewEdit(r, 2, "config/web.yaml")
+	r.Write("config/web.yaml", "image: {tag: a}")
+	reviewEdit(r, 1, "does not parse at the base")
+	r.Replace("config/web.yaml", "tag: a", "tag: b")
+	reviewEdit(r, 1, "holds values of a chart")
 	r.Write("twin-review.yaml", "source: []")
 	reviewEdit(r, 2, "twin-review.yaml", `unknown field "source"`)
 }

@@ -58,7 +58,8 @@ func listMovedObjects(base, head []Rendering, versions map[objectID][2][]object)
 		var ownUnits, sources [2][]string
 		for index, objects := range pair {
 			for _, current := range objects {
-				ownUnits[index], sources[index] = append(ownUnits[index], units[index][current.file]), append(sources[index], current.file)
+				unit := units[index][current.file]
+				ownUnits[index], sources[index] = append(ownUnits[index], unit), append(sources[index], cmp.Or(unit, current.file))
 			}
 			slices.Sort(ownUnits[index])
 		}

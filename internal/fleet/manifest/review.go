@@ -46,9 +46,11 @@ func diffInFleet(before, after Workloads, fleet *snapshot.Fleet) (*spec.Change, 
 	for _, id := range append(listNamedWorkloads(before, after), WorkloadID{}) {
 		oldWorkload, newWorkload := before.findOrAdd(id), after.findOrAdd(id)
 		found, event := &difference{}, describeLifecycle(oldWorkload, newWorkload)
-		var err error
+		var diffErr error
 		if event == "" {
-			if found, err = diffWorkload(oldWorkload, newWorkload); err == nil && found.IsEmpty() {
+			if found, diffErr = diffWorkload(oldWorkload, newWorkload); diffErr != nil { // The objects are valid, so a person can judge them.
+				event = spec.WorkloadUnreviewed
+			} else if found.IsEmpty() {
 				continue
 			}
 		}
@@ -56,14 +58,17 @@ func diffInFleet(before, after Workloads, fleet *snapshot.Fleet) (*spec.Change, 
 		if _, isTaken := editsByService[service]; isTaken && findErr == nil { // One edit would hide the other.
 			findErr = fmt.Errorf("another workload of the manifests is the service %q too; state their namespaces, or ignore one", service)
 		}
-		if err := cmp.Or(err, findErr); err != nil {
-			return nil, nil, fmt.Errorf("workload %q: %w", id.Name, err)
+		if findErr != nil {
+			return nil, nil, fmt.Errorf("workload %q: %w", id.Name, findErr)
 		}
 		if service == "" {
 			service, event = nameUnrecordedService(fleet, id), cmp.Or(event, spec.WorkloadUnrecorded)
 		}
 		if event != "" {
 			found = &difference{Edit: spec.Edit{Set: describeWorkloadChange(event, id, newWorkload, &fleet.Config)}}
+		}
+		if diffErr != nil {
+			found.Set[spec.WorkloadChangeKey] += spec.Value(fmt.Sprintf(": the workload %q (%.300s)", id.Name, diffErr))
 		}
 		services[id], editsByService[service] = service, editsByService[service].Override(found.Edit)
 		if len(found.previous) > 0 {

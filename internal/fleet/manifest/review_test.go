@@ -261,3 +261,11 @@ func TestOnlyASecretKeyDependsOnANewWorkloadsPassword(t *testing.T) {
 		t.Errorf("the keys %q depend on the password; expected one secret key", differing)
 	}
 }
+
+func TestEditThatNoKeyCanHoldNeedsAnApproval(t *testing.T) {
+	base := strings.Replace(reviewedDeployment, "version: v1", "tier: a, tier.example/b: c", 1)
+	change, bindings, err := ReviewObjects(convertToJSON(base), convertToJSON(strings.Replace(base, "tier: a", "tier: b", 1)), nil, nil, newFleet(t, map[string]string{"cart": "shop"}))
+	testsupport.RequireNoError(t, err)
+	testsupport.AssertEqual(t, "events", change.ListWorkloadChanges(), map[string]string{"cart": spec.WorkloadUnreviewed})
+	testsupport.AssertEqual(t, "binding count", len(bindings), 1)
+}

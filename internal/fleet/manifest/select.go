@@ -62,13 +62,25 @@ func SelectObjects(base, head []Rendering) (selection Selection, err error) {
 		}
 		// Any error recurs in ReviewObjects, unless that can resolve it with the fleet.
 		selection.ChangedObjects = descriptions
-		if change, err := diffObjects(versions[0], versions[1], ""); change == nil && err == nil {
+		if change, err := diffObjects(slices.Clone(versions[0]), slices.Clone(versions[1]), ""); change == nil && err == nil {
 			selection = Selection{}
+		} else if err != nil && checkComparable(versions[1], versions[1]) == nil {
+			if err := checkComparable(versions[0], versions[1]); err != nil {
+				selection = Selection{}
+				for _, description := range descriptions {
+					omissions = append(omissions, Omission{description, fmt.Sprintf("which twin cannot compare with the base: %v", err)})
+				}
+			}
 		}
 	}
 	slices.SortFunc(omissions, func(a, b Omission) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Reason, b.Reason)) })
 	selection.Omissions = slices.Compact(omissions)
 	return selection, nil
+}
+
+func checkComparable(oldObjects, newObjects []object) error {
+	_, _, err := groupObjects(slices.Clone(oldObjects), slices.Clone(newObjects), false, nil)
+	return err
 }
 
 // groupVersions returns the definitions of each object in the base and in the head.

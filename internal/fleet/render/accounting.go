@@ -17,7 +17,8 @@ import (
 
 // This file accounts for each changed file: a source renders it as it is deployed, the base ignores it, it is inert, or it needs an approval.
 
-const remedyStateSource = "state its source, or ignore it, in " + ConfigFileName
+// RemedyStateSource ends the reason of an omission that the config can remove.
+const RemedyStateSource = "state its source, or ignore it, in " + ConfigFileName
 
 func (c *Comparison) addOmission(path, format string, arguments ...any) {
 	c.Omissions = append(c.Omissions, manifest.Omission{Name: path, Reason: fmt.Sprintf(format, arguments...)})
@@ -94,13 +95,15 @@ func (c *Comparison) addFile(r *revisions, changed changedFile) {
 		c.addOmission(path, "which is a submodule; review its commits in its own repository, and ignore it in %s", ConfigFileName)
 	case r.isRead(latest, changed) && latest.hasPath(path), r.isInertEdit(changed) && !r.isInput(changed), hasEqualValues(file):
 	case !hasDocumentExtension(path) || changed.isLink || programPattern.MatchString(path):
-		c.addOmission(path, "which twin does not render; %s", remedyStateSource)
+		c.addOmission(path, "which twin does not render; %s", RemedyStateSource)
 	case latest.findChartOfValues(path) != "":
 		c.addOmission(path, "which may hold values of the chart %s, but no source reads it; in %s, add it to a source's `values`, or to `ignore`",
 			latest.findChartOfValues(path), ConfigFileName)
 	case !filepath.IsLocal(path) || strings.HasPrefix(path, ".") || strings.Contains(path, "/.") || r.head.config.isIgnored(path) ||
 		slices.ContainsFunc(latest.components, func(component string) bool { return latest.inputs[component].includes(changed) }):
-		c.addOmission(path, "which no source includes; %s", remedyStateSource)
+		c.addOmission(path, "which no source includes; %s", RemedyStateSource)
+	case r.findOtherRenderer(path) != "":
+		c.addOmission(path, "which %s passes to a chart that twin does not render with it; %s", r.findOtherRenderer(path), RemedyStateSource)
 	default:
 		c.Files = append(c.Files, file)
 	}
@@ -135,7 +138,8 @@ func (c *Comparison) checkDeployment(r *revisions, before, after *renderedSource
 			continue
 		}
 		editedFields := listDifferences(listFields(before.objects), listFields(after.objects))
-		if isChart && len(current.alteredKinds) > 0 && len(after.Values) == 0 || !isChart && slices.ContainsFunc(editedFields, current.altersObject) {
+		if isChart && !slices.ContainsFunc(t.sources, func(from source) bool { return from.Path == path && current.isMatchedBy(t, from) }) ||
+			!isChart && slices.ContainsFunc(editedFields, current.altersObject) {
 			c.addOmission(path, "which %s deploys with values or patches that twin does not apply; move them to a source's `values` in %s, or to a kustomization",
 				current.name, ConfigFileName)
 			return
@@ -147,7 +151,7 @@ func (c *Comparison) checkDeployment(r *revisions, before, after *renderedSource
 	}
 	if isChart && !t.isStated(path) {
 		if other := r.findOtherValues(path); other != "" {
-			c.addOmission(path, "which is rendered with its default values, although %s may give it others; %s", other, remedyStateSource)
+			c.addOmission(path, "which is rendered with its default values, although %s may give it others; %s", other, RemedyStateSource)
 			return
 		}
 	}

@@ -2,15 +2,19 @@ package render
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+
+	"sigs.k8s.io/yaml"
 )
 
-// deployer is an object of Argo CD or Flux that applies a directory of the repository.
+// deployer is an object of Argo CD or Flux that reads files of the repository.
 type deployer struct {
+	// path is the directory that it applies, or empty if that is elsewhere.
 	name, path string
 	// alteredKinds holds patterns of the kinds of the directory's objects that it alters. An empty one matches all.
 	alteredKinds []string
@@ -18,6 +22,8 @@ type deployer struct {
 	hasVariables bool
 	// inputs holds the components and the files of values that it adds.
 	inputs []string
+	// values holds its own values for a chart, by their paths.
+	values map[string]string
 }
 
 // deployerSource has the fields of an Application's source, and of the spec of a Kustomization or a HelmRelease.
@@ -39,11 +45,11 @@ type deployerSpec struct {
 
 var (
 	deployerGroupPattern = regexp.MustCompile(`"apiVersion":"(argoproj\.io|(kustomize|helm)\.toolkit\.fluxcd\.io)/`)
-	// overrideNames are the members of an Application's `helm` and `kustomize` that alter objects.
-	overrideNames = []string{"values", "valuesObject", "valueFiles", "parameters", "fileParameters", "patches", "components", "images", "replicas", "namePrefix", "nameSuffix"}
+	// overrideNames are the members of an Application's `helm` and `kustomize` that alter objects, except values.
+	overrideNames = []string{"fileParameters", "patches", "components", "images", "replicas", "namePrefix", "nameSuffix"}
 )
 
-// listDeployers returns those among objects whose directory the revision has.
+// listDeployers returns those among objects that read files of the revision.
 func (t *tree) listDeployers(objects string) (deployers []deployer) {
 	for line := range strings.Lines(objects) {
 		if !deployerGroupPattern.MatchString(line) {
@@ -78,11 +84,20 @@ func (t *tree) readDeployer(from deployerSource) (found deployer, isLocal bool) 
 		return relative
 	}
 	found.path, found.hasVariables = locate(from.Path+chart.Spec.Chart), len(from.PostBuild) > 0
-	if len(slices.Concat(from.PatchesStrategicMerge, from.PatchesJSON6902, from.Images, from.ValuesFrom, from.PostRenderers))+len(from.Values)+len(chart.Spec.ValuesFiles) > 0 ||
+	if len(slices.Concat(from.PatchesStrategicMerge, from.PatchesJSON6902, from.Images, from.ValuesFrom, from.PostRenderers)) > 0 ||
 		from.Plugin != nil || slices.ContainsFunc(overrideNames, func(name string) bool { return from.Helm[name] != nil || from.Kustomize[name] != nil }) {
 		found.alteredKinds = []string{""}
 	}
 	found.addPatches(from.Patches)
+	var inline map[string]any
+	text, _ := from.Helm["values"].(string)
+	_ = yaml.Unmarshal([]byte(text), &inline) // Argo CD deploys nothing with invalid values.
+	found.values = listValues(inline, from.Helm["valuesObject"], from.Values)
+	parameters, _ := from.Helm["parameters"].([]any)
+	for _, item := range parameters {
+		parameter, _ := item.(map[string]any)
+		found.values[fmt.Sprint(".", parameter["name"])] = fmt.Sprint(parameter["value"])
+	}
 	for _, path := range chart.Spec.ValuesFiles {
 		found.inputs = append(found.inputs, locate(path))
 	}
@@ -104,7 +119,39 @@ func (t *tree) readDeployer(from deployerSource) (found deployer, isLocal bool) 
 			found.inputs = append(found.inputs, filepath.Join(found.path, path))
 		}
 	})
-	return found, from.Path != "" && t.hasPath(found.path) || chart.Spec.Chart != "" && t.isChart(found.path)
+	if (from.Path == "" || !t.hasPath(found.path)) && (chart.Spec.Chart == "" || !t.isChart(found.path)) {
+		found.path = ""
+	}
+	return found, found.path != "" || slices.ContainsFunc(found.inputs, t.hasPath)
+}
+
+// listValues returns the scalars of documents by their paths. A later document overrides an earlier one.
+func listValues(documents ...any) map[string]string {
+	values := map[string]string{}
+	for _, document := range documents {
+		own := map[string]string{}
+		visitScalars("", document, func(path string, scalar any) { own[path] += fmt.Sprint(scalar) })
+		maps.Copy(values, own)
+	}
+	delete(values, "")
+	return values
+}
+
+// isMatchedBy reports whether a source renders its chart with all values that the deployer gives it.
+func (d *deployer) isMatchedBy(t *tree, chart source) bool {
+	paths := append([]string{filepath.Join(chart.Path, "values.yaml")}, chart.Values...)
+	var documents []any
+	for _, path := range paths {
+		documents = append(documents, t.readMapping(path))
+	}
+	values := listValues(documents...)
+	for path, value := range d.values {
+		if values[path] != value {
+			return false
+		}
+	}
+	return len(d.alteredKinds) == 0 &&
+		!slices.ContainsFunc(d.inputs, func(path string) bool { return t.hasPath(path) && !slices.Contains(paths, path) })
 }
 
 func (d *deployer) addPatches(patches []any) {
@@ -126,31 +173,41 @@ func (d *deployer) altersObject(edited field) bool {
 
 // applies reports whether the deployer applies the source at path.
 func (d *deployer) applies(t *tree, path string) bool {
-	return path == d.path || t.findKustomization(d.path) == "" && !t.isChart(d.path) && !t.isChart(path) && isWithin(t.locate(path), t.locate(d.path))
+	rest, hasPrefix := strings.CutPrefix(path, d.path)
+	return path == d.path || (d.path == "." || hasPrefix && rest[0] == '/') && t.findKustomization(d.path) == "" && !t.isChart(d.path) && !t.isChart(path)
 }
 
 var (
 	valuesOptionPattern = regexp.MustCompile(`(?i)values|--set|\bset(Value\w*)?\b\s*[:{=]|\s-f\s`)
-	pathPattern         = regexp.MustCompile(`[\w.-]*(/[\w.-]+)+`)
+	pathPattern         = regexp.MustCompile(`[\w.-]*(/[\w.-]+)+|[\w.-]+\.(ya?ml|json)`)
 	// sampleValuesPattern matches the values of a chart's tests and examples.
 	sampleValuesPattern = regexp.MustCompile(`(^|/)(ci|tests?|examples?)/`)
 )
 
 // findOtherValues returns a file that no source reads, and that may give a chart other values than its defaults, or "".
-// That is a document like its values, or the input of a tool such as Helmfile that has the chart's path.
 func (r *revisions) findOtherValues(chart string) string {
-	t := r.head
 	for _, path := range r.listUnreadFiles() {
-		if sampleValuesPattern.MatchString(path) {
-			continue
-		}
-		if hasDocumentExtension(strings.TrimSuffix(path, ".gotmpl")) && !programPattern.MatchString(path) && t.mayHoldValues(path, chart) {
+		if !sampleValuesPattern.MatchString(path) && hasDocumentExtension(strings.TrimSuffix(path, ".gotmpl")) && !programPattern.MatchString(path) && r.head.mayHoldValues(path, chart) {
 			return path
 		}
+	}
+	return r.findOtherRenderer(chart)
+}
+
+// findOtherRenderer returns the input of a tool such as Helmfile, or a deployer, that passes values and names target, or "".
+func (r *revisions) findOtherRenderer(target string) string {
+	t := r.head
+	for _, current := range r.deployers[t] {
+		if slices.Contains(current.inputs, target) {
+			return current.name
+		}
+	}
+	for _, path := range r.listUnreadFiles() {
 		text := t.readText(path)
-		if strings.Contains(text, filepath.Base(chart)) && valuesOptionPattern.MatchString(text) && slices.ContainsFunc(pathPattern.FindAllString(text, -1), func(named string) bool {
-			return filepath.Join(filepath.Dir(path), named) == chart || filepath.Join(t.root, named) == t.locate(chart)
-		}) {
+		if strings.Contains(text, filepath.Base(target)) && !sampleValuesPattern.MatchString(path) && valuesOptionPattern.MatchString(text) &&
+			slices.ContainsFunc(pathPattern.FindAllString(text, -1), func(named string) bool {
+				return filepath.Join(filepath.Dir(path), named) == target || filepath.Join(t.root, named) == t.locate(target)
+			}) {
 			return path
 		}
 	}

@@ -117,6 +117,7 @@ func (t *tree) discoverSources() error {
 			return err
 		}
 	}
+	slices.SortStableFunc(t.sources, func(a, b source) int { return strings.Compare(a.Path, b.Path) })
 	return nil
 }
 

@@ -11,9 +11,9 @@ import (
 
 var (
 	prosePattern = regexp.MustCompile(`(?i)\.(md|mdx|markdown|rst|adoc|pdf|png|jpe?g|gif|webp|svg|ico|drawio|excalidraw|woff2?|ttf)$|` +
-		`(^|/)(readme|licen[cs]e|copying|notice|authors|contributors|maintainers|changelog|codeowners|owners(_aliases)?|dco)(\.txt|\.md\.gotmpl)?$`)
+		`\.license\.txt$|(^|/)(readme|licen[cs]e|copying|notice|authors|contributors|maintainers|changelog|codeowners|owners(_aliases)?|dco)(\.txt|\.md\.gotmpl)?$`)
 	// toolFilePattern matches the settings of editors, linters, bots and package managers.
-	toolFilePattern = regexp.MustCompile(`(^|/)(\.(git(ignore|attributes|keep)|editorconfig|dockerignore|mailmap|\w*lint[\w.-]*|prettier[\w.]*|pre-commit-config\.yaml|` +
+	toolFilePattern = regexp.MustCompile(`(^|/)(\.(git(ignore|attributes|keep)|editorconfig|dockerignore|mailmap|[\w-]*lint[\w.-]*|prettier[\w.]*|pre-commit-config\.yaml|` +
 		`golangci\.\w+|goreleaser\.ya?ml|readthedocs\.ya?ml|tool-versions|nvmrc|(python|go|node|ruby|java|terraform)-version)|biome\.json|buf(\.\w+)*\.(yaml|lock)|(swagger|openapi)\.(json|ya?ml)|\.?mise\.(toml|lock)|\.?renovate(rc)?(\.json5?)?|catalog-info\.yaml|mkdocs\.ya?ml|` +
 		`go\.(mod|sum|work)|package(-lock)?\.json|tsconfig\.json|(yarn|Cargo|poetry|uv|Gemfile|flake)\.lock|pnpm-lock\.yaml|(Cargo|pyproject)\.toml|Gemfile|pom\.xml|` +
 		`[\w-]*requirements[\w-]*\.(txt|in)|gradle(w|w\.bat|-wrapper\.\w+)|\.terraform\.lock\.hcl)$|(^|/)\.(vscode|idea|devcontainer|renovate)/|` +

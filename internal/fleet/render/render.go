@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"os/exec"
 	"path/filepath"
 	"reflect"
 	"regexp"
@@ -151,10 +152,13 @@ type renderedSource struct {
 	err error
 }
 
-// findResult returns the version of a source in another revision, or nil.
+// findResult returns the version of a source among results, which are sorted by path, or nil.
 func findResult(results []*renderedSource, from source) (found *renderedSource) {
-	for _, result := range results {
-		if result.Path == from.Path && (found == nil || result.getKey() == from.getKey() && !found.isEqual(from)) {
+	start, _ := slices.BinarySearchFunc(results, from.Path, func(result *renderedSource, path string) int { return cmp.Compare(result.Path, path) })
+	for _, result := range results[start:] {
+		if result.Path != from.Path {
+			break
+		} else if found == nil || result.getKey() == from.getKey() && !found.isEqual(from) {
 			found = result
 		}
 	}
@@ -231,10 +235,10 @@ func (c *Comparison) addRenderings(r *revisions) error {
 	for _, after := range r.results[r.head] {
 		before, changedInputs := findResult(r.results[r.base], after.source), r.listChangedInputs(after.Path)
 		switch {
-		case after.err == nil && len(changedInputs) > 0:
+		case after.err == nil && (len(changedInputs) > 0 || before != nil && before.output != after.output):
 			c.checkDeployment(r, cmp.Or(before, &renderedSource{}), after, changedInputs)
 		case after.err == nil:
-		case before == nil || before.err == nil:
+		case before == nil || before.err == nil || len(changedInputs) > 0 && strings.Contains(after.err.Error(), exec.ErrNotFound.Error()):
 			return after.err
 		case len(changedInputs) > 0:
 			c.addOmission(after.Path, "which renders at neither revision: %v", after.err)

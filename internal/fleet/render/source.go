@@ -24,6 +24,8 @@ var offlineEnvironment = []string{"KUBECONFIG=" + os.DevNull, "KUBERNETES_SERVIC
 // objectPattern matches a file that is meant to hold a Kubernetes object, also if it does not parse.
 var objectPattern = regexp.MustCompile(`(?s)\bapiVersion"?\s*:.*\b(metadata|items)"?\s*:|\b(metadata|items)"?\s*:.*\bapiVersion"?\s*:`)
 
+var errNoManifest = errors.New("the first document lacks apiVersion and kind")
+
 // unstatedNamespace is what a chart gets if its source has no namespace. An object of it has none.
 const unstatedNamespace = "default"
 
@@ -51,6 +53,9 @@ func (t *tree) renderSource(ctx context.Context, from source) (rendered output, 
 	}
 	if err == nil && data != nil {
 		rendered.objects, err = convertObjects(data, from.Namespace, "")
+	}
+	if errors.Is(err, errNoManifest) && t.hasFile(from.Path) { // such as values with extra objects
+		return output{}, nil
 	}
 	if err != nil && ctx.Err() == nil {
 		remedy := "correct it, or edit `sources` or `ignore`"
@@ -131,7 +136,9 @@ func convertObjects(data []byte, namespace, omittedNamespace string) (string, er
 		} else if len(fields) == 0 {
 			continue
 		}
-		if fields["apiVersion"] == nil || fields["kind"] == nil {
+		if fields["apiVersion"] == nil && fields["kind"] == nil && objects.Len() == 0 {
+			return "", errNoManifest
+		} else if fields["apiVersion"] == nil || fields["kind"] == nil {
 			return "", errors.New("a document lacks apiVersion or kind")
 		}
 		setNamespace(fields, namespace, omittedNamespace)
