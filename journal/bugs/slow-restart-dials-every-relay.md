@@ -1,9 +1,13 @@
-# slow-restart-dials-every-relay (partly fixed)
+- Second fix: An agent cannot tell a slow relay from a silent one, but it can tell that it is slow itself. A search waits, for at most 6 s, while over 16 goroutines per core are runnable.
+- Tests: `TestSearchEndsWhenARegularLinkOpens`, `TestSearchWaitsOnlyWhileTheProcessIsSaturated`.
+- Cost: a saturated agent whose two relays really are silent finds a third one later. The condition `site-lost` with 6,000 agents took 2.7 s before and after.
 
-- Found by: the developer who measured halts on separate machines (a model).
-- Symptom: Thousands of stand-in agents that restart on a saturated CPU need longer to connect than at 0.4.0, so a halt misses its 5 s more often.
-- Cause: A host without a link 2.5 s after its start dials every relay for a [fallback link](../relay-failover.md), even if its first dial is only slow or still waits for a slot.
-  When a regular link opens, that search continues until the next heartbeat ends. A late answer to a heartbeat starts another.
-- Fix: The search's delay counts from the first dial, and the search ends when a regular link opens. That removes about half of the regression. Two further changes gained nothing; [the measurements](../halt-packets.md#restarts-on-a-saturated-cpu) list all three.
-- Remainder: An agent cannot tell a slow first dial from a silent relay, and must search for one within a halt's 5 s. That is a limit of promise 4.
-- Test: `TestSearchEndsWhenARegularLinkOpens` of `internal/push/agent`.
+4,000 stand-ins that restart on two cores of a heavily loaded machine, alternating, by [the earlier method](../halt-packets.md#restarts-on-a-saturated-cpu). 8,000 dials are necessary.
+
+| Code | Seconds until the last record | Dials |
+|---|---|---|
+| 0.4.0 | 4.3, 5.0, 7.4 | 8,061, 8,469, 13,229 |
+| Before the second fix | 4.7, 5.5, 8.5 | 9,184, 11,483, 17,235 |
+| With it | 5.0, 4.6, 5.3 | 8,427, 8,025, 9,723 |
+
+The remaining time is that of 4,000 handshakes on two cores. In an earlier series with 4,500, without a network namespace for each run, both variants once missed hosts.

@@ -14,6 +14,13 @@ import (
 // Timeout bounds one ledger read or command. It outlasts an election.
 const Timeout = 3 * time.Second
 
+// A command may wait for two fsyncs of the leader and two of a follower, and a disk is stalled only from 2 s. So slowDiskTimeout
+// replaces Timeout for slowDiskPeriod after a call that has needed more although one leader was known throughout.
+const (
+	slowDiskTimeout = 10 * time.Second
+	slowDiskPeriod  = time.Minute
+)
+
 // Replica is one server's ledger replica.
 type Replica struct {
 	*ledger.Ledger
@@ -23,22 +30,39 @@ type Replica struct {
 	Draining <-chan struct{}
 	// policy caches the revision that was decoded last.
 	policy atomic.Pointer[Policy]
+	// slowCallAt is nil until a call has outlasted Timeout under one leader.
+	slowCallAt atomic.Pointer[time.Time]
 }
 
-// ReadWithTimeout makes a linearizable read within Timeout.
+// GetTimeout returns the timeout of the next ledger call.
+func (r *Replica) GetTimeout() time.Duration {
+	if at := r.slowCallAt.Load(); at != nil && time.Since(*at) < slowDiskPeriod {
+		return slowDiskTimeout
+	}
+	return Timeout
+}
+
+// ReadWithTimeout makes a linearizable read within GetTimeout.
 func (r *Replica) ReadWithTimeout(ctx context.Context, read func(*ledger.View) error) error {
 	return r.CallWithTimeout(ctx, func(ctx context.Context) error { return r.Read(ctx, read) })
 }
 
-// CallWithTimeout bounds call by Timeout. It fails at once while this replica
+// CallWithTimeout bounds call by GetTimeout. It fails at once while this replica
 // is recovering, so that the client tries another server.
 func (r *Replica) CallWithTimeout(ctx context.Context, call func(context.Context) error) error {
-	if status := r.GetStatus(); status.WaitingFor != "" && status.Leader == "" {
+	status, startedAt := r.GetStatus(), time.Now()
+	if status.WaitingFor != "" && status.Leader == "" {
 		return api.Errorf(api.CodeUnavailable, "the ledger replica of %s is %s; it waits for %s", r.Address, status.State, status.WaitingFor)
 	}
-	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	timeout := r.GetTimeout()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return call(ctx)
+	err := call(ctx)
+	wasSlow := time.Since(startedAt) >= Timeout && (err != nil || timeout > Timeout)
+	if later := r.GetStatus(); wasSlow && later.Leader != "" && later.Term == status.Term {
+		r.slowCallAt.Store(new(time.Now()))
+	}
+	return err
 }
 
 // CheckNotDraining returns an error once Draining is closed.

@@ -59,11 +59,19 @@ func (f *chunkFetcher) getChunk(ctx context.Context, digest string) ([]byte, err
 
 // getChunkFrom returns a blob from the cache, or else from the peer at address, or the servers if that is empty.
 func (f *chunkFetcher) getChunkFrom(ctx context.Context, address, digest string) ([]byte, error) {
-	data, err := f.cache.Get(ctx, digest, func(ctx context.Context) ([]byte, error) {
+	data, err := f.cache.Get(ctx, digest, func(fetchContext context.Context) ([]byte, error) {
 		if address == "" {
-			return f.fetchFromServers(ctx, digest)
+			return f.fetchFromServers(fetchContext, digest)
 		}
-		data, err := f.node.FetchChunk(ctx, address, digest)
+		// The fetch outlives ctx, but one from a slow peer would keep the next source from the chunk.
+		fetchContext, cancel := context.WithCancel(fetchContext)
+		defer cancel()
+		defer context.AfterFunc(ctx, func() {
+			if errors.Is(context.Cause(ctx), swarm.ErrSlowPeer) {
+				cancel()
+			}
+		})()
+		data, err := f.node.FetchChunk(fetchContext, address, digest)
 		if err != nil {
 			return nil, err
 		}

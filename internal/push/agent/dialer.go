@@ -36,12 +36,16 @@ type dialedRelay struct {
 
 // dialerPair holds the dialers of one process. A host that has a link uses background, so that it
 // never delays one that a halt cannot reach yet.
-type dialerPair struct{ urgent, background *dialer }
+type dialerPair struct {
+	urgent, background *dialer
+	saturation         *saturationMonitor
+}
 
 func newDialerPair(tlsConfig *tls.Config) dialerPair {
 	return dialerPair{
 		urgent:     &dialer{tlsConfig, make(chan struct{}, urgentSlotCount)},
 		background: &dialer{tlsConfig, make(chan struct{}, backgroundSlotCount)},
+		saturation: &saturationMonitor{countRunnable: countRunnableGoroutines},
 	}
 }
 

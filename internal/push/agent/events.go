@@ -19,6 +19,8 @@ const maxEventBytes = 4096
 // eventLog appends to api.AgentEventsFile. appendEvent never waits for the disk.
 type eventLog struct {
 	file *os.File
+	// unwritten holds the lines, or their remainder, that a failed flush has left.
+	unwritten bytes.Buffer
 
 	mutex  sync.Mutex
 	events []api.AgentEvent
@@ -55,23 +57,22 @@ func (l *eventLog) appendEvent(event api.AgentEvent) {
 	l.events = append(l.events, event)
 }
 
-// flush durably writes the appended events. Only one goroutine may call it.
+// flush durably writes the appended events. After an error the next call continues. Only one goroutine may call it.
 func (l *eventLog) flush() error {
 	l.mutex.Lock()
 	events := l.events
 	l.events = nil
 	l.mutex.Unlock()
-	if len(events) == 0 {
+	if len(events)+l.unwritten.Len() == 0 {
 		return nil
 	}
-	var lines bytes.Buffer
-	encoder := json.NewEncoder(&lines)
+	encoder := json.NewEncoder(&l.unwritten)
 	for index := range events {
 		if err := encoder.Encode(&events[index]); err != nil {
 			return err
 		}
 	}
-	if _, err := lines.WriteTo(l.file); err != nil {
+	if _, err := l.unwritten.WriteTo(l.file); err != nil {
 		return err
 	}
 	return l.file.Sync()

@@ -74,10 +74,17 @@ func (g *hostGroup) searchRelay(ctx context.Context, dialers dialerPair) (relay 
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	hasNoAnswer := isolation == twinv1.Isolation_ISOLATION_FROM_SERVERS
 	opened, addresses := make(chan dialedRelay), g.listUnlinkedRelays()
 	for index, address := range addresses {
 		delay := time.Duration(index) * min(maxSearchGap, searchDuration/time.Duration(len(addresses)))
-		go selected.dialUntilOpen(ctx, address, pushlink.NewSearchConfig(isolation), delay, opened)
+		go func() {
+			// The missing answers may only be waiting for this process.
+			if sleep(ctx, delay); hasNoAnswer {
+				dialers.saturation.waitForCPU(ctx)
+			}
+			selected.dialUntilOpen(ctx, address, pushlink.NewSearchConfig(isolation), opened)
+		}()
 	}
 	for {
 		select {
@@ -94,9 +101,9 @@ func (g *hostGroup) searchRelay(ctx context.Context, dialers dialerPair) (relay 
 	}
 }
 
-// dialUntilOpen sends one connection to opened, unless ctx ends first. The first dial follows delay.
-func (d *dialer) dialUntilOpen(ctx context.Context, address string, config link.Config, delay time.Duration, opened chan<- dialedRelay) {
-	for sleep(ctx, delay); ctx.Err() == nil; sleep(ctx, searchRetryDelay+rand.N(searchRetryDelay)) {
+// dialUntilOpen sends one connection to opened, unless ctx ends first.
+func (d *dialer) dialUntilOpen(ctx context.Context, address string, config link.Config, opened chan<- dialedRelay) {
+	for ; ctx.Err() == nil; sleep(ctx, searchRetryDelay+rand.N(searchRetryDelay)) {
 		releaseSlot := d.acquireSlot(ctx)
 		err := d.dialRelay(ctx, address, config, opened)
 		releaseSlot()

@@ -164,7 +164,7 @@ func (h *host) takePresence(now time.Duration) (presence *twinv1.HostPresence, i
 		Duplicate: condition.isDuplicate, Unavailable: condition.isUnavailable, Error: condition.configError, Stopping: condition.isStopping,
 		Starting: condition.isStarting, StartError: condition.startError,
 	}
-	for _, halt := range h.confirmedHalts {
+	for _, halt := range rollout.SelectNewestHalts(h.confirmedHalts, rollout.MaxConfirmedHaltCount) {
 		presence.Halts = append(presence.Halts, halt.GetId())
 	}
 	for _, report := range h.reports {

@@ -255,6 +255,9 @@ func (g *hostGroup) handleMessage(linkIndex int, message *twinv1.RelayMessage) e
 	if int(message.GetStream()) >= len(g.hosts) {
 		return fmt.Errorf("stream %d is not open", message.GetStream())
 	}
+	if g.agent.isEventLogFull.Load() {
+		message.Reply = nil // Its apply could not be recorded.
+	}
 	g.hosts[message.GetStream()].handleMessage(message)
 	g.agent.requestStep()
 	return nil

@@ -11,6 +11,18 @@ import (
 // safe: a delayed copy of that halt is held until the next reply clears it again.
 const clearedHistoryLength = 16
 
+// A host's presence and its request list only this many of its newest halts, so that they fit into a frame. It obeys all, and lists
+// the older ones as the newer ones are cleared.
+const (
+	MaxConfirmedHaltCount = 16384
+	maxRequestHaltCount   = 4096
+)
+
+// SelectNewestHalts returns the last maxCount of halts.
+func SelectNewestHalts(halts []*twinv1.Halt, maxCount int) []*twinv1.Halt {
+	return halts[max(0, len(halts)-maxCount):]
+}
+
 // CoversRollout reports whether halt is fleet-wide or names the rollout.
 func CoversRollout(halt *twinv1.Halt, rolloutID string) bool {
 	return halt.GetRollout() == "" || halt.GetRollout() == rolloutID

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// MaxHealthReportCount bounds the reports in a presence, and so the rollouts that watch one host.
+	// MaxHealthReportCount bounds the reports in the presence that an agent sends.
 	MaxHealthReportCount = 128
 	maxPresenceBytes     = 64 << 10
 	maxDiskIDBytes       = 64

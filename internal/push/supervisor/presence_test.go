@@ -1,11 +1,14 @@
 package supervisor
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/rpc/pushlink"
 	"github.com/kobaltline/twin/test/testsupport"
 )
@@ -57,4 +60,17 @@ func TestAConfirmationEndsOnceItsHostHasDroppedTheHalt(t *testing.T) {
 	}
 	counts := []int{sendAndCount(prompt, 1, "freeze"), sendAndCount(prompt, 2), sendAndCount(slow, 1, "freeze"), sendAndCount(slow, 3, "freeze")}
 	testsupport.AssertEqual(t, "counts of confirmations", counts, []int{1, 0, 0, 1})
+}
+
+func TestCallerKeepsItsReportsForMoreRolloutsThanFitIntoAPresence(t *testing.T) {
+	const rolloutCount = 200
+	p := newPresence()
+	session := addTestSession(p)
+	var reports []*twinv1.HealthReport
+	for index := range 2 * rolloutCount {
+		reports = append(reports, &twinv1.HealthReport{Rollout: fmt.Sprint(index % rolloutCount), ClockMillis: int64(index)})
+		latest := slices.Clone(reports[max(0, len(reports)-rollout.MaxHealthReportCount):])
+		p.updateSession(session, &twinv1.WatchRequest{Hosts: []*twinv1.HostPresence{{Host: "caller", Version: uint64(index + 1), Reports: latest}}})
+	}
+	testsupport.AssertEqual(t, "reports", p.Agents().ByName["caller"].GetReports(), reports[rolloutCount:])
 }

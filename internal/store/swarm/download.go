@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -17,6 +18,9 @@ const (
 	minPollInterval = 10 * time.Millisecond
 	maxPollInterval = 150 * time.Millisecond
 )
+
+// ErrSlowPeer is the cause that ends the context of a Download.FetchChunk whose peer is given up.
+var ErrSlowPeer = errors.New("the peer delivers no chunk in time")
 
 // Download obtains the chunks of one snapshot, which it identifies by their index in digest order.
 // Its functions are called concurrently.
@@ -50,12 +54,14 @@ func (d *Download) Run(ctx context.Context) (err error) {
 	if d.PublishBitmap(current.buildBitmap()); current.isComplete() {
 		return nil
 	}
+	contexts, cancelRequests := map[*peer]context.Context{nil: ctx}, map[*peer]context.CancelCauseFunc{}
 	for _, source := range current.peers {
+		contexts[source], cancelRequests[source] = context.WithCancelCause(ctx)
 		go d.pollPeer(ctx, source, sendUpdate)
 	}
 	for stallChecks := time.Tick(stallInterval); err == nil && !current.isComplete(); {
 		for _, started := range current.startRequests() {
-			go func() { sendUpdate(d.executeRequest(ctx, started)) }()
+			go func() { sendUpdate(d.executeRequest(contexts[started.peer], started)) }()
 		}
 		select {
 		case <-ctx.Done():
@@ -63,6 +69,9 @@ func (d *Download) Run(ctx context.Context) (err error) {
 		case update := <-updates:
 			err = update(current)
 		case <-stallChecks:
+			for _, source := range current.excludeSlowPeers() {
+				cancelRequests[source](ErrSlowPeer)
+			}
 			current.checkForStall()
 		}
 	}

@@ -239,3 +239,27 @@ func TestWorkersThatAreEachOthersOnlySourceFinish(t *testing.T) {
 		downloads.Wait()
 	})
 }
+
+func TestPeerThatHoldsItsRequestsIsReplaced(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		startTime := time.Now()
+		download := Download{
+			Sources: &twinv1.ChunkSources{Addresses: []string{"slow"}, MachineIndex: 1, MachineCount: 2}, IsHeld: make([]bool, 8), PublishBitmap: func([]byte) {},
+			FetchInventory: func(context.Context, string) (*twinv1.ChunkInventory, error) {
+				return &twinv1.ChunkInventory{Bitmap: []byte{0xff}}, nil
+			},
+			FetchChunk: func(ctx context.Context, address string, _ int) error {
+				if address == "" {
+					return nil
+				}
+				ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+				defer cancel()
+				<-ctx.Done()
+				return context.Cause(ctx)
+			},
+		}
+		if err := download.Run(t.Context()); err != nil || time.Since(startTime) > 10*time.Second {
+			t.Errorf("the download took %v of virtual time, with error %v", time.Since(startTime), err)
+		}
+	})
+}

@@ -18,6 +18,8 @@ const (
 	maxFailureCount = 8
 	// After maxStallCount successive stalls, a worker that is no seed becomes one. Its only source may be waiting for it.
 	maxStallCount = 12
+	// After maxWaitCount checks in which no chunk has arrived, the peers that hold requests are excluded.
+	maxWaitCount = 20
 )
 
 type chunkState uint8
@@ -60,6 +62,8 @@ type plan struct {
 	hasAdvanced bool
 	// stallCount is the number of stalls since a chunk last arrived.
 	stallCount int
+	// waitCount is the number of successive checks with requests to peers, and without an arrival.
+	waitCount int
 	// isOnlyFetcher is true while no peer is known to fetch further chunks. The worker then seeds all of them.
 	isOnlyFetcher bool
 }
@@ -191,6 +195,23 @@ func (p *plan) finishRequest(finished request, requestErr error) error {
 		p.refusedChunks = append(p.refusedChunks, finished.chunkIndex)
 	}
 	return nil
+}
+
+// excludeSlowPeers precedes checkForStall. The caller ends the requests to the excluded peers, so that other sources get them.
+func (p *plan) excludeSlowPeers() (excluded []*peer) {
+	if p.waitCount++; p.hasAdvanced || p.requestCount == p.serverRequestCount {
+		p.waitCount = 0
+	}
+	if p.waitCount < maxWaitCount {
+		return nil
+	}
+	p.waitCount = 0
+	for _, source := range p.peers {
+		if source.requestCount > 0 {
+			source.failureCount, excluded = maxFailureCount, append(excluded, source)
+		}
+	}
+	return excluded
 }
 
 // checkForStall is called periodically. If the download has had nothing to request since the last
