@@ -134,3 +134,11 @@ func TestEntryPointsBeyondTheTenthGetTheirSurge(t *testing.T) {
 		testsupport.AssertEqual(t, "failures of "+edit, len(result.failed), failureCount)
 	}
 }
+
+func TestEveryServiceOfAnEditOfThirtyGetsItsOwnFaults(t *testing.T) {
+	services, names := listServices("app", 30, 3, 0.01)
+	services[0].CPU = 0.15 // No sample that is evenly spaced by size has the first service.
+	fleet := newStatedFleet(t, snapshottest.Fleet{Services: services})
+	result := rehearseChange(t, fleet, parseChange(fleet, "services: "+names+", multiply: {cpu_cost: 2}"), "changed-load-ramp")
+	testsupport.AssertEqual(t, "failed scenarios", result.failed, []string{"changed-load-ramp"})
+}
