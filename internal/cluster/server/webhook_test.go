@@ -69,3 +69,38 @@ func TestWebhookSendsATimedIDAfterARestore(t *testing.T) {
 	message := received.Load()
 	testsupport.AssertEqual(t, "ID", message.ID, fmt.Sprintf("event-%d-%d", message.History.Sequence, message.Time.UnixMilli()))
 }
+
+func TestWebhookDeliversABacklogInOrder(t *testing.T) {
+	var isDown atomic.Bool
+	events := make(chan string, 1000)
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var message api.WebhookMessage
+		if isDown.Load() || json.NewDecoder(r.Body).Decode(&message) != nil {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		events <- message.Event
+	}))
+	defer receiver.Close()
+	c := startRehearsalCluster(t, 1, Config{Webhook: webhook.Receiver{URL: receiver.URL}})
+	c.startWorker(reportPass)
+	// Messages begin once the leader has saved its first position.
+	c.waitUntil("a message arrives", func() bool {
+		c.applyPolicyFields("")
+		return len(events) > 0
+	})
+	isDown.Store(true)
+	id := c.waitForStatus(c.submitRehearsal(newRequest(1)), api.StatusPass).ID
+	testsupport.RequireValue(c.operator.ApproveRehearsal(t.Context(), id, "test"))
+	isDown.Store(false)
+	var received []string
+	c.waitUntil("both messages have arrived", func() bool {
+		for len(events) > 0 {
+			if event := <-events; event == api.EventRehearsalFinished || event == "approved" {
+				received = append(received, event)
+			}
+		}
+		return len(received) >= 2
+	})
+	testsupport.AssertEqual(t, "order", received[:2], []string{api.EventRehearsalFinished, "approved"})
+}

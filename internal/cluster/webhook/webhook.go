@@ -124,10 +124,21 @@ func (s *Sender) deliverNextMessage() (isIdle bool, err error) {
 	return false, s.ledger.CallWithTimeout(s.term, func(ctx context.Context) error { return s.ledger.SaveNotificationCursor(ctx, cursor) })
 }
 
-// takeNextMessages prefers the history, so that a halt does not wait behind a burst of rehearsals.
-// It skips the rehearsals of stages.
+// isEventNext merges the history and the finished rehearsals by time. A halt does not wait behind a burst of rehearsals.
+func isEventNext(view *ledger.View, cursor ledger.NotificationCursor) bool {
+	event, hasEvent := view.TakeNextEvent(&cursor)
+	finishCount := cursor.FinishCount
+	finished, _ := view.TakeNextFinished(&cursor)
+	return cursor.FinishCount == finishCount || hasEvent && (event.Kind == ledger.EventHalted || event.Time.Before(finished.FinishedAt))
+}
+
+// takeNextMessages skips the rehearsals of stages.
 func (s *Sender) takeNextMessages(view *ledger.View, cursor *ledger.NotificationCursor) ([]*api.WebhookMessage, error) {
-	if stored, found := view.TakeNextEvent(cursor); found {
+	if isEventNext(view, *cursor) {
+		stored, found := view.TakeNextEvent(cursor)
+		if !found {
+			return nil, nil
+		}
 		event := document.ConvertEvent(stored)
 		text := fmt.Sprintf("%s by %s", event.Action, event.Actor)
 		if event.Rollout != "" {
