@@ -60,8 +60,7 @@ type stageRecord struct {
 	key, value                string
 	isUnconfirmedAfterRestore bool
 	dueAt                     time.Time
-	// change is the digest of the pushed change. isLost is true if a restore removed the stage.
-	change string
+	// isLost is true if a restore removed the stage.
 	isLost bool
 	// candidate is the rehearsed mix by host and key, or nil if the stage has no passing verdict on one.
 	candidate map[[2]string]string
@@ -72,9 +71,7 @@ type randomRun struct {
 	*testCluster
 	random *rand.Rand
 	// stages is keyed by the start time in Unix nanoseconds.
-	stages map[int64]stageRecord
-	// variants holds candidates by change and snapshot.
-	variants   map[[2]string]map[[2]string]string
+	stages     map[int64]stageRecord
 	backupPath string
 	counts     map[string]int
 }
@@ -85,7 +82,7 @@ func TestEveryForwardStageHasPassingVerdictsForWhatTheHostsHold(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			r := &randomRun{
 				testCluster: startCluster(t, localcluster.Options{}, services...), random: rand.New(rand.NewPCG(seed, 0)),
-				stages: map[int64]stageRecord{}, counts: map[string]int{}, variants: map[[2]string]map[[2]string]string{},
+				stages: map[int64]stageRecord{}, counts: map[string]int{},
 			}
 			r.storeConnectedRecording()
 			for index := 0; index < *operationCount || len(r.stages) < *operationCount/6; index++ {
@@ -203,24 +200,11 @@ func (r *randomRun) recordStages() {
 		pushed := r.getRollout(listed.ID)
 		for _, stage := range pushed.Stages {
 			if _, isKnown := r.stages[stage.StartedAt.UnixNano()]; !isKnown {
-				r.recordVariants(pushed)
 				r.stages[stage.StartedAt.UnixNano()] = stageRecord{
 					RolloutStage: stage, key: pushed.Edits[0].Key, value: string(*pushed.Edits[0].New), candidate: r.readCandidate(pushed, stage.Snapshot),
-					change: pushed.Change, dueAt: r.findDueTime(pushed, stage),
+					dueAt: r.findDueTime(pushed, stage),
 				}
 			}
-		}
-	}
-}
-
-// recordVariants reads the candidates of all rehearsals of a change, if a revert may have left hosts of lost stages behind.
-func (r *randomRun) recordVariants(pushed api.Rollout) {
-	if r.counts["backup restore"] == 0 {
-		return
-	}
-	for _, listed := range testsupport.RequireValue(r.Client.ListRehearsals(r.Context(), "", 0)).Rehearsals {
-		if id := [2]string{listed.Change, listed.Snapshot}; listed.Change == pushed.Change && r.variants[id] == nil {
-			r.variants[id] = r.readCandidate(pushed, listed.Snapshot)
 		}
 	}
 }
@@ -229,7 +213,9 @@ func (r *randomRun) recordVariants(pushed api.Rollout) {
 func (r *randomRun) readCandidate(pushed api.Rollout, snapshotID string) map[[2]string]string {
 	rehearsals := testsupport.RequireValue(r.Client.ListRehearsals(r.Context(), "", 0)).Rehearsals
 	index := slices.IndexFunc(rehearsals, func(listed api.RehearsalSummary) bool {
-		return listed.Snapshot == snapshotID && listed.Change == pushed.Change && listed.Status == api.StatusPass
+		// A catch-up has a change of its own.
+		isOwn := listed.Change == pushed.Change || listed.ChangeName == "catch-up of rollout "+pushed.ID
+		return listed.Snapshot == snapshotID && isOwn && listed.Status == api.StatusPass
 	})
 	if index < 0 || len(testsupport.RequireValue(r.Client.GetRehearsal(r.Context(), rehearsals[index].ID)).MissingRequired) > 0 {
 		return nil
@@ -291,8 +277,6 @@ func (r *randomRun) checkRehearsedMixes() {
 					r.counts["values of hosts that awaited another rollout's rollback"]++
 				case !isListed && r.wasWithdrawnDuringRehearsal(stage, host, key, rehearsed):
 					r.counts["values that a rollback withdrew during a stage's rehearsal"]++
-				case !isListed && r.isAwaitingRevertOfLostStage(host, key, rehearsed, changedAt, stage.StartedAt) && r.coversHeldValue(stage, host, key, expected):
-					r.counts["values of hosts that awaited the revert of a lost stage"]++
 				default:
 					r.Errorf("the stage of %v was rehearsed with %s = %q on %s, whose file has %q", stage.StartedAt, key, rehearsed, host, expected)
 				}
@@ -364,32 +348,4 @@ func (r *randomRun) findDueTime(pushed api.Rollout, stage api.RolloutStage) time
 		}
 	}
 	return slices.MaxFunc(times, time.Time.Compare)
-}
-
-// isAwaitingRevertOfLostStage is isAwaitingStage for a host whose forward stage a restore removed. It gets the revert only in a catch-up.
-func (r *randomRun) isAwaitingRevertOfLostStage(host, key, rehearsed string, changedAt, now time.Time) bool {
-	for _, lost := range r.stages {
-		for _, reverse := range r.stages {
-			isPending := reverse.Direction != api.DirectionForward && reverse.StartedAt.After(changedAt) && reverse.StartedAt.Before(now)
-			if isPending && reverse.change == lost.change && lost.isLost && lost.key == key && lost.value != rehearsed && slices.Contains(lost.Hosts, host) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// coversHeldValue reports whether the verdicts of stage also hold while a host has value: the host gets the stage
-// only after its catch-up, or the stage has also passed with that value.
-func (r *randomRun) coversHeldValue(stage stageRecord, host, key, value string) bool {
-	for id, candidate := range r.variants {
-		lacksStage := func(listed string) bool { return candidate[[2]string{listed, stage.key}] != stage.value }
-		if id[0] == stage.change && candidate[[2]string{host, key}] == value && !slices.ContainsFunc(stage.Hosts, lacksStage) {
-			return true
-		}
-	}
-	hasBoth := func(loaded reload) bool {
-		return string(loaded.Config[key]) == value && string(loaded.Config[stage.key]) == stage.value
-	}
-	return slices.Contains(stage.Hosts, host) && !slices.ContainsFunc(r.readReloads(host), hasBoth)
 }

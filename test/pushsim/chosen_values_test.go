@@ -61,7 +61,9 @@ func TestRulesOfVotes(t *testing.T) {
 	runCases(t, map[string]func(*testing.T){
 		"terminated-hosts-set-default": func(t *testing.T) {
 			f := newFleet(t, "mode=old", 3)
+			f.storeRecording(map[string]plan.RecordedService{"web": {Given: newValues("mode=old")}})
 			f.addWebHost("new", "mode=current")
+			f.waitUntilIdle()
 			f.removeFromFleet("h0", "h1", "h2")
 			f.pushValues("A", "mode=pushed", atOnce)
 			f.revertRollouts("A")
@@ -123,8 +125,8 @@ func TestRulesOfRevertChains(t *testing.T) {
 		},
 		"revert-restores-reverted-value": func(t *testing.T) {
 			f := newFleet(t, "mode=old", 4)
-			f.abortValues("A", "mode=first", 2)
-			f.abortValues("B", "mode=second", 1)
+			f.abortValues("A", "mode=first", 3)
+			f.abortValues("B", "mode=second", 2)
 			f.pushValues("C", "mode=third", atOnce)
 			f.revertRollouts("B", "A", "C")
 			f.requireFiles("mode=old")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/test/faults/history"
 )
 
@@ -115,8 +116,8 @@ func (c *checker) checkFilesAtStage(pushed api.Rollout, stage api.RolloutStage) 
 				c.report.Counts["values that a rollback withdrew during a stage's rehearsal"]++
 			case !isStaged && c.isBehind(host, key, held[0], stage.StartedAt):
 				c.report.Counts["values in files that awaited a permit"]++
-			case !isStaged && c.hasUnappliedStage(host, key, held[0], stage.StartedAt) && c.hasPassedWithValue(pushed, stage, host.name, key, held[0].value):
-				c.report.Counts["values in files that passed on another snapshot"]++
+			case !isStaged && c.hasPassedWithValue(pushed, stage, host.name, key, held[0].value):
+				c.report.Counts["values in files that passed in a further live mix"]++
 			default:
 				c.addViolation(history.CheckConfigFiles, "stage %d of rollout %s, at %s, was rehearsed with %s = %q on host %s, which has %q",
 					stage.Index, pushed.ID, history.FormatTime(stage.StartedAt), key, host.values[key], host.name, held[0].value)
@@ -179,8 +180,7 @@ func (c *checker) wasRolledBackDuringRehearsal(pushed api.Rollout, stage api.Rol
 	return false
 }
 
-// isBehind reports whether a reimage, or a stage or a rollout's end since the permit of the held value,
-// explains why that is not the rehearsed one.
+// isBehind reports whether a reimage, or a stage since the permit of the held value, explains why that is not the rehearsed one.
 func (c *checker) isBehind(host rehearsedHost, key string, held heldValue, now time.Time) bool {
 	isSince := func(instant time.Time) bool {
 		return !instant.IsZero() && instant.After(held.possible.start.Add(-permitLifetime-clockTolerance)) && instant.Before(now)
@@ -194,59 +194,28 @@ func (c *checker) isBehind(host rehearsedHost, key string, held heldValue, now t
 			}
 			return isExplanation && isSince(stage.StartedAt) && slices.Contains(stage.Hosts, host.name)
 		}
-		hasMissedRevert := other.Status == api.RolloutReverted && value == held.value && isSince(other.EndedAt)
-		if value != "" && (hasMissedRevert || isSince(c.completionTimes[other.ID]) || slices.ContainsFunc(other.Stages, isPending)) {
+		if value != "" && slices.ContainsFunc(other.Stages, isPending) {
 			return true
 		}
 	}
 	return c.isReimage(host.name, held)
 }
 
-// hasPassedWithValue reports whether host has value in one of listPassedSnapshots.
+// hasPassedWithValue reports whether the change of pushed had passed before stage on another live mix for the same hosts, in which host has value.
+// The gate rehearses one for hosts that have yet to confirm a write.
 func (c *checker) hasPassedWithValue(pushed api.Rollout, stage api.RolloutStage, host, key string, value spec.Value) bool {
-	return slices.ContainsFunc(c.listPassedSnapshots(pushed, stage), func(snapshotID string) bool {
-		other, isRehearsed := c.listRehearsedHosts(pushed, api.RolloutStage{Snapshot: snapshotID})[host]
-		return isRehearsed && other.values[key] == value
-	})
-}
-
-// listPassedSnapshots returns the snapshots on which the change of pushed has passed in a rehearsal that was submitted
-// between the first one on the snapshot of stage and the start of stage.
-func (c *checker) listPassedSnapshots(pushed api.Rollout, stage api.RolloutStage) (snapshotIDs []string) {
-	firstTime := c.findFirstRehearsalTime(pushed, stage)
+	hasEqualHosts := func(a, b snapshot.Push) bool { return slices.Equal(a.Hosts, b.Hosts) }
 	for _, read := range c.rehearsals {
-		other := read.document
-		if other.Change == pushed.Change && other.Status == api.StatusPass && !other.SubmittedAt.Before(firstTime) && !other.SubmittedAt.After(stage.StartedAt) {
-			snapshotIDs = append(snapshotIDs, other.Snapshot)
+		other, fleet := read.document, c.fleets[read.document.Snapshot]
+		if other.Change != pushed.Change || other.Status != api.StatusPass || other.SubmittedAt.After(stage.StartedAt) || fleet == nil ||
+			!slices.EqualFunc(fleet.Snapshot.Mix.Stage, c.fleets[stage.Snapshot].Snapshot.Mix.Stage, hasEqualHosts) {
+			continue
 		}
-	}
-	return snapshotIDs
-}
-
-// hasUnappliedStage reports whether hasCaughtUpBelowStage holds for the rollout of the rehearsed value.
-func (c *checker) hasUnappliedStage(host rehearsedHost, key string, held heldValue, now time.Time) bool {
-	for _, other := range c.rollouts {
-		if value := getPushedValue(other, host.service, key); value != "" && value == host.values[key] && c.hasCaughtUpBelowStage(other, host, key, held, now) {
+		if rehearsed, isRehearsed := c.listRehearsedHosts(pushed, api.RolloutStage{Snapshot: other.Snapshot})[host]; isRehearsed && rehearsed.values[key] == value {
 			return true
 		}
 	}
 	return false
-}
-
-// hasCaughtUpBelowStage reports whether a forward stage of the unfinished rollout pushed has listed host, which has not applied it,
-// and got the held value only after a later reimage. The gate also rehearses the values of such a host.
-func (c *checker) hasCaughtUpBelowStage(pushed api.Rollout, host rehearsedHost, key string, held heldValue, now time.Time) bool {
-	isUnfinished := pushed.EndedAt.IsZero() || pushed.EndedAt.After(now)
-	hasApplied := slices.ContainsFunc(c.listHeldValues(host.name, key), func(earlier heldValue) bool {
-		return earlier.value == host.values[key] && earlier.certain.start.Before(now)
-	})
-	isListed := false
-	for _, stage := range pushed.Stages {
-		if stage.StartedAt.Before(now) && slices.Contains(stage.Hosts, host.name) {
-			isListed = stage.Direction == api.DirectionForward && c.hasLostState(host.name, stage.StartedAt, held.certain.start)
-		}
-	}
-	return isUnfinished && isListed && !hasApplied
 }
 
 func (c *checker) isReimage(host string, held heldValue) bool {

@@ -1,52 +1,45 @@
 package checker
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/test/faults/history"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
-func TestOnlyAnUnappliedStageExplainsTheCommittedValueAfterAReimage(t *testing.T) {
-	for name, alterHistory := range map[string]func(*fixture){
-		"explained":     func(*fixture) {},
-		"no reimage":    func(f *fixture) { f.Faults[0].LosesData = false },
-		"not listed":    func(f *fixture) { f.rollout.Stages[0].Hosts = f.hosts[1:2] },
-		"rollout ended": func(f *fixture) { f.rollout.EndedAt = convertSeconds(35) },
-		"stage applied": func(f *fixture) { f.ConfigFiles[1].Values[history.UniqueKey] = "new" },
-		"host reverted": func(f *fixture) {
-			f.rollout.Stages = append(f.rollout.Stages, api.RolloutStage{Direction: api.DirectionReverse, StartedAt: convertSeconds(15), Hosts: f.hosts[:1]})
-		},
-	} {
-		f := newFixture(t)
-		host := rehearsedHost{f.hosts[0], f.rollout.Edits[0].Service, spec.Settings{history.UniqueKey: "new"}}
-		f.Faults = []history.Fault{{Target: "agent", LosesData: true, StartTime: convertSeconds(20), EndTime: convertSeconds(21)}}
-		f.addFileVersion(11, host.name, "committed")
-		f.addFileVersion(20, host.name, "")
-		f.addFileVersion(30, host.name, "committed")
-		alterHistory(f)
-		c := &checker{History: &f.History}
-		c.agentsByHost = map[string]string{host.name: "agent"}
-		c.rollouts, c.fileVersions = map[string]api.Rollout{f.rollout.ID: f.rollout}, map[string][]history.ConfigFile{host.name: f.ConfigFiles}
-		values := c.listHeldValues(host.name, history.UniqueKey)
-		testsupport.AssertEqual(t, name, c.hasUnappliedStage(host, history.UniqueKey, values[len(values)-1], convertSeconds(40)), name == "explained")
+func TestOnlyAnEarlierPassOfALiveMixForTheSameHostsExplainsAValue(t *testing.T) {
+	f := newFixture(t)
+	source := testsupport.RequireValue(f.Snapshots[0].Generate(t.Context()))
+	service, host, stage := f.rollout.Edits[0].Service, f.hosts[1], api.RolloutStage{Snapshot: "stage", StartedAt: convertSeconds(10)}
+	deriveFleet := func(value spec.Value, stagedHosts []string) *rehearsal.Fleet {
+		return &rehearsal.Fleet{Snapshot: testsupport.RequireValue(source.DeriveMix(snapshot.Mix{
+			Pushes: []snapshot.Push{{Service: service, Hosts: []string{host}, Edit: spec.Edit{Set: spec.Settings{history.ModelledKey: value}}}},
+			Stage:  []snapshot.Push{{Service: service, Hosts: stagedHosts}},
+		}))}
 	}
-}
-
-func TestOnlyCurrentPassesCountForAStage(t *testing.T) {
-	c := &checker{}
-	for second, rehearsed := range []api.RehearsalSummary{
-		{Snapshot: "stale", Status: api.StatusPass}, {Snapshot: "stage", Status: api.StatusPass}, {Snapshot: "failed", Status: api.StatusFail},
-		{Snapshot: "other change", Status: api.StatusPass, Change: "other"}, {Snapshot: "current", Status: api.StatusPass}, {Snapshot: "late", Status: api.StatusPass},
-	} {
-		rehearsed.SubmittedAt = convertSeconds(second)
-		c.rehearsals = append(c.rehearsals, reply[api.Rehearsal]{document: api.Rehearsal{RehearsalSummary: rehearsed}})
+	c := &checker{History: &f.History}
+	c.changes, c.fileVersions = map[string]*spec.Change{f.rollout.Change: f.request.Change}, map[string][]history.ConfigFile{host: {{}}}
+	c.fleets = map[string]*rehearsal.Fleet{
+		"stage": deriveFleet("1", f.hosts[:1]), "live": deriveFleet("2", f.hosts[:1]), "committed": deriveFleet("2", nil), "other value": deriveFleet("3", f.hosts[:1]),
 	}
-	snapshotIDs := c.listPassedSnapshots(api.Rollout{}, api.RolloutStage{Snapshot: "stage", StartedAt: convertSeconds(4)})
-	testsupport.AssertEqual(t, "snapshots", strings.Join(snapshotIDs, ","), "stage,current")
+	for name, alterRehearsal := range map[string]func(*api.Rehearsal){
+		"explained":     func(*api.Rehearsal) {},
+		"committed mix": func(r *api.Rehearsal) { r.Snapshot = "committed" },
+		"other value":   func(r *api.Rehearsal) { r.Snapshot = "other value" },
+		"other change":  func(r *api.Rehearsal) { r.Change = "other" },
+		"failed":        func(r *api.Rehearsal) { r.Status = api.StatusFail },
+		"late":          func(r *api.Rehearsal) { r.SubmittedAt = convertSeconds(11) },
+	} {
+		rehearsed := f.result
+		rehearsed.Snapshot = "live"
+		alterRehearsal(&rehearsed)
+		c.rehearsals = []reply[api.Rehearsal]{{document: rehearsed}}
+		testsupport.AssertEqual(t, name, c.hasPassedWithValue(f.rollout, stage, host, history.ModelledKey, "2"), name == "explained")
+	}
 }
 
 func TestOnlyARollbackAfterItsPlanningExplainsTheMixOfAStage(t *testing.T) {
