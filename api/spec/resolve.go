@@ -28,6 +28,7 @@ const (
 	OriginImported Origin = "imported" // by `twin fleet import`
 	OriginGiven    Origin = "given"    // in fleet.yaml
 	OriginPushed   Origin = "pushed"   // by a change
+	OriginFound    Origin = "found"    // on the hosts, when a rollout started; only in a cluster's documents
 )
 
 // Setting is the resolved value of a key.

@@ -243,6 +243,24 @@ func TestRulesOfMoves(t *testing.T) {
 			f.pushValues("B", "mode=pushed", atOnce)
 			f.moveAndRequireFile("h0", "mode=own")
 		},
+		"moved-host-keeps-unreported-write": func(t *testing.T) {
+			for _, earlier := range []string{"size=earlier", "mode=earlier"} {
+				f := newFleet(t, "mode=old", 3)
+				f.pushValues("A", earlier, atOnce)
+				a := f.findAgent("h0")
+				a.beforeApply = func() { a.setConnected(false) }
+				f.startValues("B", "mode=new", observableSerial)
+				f.waitForHolders("mode=new", 1)
+				a.beforeApply, a.isConnected = nil, true
+				f.moveAndRequireFile("h0", "mode=old")
+			}
+		},
+		"reimaged-into-other-service-gets-old-files-value": func(t *testing.T) {
+			f := newFleet(t, "mode=old", 3)
+			f.pushValues("A", "mode=", atOnce)
+			f.findAgent("h0").reimage(parseDocument("size=image"))
+			f.moveAndRequireFile("h0", "size=image")
+		},
 		"revert-deletes-empty-section": func(t *testing.T) {
 			f := newFleet(t, "db="+checker.EmptyMapping, 2)
 			f.pushValues("A", "db.pool=new", atOnce)

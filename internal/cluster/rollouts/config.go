@@ -55,6 +55,7 @@ func (s *Service) DescribeConfig(ctx context.Context, service string) (api.Confi
 			}
 		}
 		for _, service := range slices.Sorted(maps.Keys(config.Services)) {
+			reader.MarkFoundValues(service, config.Services[service])
 			config.Overrides = append(config.Overrides, reader.ListOverrides(service, config.Services[service])...)
 			reader.CompareHosts(service, &config.HostDifferences)
 		}

@@ -27,16 +27,16 @@ func (o Original) IsEmptySection() bool { return strings.HasSuffix(o.Key, sectio
 
 // updateEmptySection is AddOriginal for a section. While the section has members, its original stays the one from before the first.
 func (d *Document) updateEmptySection(originals []Original, section string) ([]Original, error) {
-	paths := d.listPaths(section)
-	if len(paths) == 0 {
+	if len(d.listPaths(section)) == 0 {
 		return nil, nil
 	}
-	node := d.findNode(paths[0])
-	isEmpty := node.Kind == yaml.MappingNode && len(node.Content) == 0 || resolveTag(node) == nullTag
-	if !isEmpty || len(listDottedMembers(d.root.Content[0], section)) > 0 {
+	// Its members may all be dotted names beside it.
+	path := d.resolvePath(section)
+	node := d.findNode(path)
+	if isEmpty := node != nil && (node.Kind == yaml.MappingNode && len(node.Content) == 0 || resolveTag(node) == nullTag); !isEmpty {
 		return originals, nil
 	}
-	entry, err := d.describeEntry(paths[0])
+	entry, err := d.describeEntry(path)
 	return []Original{{Key: section + sectionSuffix, Entries: []originalEntry{entry}}}, err
 }
 

@@ -22,6 +22,7 @@ func TestRemovalOfTheLastMemberKeepsASectionThatWasEmpty(t *testing.T) {
 		{"null.yaml", "# head\na:\nz: 1\n", addAndRemove, ""},
 		{"inner.yaml", "a:\n  b: null\nz: 1\n", addAndRemove, ""},
 		{"mapping.json", "{\n  \"a\": {},\n  \"z\": 1\n}\n", addAndRemove, ""},
+		{"beside.yaml", "a: {}\na.b: 1\nz: 1\n", []values{{"a.b": ""}, {"a.b": "1"}}, ""},
 		{"absent.yaml", "z: 1\n", addAndRemove, ""},
 		{"other-order.yaml", "a: {}\nz: 1\n", []values{{"a.b": "1"}, {"a.c": "1"}, {"a.b": ""}, {"a.c": ""}}, ""},
 		{"removed.yaml", "a: {}\nz: 1\n", []values{{"a.b": "1"}, {"a": "", "a.b": ""}}, "z: 1\n"},
