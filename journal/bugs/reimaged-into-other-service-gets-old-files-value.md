@@ -7,3 +7,5 @@
 - Fix: A host that joins another service with no record of a write has an image, and is observed like a new host.
 - Test: TestHostThatIsReimagedForAnotherServiceKeepsItsFile.
 - Cost: a moved host that lost only its agent's disk keeps the previous service's values.
+- Later: undoing pushed removals at a move brought this back, because an unreported path looks like a removed one. A new data directory with a new service now keeps no `ErasedWrites`.
+  The case of this name in `TestRulesOfMoves` of `test/pushsim` shows it.

@@ -27,7 +27,7 @@ func TestFleetYAMLDecidesARevertedKeyOnceItIsReleased(t *testing.T) {
 	c.revertRollout(c.completeChange("set: {threads: 32}"))
 	c.assertCommitted("threads", api.ConfigValue{Value: "16", Origin: spec.OriginGiven})
 	c.storeRecording(strings.Replace(fleetConfig, "threads: 16", "threads: 32", 1))
-	c.assertCommitted("threads", api.ConfigValue{Value: "16", Origin: spec.OriginPushed})
+	c.assertCommitted("threads", api.ConfigValue{Value: "16", Origin: spec.OriginFound})
 	testsupport.AssertEqual(t, "hosts with drift while they have the committed value", c.getStatus().DriftCount, 0)
 	c.runCommand("config", "release", "api", "threads")
 	c.assertCommitted("threads", api.ConfigValue{Value: "32", Origin: spec.OriginGiven})

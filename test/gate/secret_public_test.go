@@ -78,7 +78,7 @@ func revertExportedSecret(t *testing.T, hasLaterPush bool) {
 		c.revertRollout(later)
 	}
 	c.revertRollout(id)
-	c.assertCommitted("token_mode", api.ConfigValue{Value: "none", Origin: spec.OriginPushed})
+	c.assertCommitted("token_mode", api.ConfigValue{Value: "none", Origin: spec.OriginFound})
 }
 
 func TestSealedValueHasTheEffectThatItsKeyGainsBeforeTheStart(t *testing.T) {
@@ -129,7 +129,7 @@ func TestRevertsKeepAnExportedKeyThatWasDeclaredPublic(t *testing.T) {
 	storeConfig("full", "{inert: true, secret: false}")
 	c.revertRollout(second)
 	c.revertRollout(first)
-	c.assertCommitted("token_mode", api.ConfigValue{Value: "none", Origin: spec.OriginPushed})
+	c.assertCommitted("token_mode", api.ConfigValue{Value: "none", Origin: spec.OriginFound})
 	c.writeHostConfig(listHosts("api")[0], `{"token_mode": "edited"}`)
 	c.waitUntil("the edit is drift", func() bool {
 		return slices.ContainsFunc(c.getStatus().Drift, func(host api.HostDifference) bool { return *host.Keys[0].Held == "edited" })

@@ -250,7 +250,7 @@ func TestRulesOfMoves(t *testing.T) {
 				a := f.findAgent("h0")
 				a.beforeApply = func() { a.setConnected(false) }
 				f.startValues("B", "mode=new", observableSerial)
-				f.waitForHolders("mode=new", 1)
+				f.waitUntil("the write of h0", func() bool { return a.file["mode"] == "new" })
 				a.beforeApply, a.isConnected = nil, true
 				f.moveAndRequireFile("h0", "mode=old")
 			}
