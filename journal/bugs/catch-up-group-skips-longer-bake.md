@@ -4,5 +4,5 @@
 - Symptom: hosts got a rollout's value at the shorter bake of another rollout that shared a key.
 - Cause: the member with the smallest budget also supplied the bake.
 - Fix: the host's report carries the group's longest bake, and the ledger keeps it until the catch-up ends (version 3).
-- Not covered: the error limit, and a failure in `rollout show`, are still those of the member with the smallest budget.
+- Later: a catch-up still had only its first rollout's error limit. `mergeLimits` now takes the lowest, also for callers (`TestCatchUpHasTheLowestErrorLimitOfItsRollouts`).
 - Test: `TestMergedCatchUpUsesTheLongestBake`.

@@ -53,7 +53,7 @@ var PlantedBugs = []PlantedBug{
 	{"stage-ignores-policy", history.CheckGate, "worker/.*/delay", 20,
 		replaceText("store/ledger/push_decision.go", "rehearsed.Snapshot, required)", "rehearsed.Snapshot, required[:0])")},
 	{"stage-ignores-other-rollouts", history.CheckGate, "relay/one/delay", 15,
-		replaceText("push/plan/mix.go", "Hosts: live.hosts, Unmanaged: live.unmanaged, Running: s.listRunningTargets(service), ", "")},
+		replaceText("push/plan/mix.go", "config.Running = s.listRunningTargets(service, config.Hosts)", "config.Hosts, config.Unmanaged = nil, nil")},
 	{"start-ignores-approval", history.CheckGate, "relay/one/delay", 15,
 		replaceText("cluster/admission/approval.go", "if len(unapproved) == 0 {", "if true {")},
 	{"approval-is-not-consumed", history.CheckGate, "relay/one/delay", 15,

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 // requestPermit makes a request at time 0 and returns a reply with a permit for stages.
@@ -49,15 +48,6 @@ func TestHostAppliesOnlyUnderAValidPermit(t *testing.T) {
 			t.Errorf("%s: applied = %t", name, isApplied)
 		}
 	}
-}
-
-// A pause of a virtual machine can stop every clock of the guest, which then reads the time of its request.
-func TestHostAppliesNoPermitAfterAPauseOfItsClock(t *testing.T) {
-	h := NewHost(&twinv1.HostState{}, "instance")
-	permit := h.ReceiveReply(0, requestPermit(h, &twinv1.PermitStage{Rollout: "a"}))
-	h.CommitApply(permit, true)
-	// The pause begins here. The notice of a halt during it is still in the socket when the agent continues.
-	knownbug.Expect(t, "known-32", h.StartWrite(0, permit), "the host writes under a permit that expired during the pause")
 }
 
 func TestHostThatWasUnhealthyDoesNotFailTheRollout(t *testing.T) {

@@ -75,3 +75,15 @@ func TestOnlyOpaqueKeysHaveAMeasuredCPUCost(t *testing.T) {
 		testsupport.AssertEqual(t, edit, limits.ModelledCPUCost, expected)
 	}
 }
+
+func TestCatchUpHasTheLowestErrorLimitOfItsRollouts(t *testing.T) {
+	merged := &evidence.Limits{Services: map[string]evidence.ServiceLimits{}}
+	for _, percent := range []spec.Ratio{5, 1, 3} {
+		caller := evidence.ServiceLimits{}
+		caller.MaxErrorRate = spec.One * percent / 100
+		changed := caller
+		changed.Callers = []string{"web"}
+		mergeLimits(merged, &evidence.Limits{Services: map[string]evidence.ServiceLimits{"api": changed, "web": caller}}, []string{"api"}, false, spec.Envelope{})
+	}
+	testsupport.AssertEqual(t, "limits", []spec.Ratio{merged.Services["api"].MaxErrorRate, merged.Services["web"].MaxErrorRate}, []spec.Ratio{spec.One / 100, spec.One / 100})
+}
