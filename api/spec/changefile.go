@@ -52,8 +52,16 @@ func (c *Change) UnmarshalJSON(data []byte) (err error) {
 	return err
 }
 
+// ParseDerivedChange decodes the JSON of a change that twin has derived, such as a reference config of the whole fleet.
+// It has the limits of fleet.yaml instead of those of a change file.
+func ParseDerivedChange(data []byte) (Change, error) {
+	change, err := parseWithLimit("", data, maxValueCount, func(d *decoder, node *yaml.Node) Change { return d.readChangeFields(node, maxValueCount) })
+	change.source = nil
+	return change, err
+}
+
 func (d *decoder) readChange(node *yaml.Node) Change {
-	change := d.readChangeFields(node)
+	change := d.readChangeFields(node, maxEditCount)
 	var zones []string
 	expandedBytes, namedServiceCount := 0, len(sortUnique(change.listNamedServices()))
 	for _, edit := range change.Edits {
@@ -75,7 +83,7 @@ func (d *decoder) readChange(node *yaml.Node) Change {
 	return change
 }
 
-func (d *decoder) readChangeFields(node *yaml.Node) Change {
+func (d *decoder) readChangeFields(node *yaml.Node, editLimit int) Change {
 	source := &changeSource{file: d.file, line: node.Line, keyLines: map[string]int{}, serviceLines: map[string]int{}}
 	change := Change{source: source}
 	var shortForm ScopedEdit
@@ -83,7 +91,7 @@ func (d *decoder) readChangeFields(node *yaml.Node) Change {
 	readers := fields{
 		"name": bindScalar(d, &change.Name, parseName),
 		"edits": func(name string, node *yaml.Node) {
-			change.Edits = readList(d, name, node, maxEditCount, func(item *yaml.Node) (edit ScopedEdit) {
+			change.Edits = readList(d, name, node, editLimit, func(item *yaml.Node) (edit ScopedEdit) {
 				d.readFields("an edit", item, d.bindEdit(&edit, source), "services")
 				return edit
 			})

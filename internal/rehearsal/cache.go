@@ -65,6 +65,8 @@ type controlKey struct {
 	isFetched bool
 	// isTransient marks a run that few other changes need: a candidate, or the control of a later replicate.
 	isTransient bool
+	// isRepeated marks the second execution of a run whose first one could keep no log.
+	isRepeated bool
 }
 
 // ControlCache stores control runs and pairs of any number of snapshots within a memory limit, and evicts

@@ -161,7 +161,9 @@ func (x *execution) loadBoundary(ctx context.Context, run model.RunSpec) (_ *sto
 		stored, err = x.Cache.getOrRun(ctx, x.Ticket, x.computeKey(run, true), execute)
 	}
 	if err == nil && stored.log == nil && stored.Result.Failure == nil { // It has used peers or a checkpoint.
-		stored, err = execute(ctx, x.Ticket)
+		key := x.computeKey(run, true)
+		key.isRepeated = true
+		stored, err = x.Cache.getOrRun(ctx, x.Ticket, key, execute)
 	}
 	switch {
 	case err != nil:

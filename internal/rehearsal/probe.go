@@ -10,10 +10,15 @@ import (
 // ExecuteProbe executes a run that no verdict shares, as a difference from the fault-free run. It stores only the
 // latter, so that many probes do not evict the controls of rehearsals. A run's Failure is an error.
 // scope is engine.Options.Scope.
-func (e Executor) ExecuteProbe(ctx context.Context, fleet *Fleet, run model.RunSpec, scope []int) (*model.Result, error) {
+func (e Executor) ExecuteProbe(ctx context.Context, fleet *Fleet, run model.RunSpec, scope []int) (_ *model.Result, err error) {
 	e.Options.Peers = nil
 	x := e.newExecution(fleet)
-	base, err := x.getControl(ctx, x.Ticket, removeFaults(verdict.ControlOf(run)), controlPlan{needsLog: true})
+	var base *storedControl
+	if control := removeFaults(verdict.ControlOf(run)); scope != nil { // Without a log, the engine would execute all services.
+		base, err = x.loadBoundary(ctx, control)
+	} else {
+		base, err = x.getControl(ctx, x.Ticket, control, controlPlan{needsLog: true})
+	}
 	if err != nil {
 		return nil, err
 	}

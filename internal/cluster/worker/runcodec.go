@@ -8,6 +8,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 )
 
 const (
@@ -38,8 +39,9 @@ func decodeRun(encoded []byte) (run model.RunSpec, err error) {
 			return run, err
 		}
 	}
-	err = json.Unmarshal(encoded, &run)
-	return convertFaultServices(run, decodeDeltas), err
+	var request engine.Request
+	err = json.Unmarshal(encoded, &request)
+	return convertFaultServices(request.RunSpec, decodeDeltas), err
 }
 
 // convertFaultServices returns a copy of run. convert modifies the copy of each Fault.Services in place.

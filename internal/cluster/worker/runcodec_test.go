@@ -1,11 +1,15 @@
 package worker
 
 import (
+	"encoding/json"
+	"fmt"
 	"reflect"
 	"slices"
 	"testing"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 func newRunWithFaults(serviceLists ...[]int) model.RunSpec {
@@ -42,5 +46,25 @@ func TestFaultsOnAllServicesOfALargeFleetFitInOneMessage(t *testing.T) {
 	services := listServiceIndexes(28_000)
 	if size := len(encodeRun(newRunWithFaults(services, services, services))); size > maxRunBytes {
 		t.Errorf("the run has %d bytes: expected at most %d", size, maxRunBytes)
+	}
+}
+
+// A reference config restores every pushed key of every service.
+func TestARunCanExceedTheLimitsOfAChangeFile(t *testing.T) {
+	change := &spec.Change{}
+	for index := range 10_001 {
+		name := fmt.Sprintf("service-%05d", index)
+		change.Services.Names = append(change.Services.Names, name)
+		change.Edits = append(change.Edits, spec.ScopedEdit{
+			Services: spec.ServiceSet{Names: []string{name}}, Zones: []string{fmt.Sprint("zone-", index%101)},
+			Edit: spec.Edit{Set: spec.Settings{fmt.Sprint("option_", index%1001): "1"}},
+		})
+	}
+	decoded, err := decodeRun(encodeRun(model.RunSpec{Change: change, IsChangeHeld: true}))
+	if err != nil || !decoded.IsChangeHeld || !reflect.DeepEqual(decoded.Change, change) {
+		t.Errorf("the run does not round-trip; the error is %v", err)
+	}
+	if err := json.Unmarshal(testsupport.RequireValue(json.Marshal(change)), &spec.Change{}); err == nil {
+		t.Error("a submitted change exceeds the limits without an error")
 	}
 }
