@@ -57,7 +57,7 @@ func TestSupersededValueStaysUntilALaterRolloutCoversItsHost(t *testing.T) {
 	c.waitForValue("threads", "8", listHosts("api")...)
 	expected := []api.ConfigOverride{{Service: "api", Key: "mode", Value: new(spec.Value("slow")), Hosts: []string{canary}, Rollout: first}}
 	testsupport.AssertEqual(t, "overrides", testsupport.RequireValue(c.Client.GetConfig(t.Context(), "api")).Overrides, expected)
-	c.assertRefusal("rehearse the change again", "rollout", "start", second)
+	c.assertRefusal("rollout "+superseding+" has pushed this change", "rollout", "start", second)
 
 	c.revertRollout(first)
 	c.waitForValue("mode", "", canary)

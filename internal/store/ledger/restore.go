@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -89,10 +90,10 @@ func (v *View) addRenewedHalts(ids []string) []string {
 	if !v.HasVersion3() {
 		return ids
 	}
-	halts := v.ListHalts()
+	halts := slices.DeleteFunc(v.ListHalts(), func(halt HaltRecord) bool { return !v.isRestoreHalt(halt) })
 	for _, id := range ids {
 		for _, halt := range halts {
-			if v.isRestoreHalt(halt) && strings.HasPrefix(halt.ID, id+completedHaltSeparator) {
+			if strings.HasPrefix(halt.ID, id+completedHaltSeparator) {
 				ids = append(ids[:len(ids):len(ids)], halt.ID)
 			}
 		}
