@@ -158,7 +158,9 @@ func (c *stagedCluster) checkOldSecretIsKept(t *testing.T, _ *installation) {
 	c.Run(apply + " --server-side " + asOnCall + "; " + inShop + "rollout status deployment cart")
 	c.pauseImage("cart:crash-3")
 	c.Replace("deploy/cart.yaml", "[{name: old}]", "[{name: new}]")
-	id := c.startUpdate("cart:crash-3")
+	c.Replace("deploy/cart.yaml", c.image, "cart:crash-3")
+	c.approveEdit() // No manifest has the new Secret.
+	id := c.applyUpdate()
 	c.waitForStarts(t, "cart:crash-3", 1)
 	c.Expect(1, inShop+"delete secret old", "the pods of Deployment cart need this Secret", id)
 	c.pauseImage("")

@@ -139,6 +139,7 @@ func TestEveryChangedFileIsAccountedFor(t *testing.T) {
 	checkCommits(t, map[string]commitCase{
 		"inert files":      {chartFiles, files{"charts/web/README.md": "a", "main.go": "package main", ".github/workflows/ci.yaml": "on: push", "package.json": "{}"}, ""},
 		"unknown types":    {nil, files{"a.jsonnet": "{}", "b.yaml.gotmpl": "a: 1", ".env": "A=1"}, "approval: .env; approval: a.jsonnet; approval: b.yaml.gotmpl"},
+		"plain text":       {files{"a.jsonnet": "importstr 'tag.txt'"}, files{"tag.txt": "2", "notes.txt": "a"}, "approval: tag.txt"},
 		"hidden directory": {nil, files{".deploy/web.yaml": formatWeb("1", "")}, "approval: .deploy/web.yaml"},
 		"deploying script": {files{"up.sh": "n=6\nhelm upgrade web --set count=$n"}, files{"up.sh": "n=1\nhelm upgrade web --set count=$n"}, "approval: up.sh"},
 		"comments":         {files{"up.sh": "helm upgrade web\n", "a.yaml": "a: 1"}, files{"up.sh": "# Deploys.\nhelm upgrade web\n", "a.yaml": "a: 1 # one"}, ""},

@@ -63,6 +63,7 @@ func TestReaderNamesLineAndCause(t *testing.T) {
 		"title\nhost,rack\n":           `hosts.csv:2: required column "zone" is missing`,
 		"host,zone,Zone\n":             `hosts.csv:1: column "zone" appears 2 times`,
 		"host,zone,capcity\n":          `hosts.csv:1: unknown column "capcity"; did you mean "capacity"?`,
+		"host,zone,Capacity (%)\n":     `hosts.csv:1: unknown column "Capacity (%)"; name it "capacity"`,
 		"host,zone\na,z\nb,y,x\n":      "hosts.csv:3: the row has 3 fields but the header has 2",
 		"host,zone\na,z\n\"b,y\nc,x\n": `hosts.csv:3: extraneous or missing " in quoted-field`,
 	} {

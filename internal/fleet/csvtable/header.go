@@ -109,7 +109,7 @@ type Column struct {
 }
 
 // BindColumns finds each column in the header. It rejects a missing required column, a repeated
-// column, and a misspelling of an absent column, which would otherwise be ignored silently.
+// column, and a misspelling or a percentage of an absent column, which would otherwise be ignored silently.
 func (h *Header) BindColumns(columns ...Column) error {
 	for _, column := range columns {
 		matches := h.findMatches(column.Names)
@@ -122,6 +122,11 @@ func (h *Header) BindColumns(columns ...Column) error {
 		}
 		*column.Index = -1
 		name := column.Names[0]
+		percentName := normalizeColumnName(name + "%")
+		isBound := slices.ContainsFunc(columns, func(other Column) bool { return normalizeColumnName(other.Names[0]) == percentName })
+		if matches := h.findMatches([]string{percentName}); len(matches) > 0 && !isBound {
+			return h.Errorf("unknown column %q; name it %q, and write its values as fractions", h.Columns[matches[0]], name)
+		}
 		if column.Required {
 			return h.Errorf("required column %q is missing; the header is %.200q", name, strings.Join(h.Columns, ","))
 		}

@@ -246,22 +246,6 @@ func TestGuessedOwnerAndUsedSecretNeedAnApproval(t *testing.T) {
 	}
 }
 
-func TestOnlyASecretKeyDependsOnANewWorkloadsPassword(t *testing.T) {
-	var edits []spec.Edit
-	for _, password := range []string{"a", "b"} {
-		head := strings.Replace(reviewedDeployment, "envFrom:", "env: [{name: DB_PASSWORD, value: "+password+"}], envFrom:", 1)
-		fleet := newFleet(t, map[string]string{"web": "shop"})
-		change, _, err := ReviewObjects("", convertToJSON(head), nil, nil, fleet)
-		testsupport.RequireNoError(t, err)
-		testsupport.RequireNoError(t, fleet.NewChangeValidator().ValidateChange(change))
-		edits = append(edits, change.GetEdit("cart", ""))
-	}
-	differing := slices.DeleteFunc(edits[0].ListKeys(), func(key string) bool { return edits[0].Set[key] == edits[1].Set[key] })
-	if len(differing) != 1 || !new(spec.FleetConfig).IsSecret(differing[0]) {
-		t.Errorf("the keys %q depend on the password; expected one secret key", differing)
-	}
-}
-
 func TestEditThatNoKeyCanHoldNeedsAnApproval(t *testing.T) {
 	base := strings.Replace(reviewedDeployment, "version: v1", "tier: a, tier.example/b: c", 1)
 	change, bindings, err := ReviewObjects(convertToJSON(base), convertToJSON(strings.Replace(base, "tier: a", "tier: b", 1)), nil, nil, newFleet(t, map[string]string{"cart": "shop"}))

@@ -93,7 +93,7 @@ func (c *Comparison) addFile(r *revisions, changed changedFile) {
 	case path == ConfigFileName, r.oldConfig.isIgnored(path) && !r.isRead(latest, changed), !r.mayAffectDirectory(changed):
 	case changed.isSubmodule:
 		c.addOmission(path, "which is a submodule; review its commits in its own repository, and ignore it in %s", ConfigFileName)
-	case r.isRead(latest, changed) && latest.hasPath(path), r.isInertEdit(changed) && !r.isInput(changed), hasEqualValues(file):
+	case r.isRead(latest, changed) && latest.hasPath(path), (r.isInertEdit(changed) || r.isUnusedText(changed)) && !r.isInput(changed), hasEqualValues(file):
 	case !hasDocumentExtension(path) || changed.isLink || programPattern.MatchString(path):
 		c.addOmission(path, "which twin does not render; %s", RemedyStateSource)
 	case latest.findChartOfValues(path) != "":

@@ -81,3 +81,10 @@ func (r *revisions) isInertEdit(file changedFile) bool {
 	}
 	return programPattern.MatchString(file.path) && slices.Equal(r.base.listDeployingLines(file.path), r.head.listDeployingLines(file.path))
 }
+
+// isUnusedText reports whether file is plain text whose name no unrendered file has. Another tool may read a version from one.
+func (r *revisions) isUnusedText(file changedFile) bool {
+	return filepath.Ext(file.path) == ".txt" && !file.isLink && !slices.ContainsFunc(r.listUnreadFiles(), func(path string) bool {
+		return filepath.Ext(path) != ".txt" && strings.Contains(r.head.readText(path), filepath.Base(file.path))
+	})
+}
