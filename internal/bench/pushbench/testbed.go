@@ -26,6 +26,8 @@ type Options struct {
 	HostsPerConnection     int
 	// TrialCount is the number of measurements of each kind.
 	TrialCount int
+	// Executable is that of localcluster.Options.
+	Executable string
 	// Logf receives progress messages.
 	Logf func(format string, arguments ...any)
 }
@@ -54,7 +56,7 @@ func runTestbed(ctx context.Context, options Options, measure func(*testbed) err
 		return err
 	}
 	t.Cluster, err = localcluster.Start(ctx, localcluster.Options{
-		DataDirectory: filepath.Join(directory, "cluster"), AgentFleetDirectory: directory, AgentCount: options.AgentCount, RelayCount: options.RelayCount,
+		Executable: options.Executable, DataDirectory: filepath.Join(directory, "cluster"), AgentFleetDirectory: directory, AgentCount: options.AgentCount, RelayCount: options.RelayCount,
 		ExtraArguments: map[pki.Role][]string{pki.RoleAgent: {"--hosts-per-connection", strconv.Itoa(options.HostsPerConnection)}},
 	})
 	if err != nil {

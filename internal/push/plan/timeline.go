@@ -91,7 +91,7 @@ func (s *State) listModelledChanges(before, after revision.Values, paths revisio
 
 // extendHostTimeline returns the Timeline of host, which follows previous.
 func (s *State) extendHostTimeline(previous, host *Host, report *Report) Timeline {
-	timeline, known := previous.Timeline, previous.ReportedPaths.Select(host.ReportedPaths.Covers)
+	timeline, known := previous.Timeline, previous.ReportedPaths.Select(host.ReportedPaths.NewCoverTest())
 	if previous.Service != host.Service {
 		timeline, known = nil, nil
 	}

@@ -259,6 +259,10 @@ func (v Values) ApplyChanges(changes []Change) Values {
 // ListChanges returns the changes from v to target, sorted by path.
 func (v Values) ListChanges(target Values) (changes []Change) {
 	for len(v) > 0 || len(target) > 0 {
+		if len(v) > 0 && len(target) > 0 && v[0].Path == target[0].Path && v[0].Value == target[0].Value {
+			v, target = v[1:], target[1:]
+			continue
+		}
 		var change Change
 		if len(v) > 0 && (len(target) == 0 || v[0].Path <= target[0].Path) {
 			change.Path, change.From, v = v[0].Path, v[0].Value, v[1:]
