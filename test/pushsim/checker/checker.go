@@ -112,7 +112,9 @@ type Checker struct {
 	isOwnValue map[pathValue]bool
 	// touchedPaths holds those whose final values a replay cannot predict, because of an edit or a release.
 	touchedPaths []string
-	hasRestored  bool
+	// sharedPaths holds, by service, those of them that an adoption, a release or a failed write has made unpredictable on every host.
+	sharedPaths map[string][]string
+	hasRestored bool
 
 	hosts  map[string]*Host
 	stages []stage
@@ -124,7 +126,7 @@ type Checker struct {
 func New(options Options) *Checker {
 	return &Checker{
 		options: options, changes: map[string]*changeState{}, managed: map[string][]string{}, released: map[string][]string{},
-		earlierManaged: map[string][]managedPaths{}, isOwnValue: map[pathValue]bool{}, hosts: map[string]*Host{},
+		earlierManaged: map[string][]managedPaths{}, isOwnValue: map[pathValue]bool{}, hosts: map[string]*Host{}, sharedPaths: map[string][]string{},
 	}
 }
 
@@ -200,10 +202,23 @@ func (c *Checker) setManaged(service string, paths []string) {
 	c.managed[service] = paths
 }
 
+func (c *Checker) touchService(service string, paths ...string) {
+	c.touchedPaths, c.sharedPaths[service] = append(c.touchedPaths, paths...), append(c.sharedPaths[service], paths...)
+}
+
+// CheckDefaults requires that a start or an abort has left each managed value of a service's or a zone's config as it was.
+func (c *Checker) CheckDefaults(before Config, after Document) {
+	for _, leaf := range listDifferences(before.Document, after) {
+		if isCovered(leaf, before.Paths) {
+			c.Failf("default: %s of %s has changed from %q to %q without a completion, a revert or an adoption", leaf, before.Service, before.Document[leaf], after[leaf])
+		}
+	}
+}
+
 // RecordAdoption follows the adoption of paths.
 func (c *Checker) RecordAdoption(service string, paths []string) {
 	c.setManaged(service, slices.Concat(c.managed[service], paths))
-	c.touchedPaths = append(c.touchedPaths, paths...)
+	c.touchService(service, paths...)
 }
 
 // CheckFailedWrite requires that a write of leaves to a writable file has failed because one of them is a member of a scalar of that file.
@@ -211,7 +226,7 @@ func (c *Checker) RecordAdoption(service string, paths []string) {
 func (c *Checker) CheckFailedWrite(host *Host, leaves Document) {
 	for leaf, value := range host.file {
 		if value != EmptyMapping && leaves.hasMember(leaf) {
-			c.touchedPaths = append(c.touchedPaths, leaf)
+			c.touchService(host.Service, leaf)
 			return
 		}
 	}
@@ -222,7 +237,8 @@ func (c *Checker) CheckFailedWrite(host *Host, leaves Document) {
 func (c *Checker) RecordRelease(service, path string) {
 	isReleased := func(managed string) bool { return isUnder(managed, path) }
 	c.setManaged(service, slices.DeleteFunc(slices.Clone(c.managed[service]), isReleased))
-	c.released[service], c.touchedPaths = append(c.released[service], path), append(c.touchedPaths, path)
+	c.released[service] = append(c.released[service], path)
+	c.touchService(service, path)
 	for index := range c.passed {
 		if c.passed[index].Service == service {
 			c.passed[index].Paths = slices.DeleteFunc(slices.Clone(c.passed[index].Paths), isReleased)

@@ -103,7 +103,7 @@ func (c *Checker) CheckFinalFile(host *Host, drifted []string) {
 	if c.hasRestored {
 		return
 	}
-	expected, pushed, skipped := host.firstFile, []string(nil), slices.Clone(c.touchedPaths)
+	expected, pushed, skipped := host.firstFile, []string(nil), slices.Concat(c.sharedPaths[host.Service], host.foreignLeaves)
 	for _, id := range c.completions {
 		for _, edit := range c.changes[id].Edits {
 			if slices.Contains(c.changes[id].Services, host.Service) && (edit.Zone == "" || edit.Zone == host.Zone) {
@@ -124,6 +124,10 @@ func (c *Checker) CheckFinalFile(host *Host, drifted []string) {
 		if change := c.changes[value]; change != nil && change.status == "reverted" && c.isPushedOnly(host.Service, leaf, value) &&
 			slices.Contains(change.Services, host.Service) && !isRelated(leaf, c.touchedPaths) {
 			c.Failf("final: %s keeps %s of the reverted rollout %s", host.Name, leaf, value)
+		}
+		if change := c.changes[value]; change != nil && change.status == "aborted" && !change.wasEverCommitted && !host.IsController && host.written[leaf] == value &&
+			c.isPushedOnly(host.Service, leaf, value) && !slices.Contains(change.stagedHosts, host.Name) && !isRelated(leaf, host.foreignLeaves) {
+			c.Failf("final: %s has got %s of the aborted rollout %s without its stage", host.Name, leaf, value)
 		}
 		if (host.IsStable || isCovered(leaf, pushed)) && !isRelated(leaf, skipped) {
 			c.Failf("final: %s has %s=%q; expected %q", host.Name, leaf, value, expected[leaf])
