@@ -112,17 +112,27 @@ func TestHostWithAnOldDiskBlocksNoRevertWithoutARestore(t *testing.T) {
 	f.requireFiles("mode=second", "h0", "mode=first")
 }
 
-func TestHostWithAnOldDiskBlocksARevertAfterARestoreUntilItsDriftEnds(t *testing.T) {
+func TestOldDiskBlocksNoRevertAfterAnEarlierRestore(t *testing.T) {
+	f := newFleet(t, "mode=old", 3)
+	f.createBackup()
+	f.restoreAndWait()
+	f.resumeRollout("")
+	f.returnToOldDisk()
+	f.pushValues("C", "size=new", atOnce)
+	f.revertRollouts("C")
+	f.requireFiles("mode=second", "h0", "mode=first")
+}
+
+func TestOldDiskAtARestoreBlocksARevertUntilItsDriftEnds(t *testing.T) {
 	for value, endDrift := range map[string]func(f fleet){
 		"second": func(f fleet) { f.editHosts("mode", "second", "h0") },
 		"first":  func(f fleet) { testsupport.RequireNoError(f.t, f.adoptDrift("web")) },
 	} {
 		f := newFleet(t, "mode=old", 3)
-		f.createBackup()
-		f.restoreBackup()
-		f.advanceTime(2 * pollInterval)
-		f.resumeRollout("")
 		f.returnToOldDisk()
+		f.createBackup()
+		f.restoreAndWait()
+		f.resumeRollout("")
 		f.pushValues("C", "size=new", atOnce)
 		f.requireRefusedRevert("C")
 		endDrift(f)

@@ -93,7 +93,7 @@ var mutations = []mutation{
 		requireCase("host-that-missed-the-commit-gets-no-value-of-the-majority-from-the-revert"),
 	newMutation("superseding-starts-keep-outdated-old-values", "gate/queue.go", "case g.countSuperseded(e) < ", "case false && g.countSuperseded(e) < ").
 		requireCase("start-is-rehearsed-again-after-the-completion-of-what-it-supersedes"),
-	newMutation("terminated-hosts-vote", "plan/start.go", " && d.state.IsInFleet(host.Name)", "").requireCase("terminated-hosts-set-default"),
+	newMutation("terminated-hosts-vote", "plan/start.go", " && d.state.hasVote(host)", "").requireCase("terminated-hosts-set-default"),
 	newMutation("aborted-values-vote", "plan/start.go", "return !isAdoption || !isOwn", "return false && !isOwn").requireCase("start-makes-aborted-value-default"),
 	newMutation("later-completions-end-missed-rollbacks", "plan/lastpush.go", "id == rollout.ID && status", "false && status").requireCase("seed-19"),
 	newMutation("superseding-starts-skip-bakes", "plan/start.go", "if index < 0 || queued.Incident", "if true || queued.Incident").requireCase("superseding-retry-skips-last-bake"),

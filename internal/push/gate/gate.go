@@ -195,7 +195,9 @@ func (g *Gate) planDecision() *plan.Decision {
 		g.followedRecording = id
 	}
 	stages := g.state.ListStages()
-	g.recordRollbacks(stages)
+	if g.recordRollbacks(stages); slices.ContainsFunc(stages, decision.RepeatRestoredStage) {
+		return decision
+	}
 	if g.advanceStages(decision, stages); !decision.IsEmpty() || decision.StartRollback() {
 		return decision
 	}

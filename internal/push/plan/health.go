@@ -70,7 +70,12 @@ type Suspect struct {
 }
 
 // SetHealth records the leader's judgement of an open stage. A new bake or a new leader starts without one.
-func (s *State) SetHealth(stage *Stage, health Health) { s.healths[stage.ID] = health }
+func (s *State) SetHealth(stage *Stage, health Health) {
+	if obstacle := s.describeRestoredStageObstacle(stage); obstacle != "" {
+		health = Health{Reason: obstacle}
+	}
+	s.healths[stage.ID] = health
+}
 
 // HasApplied reports whether the host of a stage's write has reported its values.
 func (s *State) HasApplied(write *Write) bool {

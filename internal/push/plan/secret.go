@@ -38,7 +38,7 @@ func (s *State) IsSecret(service string, path revision.Path) bool {
 // IsSecretValue reports whether no document may show a value of service. editedHost is empty unless the value is the drift of that host.
 func (s *State) IsSecretValue(service string, leaf revision.Leaf, editedHost string) bool {
 	if host := s.GetHost(editedHost); host != nil && s.recording.Fleet.IsDeclaredPublic(string(leaf.Path)) &&
-		revision.Values(host.Drift).ListPaths().Has(leaf.Path) && !host.LostPaths.Has(leaf.Path) {
+		revision.Values(host.Drift).ListPaths().Has(leaf.Path) && !revision.Values(host.Unexplained).ListPaths().Has(leaf.Path) {
 		return false
 	}
 	return s.IsSecret(service, leaf.Path) && !s.recording.IsPublicValue(s.GetService(service), leaf)

@@ -168,7 +168,7 @@ func (d *Decision) startStage(builder *stageBuilder) {
 	stage := &Stage{
 		ID: FormatStageID(d.Progress.Number), IsReverse: builder.writes[0].IsReverse, Writes: builder.writes, Bake: builder.computeBake(),
 		Evidence: d.Evidence, Phase: PhaseApplying, StartClock: d.Progress.Clock, PhaseStart: d.Progress.Clock, StartedAt: d.WallTime,
-		Budget: d.state.policy.MaxStageHosts, Indexes: map[string]int{},
+		Budget: d.state.policy.MaxStageHosts, Indexes: map[string]int{}, RestoreCount: d.state.restoreCount,
 	}
 	d.Stages, d.Charge = append(d.Stages, stage), &Charge{Stage: stage, ActiveCount: builder.charged}
 	for _, name := range slices.Sorted(maps.Keys(builder.chargedByService)) {

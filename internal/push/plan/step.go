@@ -129,6 +129,7 @@ func (s *State) PlanStep(claim Claim, getUsage func() *Usage, mayInclude func(se
 		step.Kind = StepStart
 	case rollout.Status == StatusRevertQueued:
 		step.Kind = StepRevert
+	case s.listHostsWithLostValues(rollout).Count > 0:
 	case s.hasCandidate(rollout):
 		step.Kind, step.Writes = StepStage, s.selectStageHosts(rollout, getUsage())
 	case s.isDeployed(rollout) && s.listAwaitedHosts(rollout).Count+s.listHostsInRollback(rollout).Count == 0:

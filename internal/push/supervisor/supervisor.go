@@ -177,8 +177,10 @@ func (r *gateRun) stepGate(running *sync.WaitGroup) error {
 		if output.Decision == nil {
 			return nil
 		}
-		if charge := output.Decision.Charge; charge != nil {
-			charge.Stage.LifecycleClock = r.lifecycles.getView().lifecycles.Clock
+		for _, stage := range output.Decision.Stages {
+			if mirror.State.GetStage(stage.ID) == nil {
+				stage.LifecycleClock = r.lifecycles.getView().lifecycles.Clock
+			}
 		}
 		command, err = mirror.EncodeDecision(output.Decision, r.BuiltIn)
 		return err

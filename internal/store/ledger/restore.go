@@ -121,14 +121,14 @@ func (v *View) FollowsRestore(event Event) bool {
 	return false
 }
 
-// HasLostCommands reports whether the ledger has ever continued from a backup, or from old disks on a majority.
-func (v *View) HasLostCommands() bool {
+// CountLossHalts returns a number that rises whenever the ledger continues from a backup, or from old disks on a majority.
+func (v *View) CountLossHalts() (haltCount int) {
 	for halt := range scanRecords[HaltRecord](v, TableHalts, schema.RestoreHaltPrefix) {
 		if schema.IsRestoreHalt(halt.GetHalt()) {
-			return true
+			haltCount++
 		}
 	}
-	return false
+	return haltCount
 }
 
 // CountRestoreHalts returns the number of restores that the ledger has had.
