@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/testsupport"
 )
@@ -30,6 +31,18 @@ func TestControllerStaysInForceAfterAnUpgradeOfSomeServers(t *testing.T) {
 	}
 	servers[2].Stop()
 	testsupport.AssertEqual(t, "the executable is in force before ledger version 3", hasExecutable(), true)
+}
+
+// A server of the earlier release that leads again cannot rehearse on such a recording, and halts every rollout.
+func TestNoRecordingGetsTheNewModelVersionDuringARollingUpgrade(t *testing.T) {
+	u := startVersion2Cluster(t)
+	server := u.ListProcesses(pki.RoleServer)[0]
+	u.upgradeServer(server)
+	recordings := testsupport.RequireValue(client.CallServer[api.SnapshotList](t.Context(), u.Client, server.Address, http.MethodGet, "/v1/snapshots", nil))
+	testsupport.RequireValue(client.CallServer[api.Config](t.Context(), u.Client, server.Address, http.MethodGet, "/v1/config", nil))
+	_, err := client.CallServer[api.Snapshot](t.Context(), u.Client, server.Address, http.MethodPost, "/v1/snapshots", api.SnapshotRequest{ID: recordings.Snapshots[0].ID})
+	testsupport.AssertEqual(t, "an upload is refused for the upgrade", api.HasCode(err, api.CodeConflict), true)
+	testsupport.AssertEqual(t, "recordings", testsupport.RequireValue(client.CallServer[api.SnapshotList](t.Context(), u.Client, server.Address, http.MethodGet, "/v1/snapshots", nil)), recordings)
 }
 
 // a6dcb8e stored no key of an adoption, so the first request with that key after the upgrade is a new one.

@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -30,12 +32,37 @@ func (c *Catalog) ReadCurrentFleet(ctx context.Context) (PinnedConfig, *rollout.
 	if err := c.ledger.CallWithTimeout(ctx, c.ledger.RequireCommittedConfig); err != nil {
 		return PinnedConfig{}, nil, err
 	}
-	pinned, err := c.PinCommitted(ctx)
+	pin := c.PinCommitted
+	if errors.Is(c.requireUpgradedServers(ctx), ledger.ErrUpgradePending) {
+		pin = c.deriveCommitted
+	}
+	pinned, err := pin(ctx)
 	if err != nil {
 		return pinned, nil, err
 	}
 	recording, err := c.LoadRecording(ctx, pinned.RecordingID)
 	return pinned, recording, err
+}
+
+// deriveCommitted is PinCommitted that stores nothing.
+func (c *Catalog) deriveCommitted(ctx context.Context) (pinned PinnedConfig, err error) {
+	latest, err := c.readLatestRecording(ctx)
+	if err == nil {
+		_, err = c.LoadRecording(ctx, latest.ID)
+	}
+	if err != nil {
+		return pinned, err
+	}
+	recording, topologyError := c.GetTopology(ctx, latest.ID)
+	config, configError := c.readCommitted()
+	if err = cmp.Or(topologyError, configError); err != nil {
+		return pinned, err
+	}
+	built, err := mix.BuildCommitted(&recording.Fleet, config)
+	if pinned.RecordingID = latest.ID; err == nil {
+		pinned.Snapshot, err = recording.DeriveMix(built)
+	}
+	return pinned, err
 }
 
 // currentConfig caches what the server derives from the newest recording and the committed config.

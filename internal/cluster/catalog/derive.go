@@ -83,6 +83,9 @@ func (c *Catalog) replaceLostChunks(derived *snapshot.Snapshot) {
 // copyRecording stores the recording of base under the current model version. The copy directly
 // precedes that recording, so it is the newest only if that one was.
 func (c *Catalog) copyRecording(ctx context.Context, base *snapshot.Snapshot) (*snapshot.Snapshot, error) {
+	if err := c.requireUpgradedServers(ctx); err != nil { // A client then tries another server, which may be of the earlier release.
+		return nil, api.Errorf(api.CodeUnavailable, "%v", err)
+	}
 	copied, err := base.DeriveMix(snapshot.Mix{})
 	if err != nil {
 		return nil, err

@@ -43,10 +43,28 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, requestID string, request 
 	if isRetry {
 		return describeSnapshot(added)
 	}
+	if err := c.requireUpgradedServers(ctx); err != nil {
+		return api.Snapshot{}, err
+	}
 	if err := c.VerifyTelemetry(ctx, request.ID); err != nil {
 		return api.Snapshot{}, err
 	}
 	return c.storeSnapshot(ctx, requestID, ledger.Snapshot{ID: request.ID, CreatedBy: access.GetToken(ctx).Name})
+}
+
+// requireUpgradedServers precedes the first recording of this model version. A server of an earlier release that leads
+// would take it for the newest one, and halt every rollout because it cannot rehearse on it.
+func (c *Catalog) requireUpgradedServers(ctx context.Context) error {
+	hasEarlierRecording := false
+	err := c.ledger.ReadLocal(func(view *ledger.View) error {
+		latest, err := FindSnapshot(view, "")
+		hasEarlierRecording = err == nil && latest.ModelVersion < snapshot.ModelVersion
+		return nil
+	})
+	if err != nil || !hasEarlierRecording {
+		return err
+	}
+	return c.ledger.CallWithTimeout(ctx, c.ledger.RequireVersion5)
 }
 
 // VerifyTelemetry checks once what would otherwise cost every worker as much.

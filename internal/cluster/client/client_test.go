@@ -138,6 +138,19 @@ func TestHaltSucceedsWithAnyServerAndAnyCredential(t *testing.T) {
 	}
 }
 
+func TestHaltWithAReasonReachesAServerThatLacksTheField(t *testing.T) {
+	refuse := respondWithError(api.CodeInvalidInput, make(chan string, 1000))
+	c := testsupport.RequireValue(New(startServers(t, func(w http.ResponseWriter, r *http.Request) {
+		var request api.HaltRequest
+		if json.NewDecoder(r.Body).Decode(&request) != nil || request.Reason != "" {
+			refuse(w, r)
+			return
+		}
+		_ = json.NewEncoder(w).Encode(api.Halt{Committed: true})
+	})))
+	testsupport.AssertEqual(t, "commit", testsupport.RequireValue(c.SendHalt(t.Context(), api.HaltRequest{All: true, Reason: "errors"})).Committed, true)
+}
+
 func TestListHaltsSkipsAServerWithoutAMajority(t *testing.T) {
 	respondWithList := func(list api.HaltList) http.HandlerFunc {
 		return func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(list) }

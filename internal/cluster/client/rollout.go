@@ -177,6 +177,11 @@ func (c *Client) sendHaltToServer(ctx context.Context, address string, request a
 				halt, err = fallbackHalt, fallbackError
 			}
 		}
+		// A server of an earlier release refuses the field that it does not know.
+		if api.HasCode(err, api.CodeInvalidInput) && request.Reason != "" {
+			request.Reason = ""
+			continue
+		}
 		onAttempt()
 		if !api.HasCode(err, api.CodeUnavailable) {
 			return halt, err

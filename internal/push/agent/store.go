@@ -86,7 +86,7 @@ func openStore(dataDirectory string) (*store, error) {
 		err = fmt.Errorf("the state in %s has format version %q; this release reads version %s", directory, version, formatVersion)
 	}
 	if err == nil {
-		err = s.loadDiskID()
+		err = s.loadDiskID(version != nil)
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.close())
@@ -94,13 +94,15 @@ func openStore(dataDirectory string) (*store, error) {
 	return s, nil
 }
 
-// loadDiskID stores a new ID if the data directory has none.
-func (s *store) loadDiskID() error {
+// loadDiskID stores a new ID if the data directory has none. isReopened is false for a directory that this process has created.
+func (s *store) loadDiskID(isReopened bool) error {
 	stored, err := s.getValue(diskIDKey)
 	if s.diskID = string(stored); err != nil || stored != nil {
 		return err
 	}
-	s.diskID = rand.Text()
+	if s.diskID = rand.Text(); isReopened {
+		s.diskID = twinv1.UpgradedDiskIDPrefix + s.diskID
+	}
 	return s.putValue(diskIDKey, []byte(s.diskID))
 }
 

@@ -49,6 +49,12 @@ func (l *oldLedger) readLedger(read func(view *ledger.View)) {
 
 // completeRollout gives key the value on all hosts of services, in one stage.
 func (l *oldLedger) completeRollout(id string, services []string, key, value string) {
+	l.deliverRollout(id, services, key, value)
+	l.advanceRollout(id, object{"action": "finish"})
+}
+
+// deliverRollout is completeRollout without the rollout's end.
+func (l *oldLedger) deliverRollout(id string, services []string, key, value string) {
 	l.applyCommand("accept_rehearsal", object{"id": id, "submitter": "ci", "change": id, "snapshot": "recording", "scenarios": builtIn["required"]})
 	for _, scenario := range []string{"no-fault", "rollback"} {
 		l.applyCommand("save_verdict", ledger.Verdict{Key: ledger.VerdictKey{Change: id, Snapshot: "recording", Scenario: scenario}, Result: ledger.ResultPass, Canonical: []byte("{}")})
@@ -73,7 +79,6 @@ func (l *oldLedger) completeRollout(id string, services []string, key, value str
 	l.applyCommand("start_rollout", start)
 	l.advanceRollout(id, object{"action": "stage", "hosts": members, "service_sizes": sizes})
 	l.applyCommand("update_hosts", updates)
-	l.advanceRollout(id, object{"action": "finish"})
 }
 
 func (l *oldLedger) advanceRollout(id string, proposal object) {
@@ -86,8 +91,8 @@ func (l *oldLedger) advanceRollout(id string, proposal object) {
 	l.applyCommand("advance_rollout", object{"proposal": proposal, "built_in": builtIn, "mix": mix})
 }
 
-// newOldLedger has skewed service sizes, and 1,000 completed rollouts of which a quarter change a modelled key.
-func newOldLedger(b *testing.B) *oldLedger {
+// newEmptyOldLedger has a policy and a recording.
+func newEmptyOldLedger(b testing.TB) *oldLedger {
 	l := &oldLedger{now: time.Unix(1_800_000_000, 0).UTC(), hosts: map[string][]object{}}
 	l.store = testsupport.RequireValue(storage.Open(storage.Options{Directory: b.TempDir(), Logger: slog.New(slog.DiscardHandler)}))
 	b.Cleanup(func() { _ = l.store.Close() })
@@ -96,6 +101,19 @@ func newOldLedger(b *testing.B) *oldLedger {
 	l.applyCommand("upgrade_version3", object{})
 	l.applyCommand("set_policy", object{"rules": object{"max_stage_hosts": *hostCount, "max_active_hosts": *hostCount, "max_service_percent": 100, "max_snapshot_age": "1h"}})
 	l.applyCommand("add_snapshot", object{"snapshot": object{"id": "recording", "recording_end": l.now}})
+	return l
+}
+
+// newHostUpdate returns the first report of a host.
+func (l *oldLedger) newHostUpdate(index int, service string) object {
+	host := object{"name": fmt.Sprint("host-", index), "service": service, "zone": fmt.Sprint("zone-", index%3), "revision": 1, "instance": "agent", "request_id": 1, "keys": object{}}
+	l.hosts[service] = append(l.hosts[service], host)
+	return object{"config": host}
+}
+
+// newOldLedger has skewed service sizes, and 1,000 completed rollouts of which a quarter change a modelled key.
+func newOldLedger(b *testing.B) *oldLedger {
+	l := newEmptyOldLedger(b)
 	random, services := rand.New(rand.NewPCG(1, 0)), make([]string, *hostCount*3/40)
 	drawService := func() string { return services[random.IntN(1+random.IntN(1+random.IntN(len(services))))] }
 	var updates []object
@@ -107,8 +125,7 @@ func newOldLedger(b *testing.B) *oldLedger {
 		} else {
 			service = drawService()
 		}
-		host := object{"name": fmt.Sprint("host-", index), "service": service, "zone": fmt.Sprint("zone-", index%3), "revision": 1, "instance": "agent", "request_id": 1, "keys": object{}}
-		l.hosts[service], updates = append(l.hosts[service], host), append(updates, object{"config": host})
+		updates = append(updates, l.newHostUpdate(index, service))
 	}
 	l.applyCommand("update_hosts", updates)
 	for index := range maxEndedRolloutCount {

@@ -78,3 +78,51 @@ func TestHostThatTheConvertedConfigWouldChangeKeepsItsValue(t *testing.T) {
 		return err
 	}))
 }
+
+func (l *oldLedger) convert(t *testing.T) *plan.Decision {
+	decision := plan.NewState().BeginDecision(l.now)
+	l.readLedger(func(view *ledger.View) {
+		testsupport.AssertEqual(t, "overrides", testsupport.RequireValue(Convert(view, l.recording, decision)), nil)
+	})
+	return decision
+}
+
+func TestValueOfTheOnlyReachedHostIsNoDefault(t *testing.T) {
+	l := newEmptyOldLedger(t)
+	l.applyCommand("update_hosts", []object{l.newHostUpdate(0, "web"), l.newHostUpdate(1, "web"), l.newHostUpdate(2, "web")})
+	l.hosts["web"] = l.hosts["web"][:1]
+	l.deliverRollout("canary", []string{"web"}, "address", "2")
+	decision := l.convert(t)
+	service := decision.Services["web"]
+	testsupport.AssertEqual(t, "default", service.Committed.SelectConfig(revision.Scope{}).GetValue("address"), "")
+	testsupport.AssertEqual(t, "value of the reached host", service.Committed.SelectConfig(decision.Hosts["host-0"].GetScope()).GetValue("address"), "1")
+	testsupport.AssertEqual(t, "host-specific paths", service.HostSpecific, revision.Paths{"address"})
+}
+
+func TestRolloutThatEndedLastIsConverted(t *testing.T) {
+	l := newEmptyOldLedger(t)
+	l.applyCommand("update_hosts", []object{l.newHostUpdate(0, "web"), l.newHostUpdate(1, "api")})
+	l.deliverRollout("slow", []string{"web"}, "mode", "2")
+	for index := range maxEndedRolloutCount {
+		l.completeRollout(fmt.Sprint("rollout-", index), []string{"api"}, "mode", fmt.Sprint(index+2))
+	}
+	l.advanceRollout("slow", object{"action": "finish"})
+	converted := l.convert(t).Rollouts
+	testsupport.AssertEqual(t, "converted", []bool{converted["slow"] != nil, converted["rollout-1"] != nil, converted["rollout-0"] != nil}, []bool{true, true, false})
+}
+
+func TestCatchUpThatFailedOnAHealthyHostNeedsAResume(t *testing.T) {
+	store := historytest.Extract(t, "5bbaea3b").OpenStore("final")
+	testsupport.RequireNoError(t, ledger.ReadStore(store, func(view *ledger.View) error {
+		c := newConverter(view, &rollout.Recording{}, plan.NewState().BeginDecision(time.Time{}))
+		c.convertRecords()
+		service := c.decision.Services["api"]
+		testsupport.AssertEqual(t, "an unhealthy host needs a resume", service.Failures[0].NeedsResume, false)
+		old := c.getRollout(service.Failures[0].Sources[0].Rollout)
+		old.Checkpoint.Failure.Hosts, service.Failures = []string{"api-0"}, nil
+		c.keepFailure(old, c.decision.Targets[old.ID])
+		testsupport.AssertEqual(t, "host of the first failure", service.Failures[0].Host, "api-0")
+		testsupport.AssertEqual(t, "a healthy host needs a resume", service.Failures[0].NeedsResume, true)
+		return nil
+	}))
+}

@@ -277,6 +277,8 @@ func (c *converter) keepFailure(old *oldRollout, targets []plan.Target) {
 	}
 	for _, failure := range failures {
 		record := c.services[failure.Service].record
-		record.Failures = append(record.Failures, plan.Failure{Write: failure, Reason: old.Checkpoint.Failure.Reason})
+		// The recovery of a host shows nothing unless its health check has failed.
+		needsResume := !records[failure.Host].IsUnhealthy
+		record.Failures = append(record.Failures, plan.Failure{Write: failure, Reason: old.Checkpoint.Failure.Reason, NeedsResume: needsResume})
 	}
 }

@@ -97,16 +97,24 @@ func (s *serviceConverter) convertCommitted() {
 		leaves = leaves.Add(host.originals.SelectPaths(paths).ListPaths()...)
 	}
 	for _, host := range s.hosts {
-		abstentions := leaves.Select(func(path revision.Path) bool { return !host.stated.Covers(path) })
+		abstentions := leaves.Add(paths...).Select(func(path revision.Path) bool { return !host.stated.Covers(path) })
 		votes = append(votes, revision.Vote{Scope: host.getScope(), Values: host.originals, Abstentions: abstentions, IsCounted: !host.IsController && !host.IsServiceUnverified})
 	}
-	s.originals = revision.Revision{Paths: paths}.Capture(leaves, votes, nil)
+	// The old ledger knew a key only on the hosts that a stage had reached. The others have values too, and count against every majority.
+	pendingVotes := slices.Clone(votes)
+	for index := range pendingVotes {
+		pendingVotes[index].Pending = pendingVotes[index].Abstentions
+	}
+	s.originals = revision.Revision{Paths: paths}.Capture(leaves, pendingVotes, nil)
 	s.record.Committed = s.buildRevision(s.config, paths)
 	// Ledger version 1 knew no hosts, so none may have stated a path.
 	unstated := paths.Select(func(path revision.Path) bool {
 		return s.record.Name != "" && !slices.ContainsFunc(s.hosts, func(host *oldHost) bool { return host.stated.Overlaps(path) })
 	})
-	s.record.HostSpecific = plan.ListHostSpecificPaths(leaves, votes, s.originals).Add(unstated...)
+	isPartlyStated := func(path revision.Path) bool {
+		return slices.ContainsFunc(votes, func(vote revision.Vote) bool { return vote.IsCounted && vote.Abstentions.Has(path) })
+	}
+	s.record.HostSpecific = plan.ListHostSpecificPaths(leaves.Add(paths.Select(isPartlyStated)...), votes, s.originals).Add(unstated...)
 	for _, key := range slices.Sorted(maps.Keys(s.pushedValues)) {
 		for _, value := range s.pushedValues[key] {
 			s.record.AddPushedValues(s.parseValues(key, value))

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -94,6 +95,7 @@ func newReport(request Request) *plan.Report {
 	report := *request.Held
 	report.Identity, report.Instance, report.DiskID = request.Identity, request.GetInstance(), request.GetDiskId()
 	report.RequestID, report.Challenge, report.Error = request.GetId(), request.GetChallenge(), cmp.Or(report.Error, request.GetError())
+	report.IsUpgradedDisk = strings.HasPrefix(report.DiskID, twinv1.UpgradedDiskIDPrefix)
 	report.IsUnavailable, report.IsUnhealthy = request.GetUnavailable(), request.GetUnhealthy()
 	for _, key := range slices.Sorted(maps.Keys(request.GetDottedNames())) {
 		report.DottedNames = append(report.DottedNames, revision.Leaf{Path: revision.Path(key), DottedNames: request.GetDottedNames()[key]})

@@ -14,7 +14,7 @@ import (
 )
 
 // recordedHistories name the archives of testdata/record_history.py by the releases that wrote them.
-var recordedHistories = []string{"a6dcb8e", "5bbaea3b", "a6dcb8e-5bbaea3b"}
+var recordedHistories = []string{"a6dcb8e", "5bbaea3b", "a6dcb8e-5bbaea3b", "60fe4f96"}
 
 func readAllRecords(t *testing.T, store *storage.Store) map[string]string {
 	records := map[string]string{}
@@ -34,8 +34,9 @@ func readAllRecords(t *testing.T, store *storage.Store) map[string]string {
 func TestReplayOfRecordedLogsGivesTheStateOfTheirRelease(t *testing.T) {
 	checkReplay := func(t *testing.T, history *historytest.History, initial, final string) {
 		replayed, recorded := history.OpenStore(initial), history.OpenStore(final)
-		for _, command := range history.ListCommands(initial, final) {
-			testsupport.RequireValue(ApplyEntry(replayed, command))
+		commands, terms := history.ListEntries(initial, final)
+		for index, command := range commands {
+			testsupport.RequireValue(applyEntryInTerm(replayed, terms[index], command))
 		}
 		testsupport.AssertEqual(t, "state hash", replayed.StateHash(), recorded.StateHash())
 		assertEqualRecords(t, replayed, recorded)

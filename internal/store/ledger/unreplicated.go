@@ -24,7 +24,11 @@ func ApplyCommand(store *storage.Store, kind string, now time.Time, input any) (
 
 // ApplyEntry is ApplyCommand for a command from a log. It returns the encoded outcome.
 func ApplyEntry(store *storage.Store, entry []byte) (outcome []byte, err error) {
-	err = store.Apply(storage.Position{Term: 1, Index: store.Applied().Index + 1}, &storage.TableSet{}, func(batch *storage.Batch) (err error) {
+	return applyEntryInTerm(store, 1, entry)
+}
+
+func applyEntryInTerm(store *storage.Store, term uint64, entry []byte) (outcome []byte, err error) {
+	err = store.Apply(storage.Position{Term: term, Index: store.Applied().Index + 1}, &storage.TableSet{}, func(batch *storage.Batch) (err error) {
 		if len(entry) > 0 { // A new leader appends an empty entry.
 			outcome, err = applyEntry(batch, entry)
 		}

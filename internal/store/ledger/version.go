@@ -99,6 +99,12 @@ func (l *Ledger) RequireVersion4(ctx context.Context) error {
 	return err
 }
 
+// RequireVersion5 migrates the state to version5, or returns ErrUpgradePending with the server that prevents it.
+func (l *Ledger) RequireVersion5(ctx context.Context) error {
+	_, err := l.selectEntryVersion(ctx, version5)
+	return err
+}
+
 // upgradeState migrates the state to targetVersion, one version at a time, unless that has happened.
 func (l *Ledger) upgradeState(ctx context.Context, targetVersion int) error {
 	if err := l.upgradeToVersion2(ctx); err != nil || targetVersion < version3 {

@@ -53,12 +53,19 @@ func (h *History) OpenStore(name string) *storage.Store {
 
 // ListCommands returns those that the store named final has applied since the state of initial. A new leader's entry is empty.
 func (h *History) ListCommands(initial, final string) (commands [][]byte) {
+	commands, _ = h.ListEntries(initial, final)
+	return commands
+}
+
+// ListEntries is ListCommands with the Raft term of each, which is part of the state from ledger version 4 on.
+func (h *History) ListEntries(initial, final string) (commands [][]byte, terms []uint64) {
 	first, recorded := h.OpenStore(initial).Applied().Index+1, h.OpenStore(final)
 	for _, entry := range testsupport.RequireValue(recorded.Entries(first, recorded.Applied().Index+1, math.MaxUint64)) {
 		commands = append(commands, entry.GetData()[min(len(entry.GetData()), requestTagBytes):])
+		terms = append(terms, entry.GetTerm())
 	}
 	if len(commands) < 10 {
 		h.t.Fatalf("the recorded log has only %d commands", len(commands))
 	}
-	return commands
+	return commands, terms
 }

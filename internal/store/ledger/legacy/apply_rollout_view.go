@@ -49,6 +49,17 @@ func (v *View) ListRollouts(limit int) (rollouts []Rollout) {
 	return rollouts
 }
 
+// ScanRollouts yields all rollouts.
+func (v *View) ScanRollouts() iter.Seq[Rollout] {
+	return func(yield func(Rollout) bool) {
+		for id := range scanRecords[string](v, tableRolloutIndex, "") {
+			if r, _ := v.GetRollout(id); !yield(r) {
+				return
+			}
+		}
+	}
+}
+
 // ListOpenRollouts returns the rollouts that are under way, catching up or still charged to the budgets.
 func (v *View) ListOpenRollouts() (rollouts []Rollout) {
 	for id := range scanRecords[string](v, TableOpenRolloutIndex, "") {
