@@ -101,6 +101,11 @@ func TestHostsAreTheTruthAfterARestore(t *testing.T) {
 				f.revertRollouts("A")
 			}
 		},
+	})
+}
+
+func TestRolloutsOfABackupOverwriteNoLostValue(t *testing.T) {
+	runCases(t, map[string]func(*testing.T){
 		"restore-reverses-completed-rollout": func(t *testing.T) {
 			f := prepareBackup(t, false)
 			f.replaceHosts([]string{"h0"}, nil, "")
