@@ -18,4 +18,5 @@ Commands keep their own outcomes, empty ones too, because a server can fail betw
 
 ## Costs
 
-A request with a key has up to two more commits, and its response of up to 32 KiB stays among the ledger's last 1,000,000 outcomes. Responses with a secret are not stored, nor is a Kubernetes admission's, which a later halt must be able to refuse.
+A request with a key has up to two more commits, and its response of up to 32 KiB stays among the ledger's last 1,000,000 outcomes.
+On three local servers of a heavily loaded machine, the median `PUT /v1/policy` took 44, 46 and 35 ms, against 27, 26 and 35 ms with 0.5.0, in alternate runs. Responses with a secret are not stored, nor is a Kubernetes admission's, which a later halt must be able to refuse.

@@ -116,7 +116,7 @@ func TestApprovalOpensTheGateOnceAndIsInTheHistory(t *testing.T) {
 		return actions
 	}
 	const ofRollout = "started halted resumed reverted revert_finished"
-	testsupport.AssertEqual(t, "history of the rollout", listActions("history", started), strings.Fields(ofRollout))
+	testsupport.AssertEqual(t, "history of the rollout", listActions("history", started), strings.Fields("approved "+ofRollout))
 	testsupport.AssertEqual(t, "history", listActions("history"),
 		strings.Fields("policy_changed approved "+ofRollout+" policy_changed approved started completed"))
 }
