@@ -4,5 +4,5 @@
 - Symptom: Two files with one digest had different verdicts, which raised a determinism alarm.
 - Cause: `omitLiveControllerKeys` read the edits as the file grouped them.
 - Fix: It reads `Change.MergeEdits`.
-- Test: `TestRegroupedEditsHaveEqualVerdicts`.
+- Test: `TestTheGroupingOfACostAndATargetDoesNotAlterAVerdict`, `TestRegroupedEditsHaveEqualVerdicts`.
 - Cost: None.

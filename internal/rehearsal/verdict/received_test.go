@@ -85,3 +85,16 @@ func TestTheInertPushRestartsOnlyTheHostsThatTheChangeRestarts(t *testing.T) {
 		testsupport.AssertEqual(t, "services with errors in the inert push", failing, []string{"web"})
 	}
 }
+
+func TestTheGroupingOfACostAndATargetDoesNotAlterAVerdict(t *testing.T) {
+	fleet := newStatedFleet(t, snapshottest.Fleet{
+		Services:   []snapshottest.Service{{Name: "web", HostCount: 24, CPU: 0.5}},
+		ConfigYAML: "services: {web: {autoscaler.enabled: true, autoscaler.target_cpu: 0.5, autoscaler.min_hosts: 3, autoscaler.max_hosts: 60}}",
+	})
+	encodeWith := func(fields string) []string {
+		return encodeVerdicts(t, rehearsal.Executor{}, fleet, parseChange(fleet, fields), "no-fault", "rollback", "push-without-metrics")
+	}
+	testsupport.AssertEqual(t, "verdicts of two edits",
+		encodeWith("edits: [{services: [web], multiply: {cpu_cost: 0.3}}, {services: [web], multiply: {autoscaler.target_cpu: 0.3}}]"),
+		encodeWith("services: [web], multiply: {cpu_cost: 0.3, autoscaler.target_cpu: 0.3}"))
+}
