@@ -97,7 +97,16 @@ func (d *Dispatcher) RequestAnalysis(ctx context.Context, analysis scheduler.Ana
 		return nil, err
 	}
 	wakeup.Send(d.stepRequests)
-	ctx, cancel := context.WithTimeout(ctx, analysisTimeout)
+	return waitForAnalysis(ctx, d.term.Done(), results)
+}
+
+// waitForAnalysis waits until the deadline of ctx, such as the time limit of a search, or without one for analysisTimeout.
+func waitForAnalysis(ctx context.Context, termEnd <-chan struct{}, results <-chan *twinv1.TaskResult) (json.RawMessage, error) {
+	timeout := analysisTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = time.Until(deadline)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	select {
 	case result := <-results:
@@ -105,10 +114,10 @@ func (d *Dispatcher) RequestAnalysis(ctx context.Context, analysis scheduler.Ana
 			return nil, api.Errorf(cmp.Or(api.ErrorCode(failure.GetErrorCode()), api.CodeUnavailable), "%s", failure.GetMessage())
 		}
 		return result.GetOutput(), nil
-	case <-d.term.Done():
+	case <-termEnd:
 		return nil, api.Errorf(api.CodeUnavailable, "the leader changed before the runs finished")
 	case <-ctx.Done():
-		return nil, api.Errorf(api.CodeTimeout, "the runs did not finish within %v", analysisTimeout)
+		return nil, api.Errorf(api.CodeTimeout, "the runs did not finish within %v", timeout.Round(time.Second))
 	}
 }
 
