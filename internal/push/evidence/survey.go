@@ -69,9 +69,15 @@ func (s *surveyor) planSurvey(o *Observation, watched []*watchedService) *twinv1
 		return nil
 	}
 	s.lastSentAt, s.pending = o.Clock, append(s.pending, pendingSurvey{sentAt: o.Clock})
+	healthyAt := o.FirstStage.StartClock
+	if o.Signals != nil {
+		healthyAt = min(healthyAt, o.Signals.ReadAt-o.Signals.OutageAge)
+	}
 	survey := &twinv1.Invitation{
-		Hosts:  make([]string, 0, hostCount),
-		Survey: &twinv1.Survey{ClockMillis: o.Clock.Milliseconds(), StageAgeMillis: (o.Clock - o.Stage.StartClock).Milliseconds()},
+		Hosts: make([]string, 0, hostCount),
+		Survey: &twinv1.Survey{
+			ClockMillis: o.Clock.Milliseconds(), StageAgeMillis: (o.Clock - o.Stage.StartClock).Milliseconds(), HealthyAgeMillis: (o.Clock - healthyAt).Milliseconds(),
+		},
 	}
 	survey.Rollout, survey.Stage = GetSurveySubject(o.Stage)
 	for _, service := range watched {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -159,4 +160,23 @@ func TestRiseOfARateAboveOneIsMeasured(t *testing.T) {
 func TestRulesAreExpandedInAnAggregationsParameter(t *testing.T) {
 	rules := ruleSet{"hosts": {{Query: "a"}}, "ratio": {{Query: "b"}}}
 	testsupport.AssertEqual(t, "query", rules.expandQuery("topk(scalar(hosts), ratio)", 1), "topk(scalar(((a))), ((b)))")
+}
+
+func TestOutageAgePrecedesTheErrorsThatUpdatedHostsNoLongerHave(t *testing.T) {
+	const now, baselineAt, outageAt = 100_000, 99_000, 97_000
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		rate := 0.001
+		if at := testsupport.RequireValue(strconv.ParseFloat(r.FormValue("time"), 64)); at >= outageAt && at <= baselineAt {
+			rate = 0.6
+		}
+		fmt.Fprintf(w, `{"status": "success", "data": {"resultType": "vector", "result": [{"metric": {"host": "a"}, "value": [0, "%v"]}]}}`, rate)
+	}))
+	defer server.Close()
+	query := newQuery(spec.Signals{Prometheus: server.URL, ErrorRate: "errors"})
+	query.BaselineAt, query.AppliedAt, query.Now, query.Bake = time.Unix(baselineAt, 0), time.Unix(baselineAt, 0), time.Unix(now, 0), 2*time.Minute
+	testsupport.AssertEqual(t, "age without an updated host", testsupport.RequireValue(query.ReadSignals(t.Context())).OutageAge, 0)
+	query.IsUpdated = map[string]bool{"a": true}
+	if age := testsupport.RequireValue(query.ReadSignals(t.Context())).OutageAge.Seconds(); age <= now-outageAt || age > now-outageAt+(baselineAt-outageAt)/8 {
+		t.Errorf("OutageAge is %v s; expected a little over %d s", age, now-outageAt)
+	}
 }

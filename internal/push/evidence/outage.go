@@ -1,0 +1,79 @@
+package evidence
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/model/health"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/revision"
+)
+
+// endedOutage is a changed service whose hosts fail with the old value, and recover with the new one.
+type endedOutage struct {
+	service string
+	// cpuFactor is the result of health.Outage.MeasureCPUFactor.
+	cpuFactor spec.Ratio
+}
+
+// addOutage adds the service of entries and turnover to endedOutages, if it is one.
+func (a *assessment) addOutage(service *watchedService, limits *ServiceLimits) {
+	if service.isCaller || a.isCatchUp() {
+		return
+	}
+	var outage health.Outage
+	for index, entry := range a.entries {
+		host, member := &service.hosts[index], &a.turnover.Members[index]
+		before, after := host.report.GetHealthyCpuMillicores(), host.report.GetCpuMillicores()
+		cpu := newReading(before, after, minCPUMillicores, limits.Envelope.CPUCost)
+		cpu.IsKnown = cpu.IsKnown && before > 0 && (after > 0 || entry.State != health.StateHealthy)
+		isOriginal := member.IsOriginal && (member.IsConnected || member.HasLeftSince(a.FirstStage.LifecycleClock))
+		outage.AddHost(entry, isOriginal, host.listing != nil && host.listing.WasDown, cpu)
+	}
+	// Among many services, the recovery of a single host is ordinary.
+	if outage.IsEndedByValue(min(2, int64(a.TargetCount))) {
+		a.endedOutages = append(a.endedOutages, endedOutage{service.name, outage.MeasureCPUFactor()})
+	}
+}
+
+// describeOutageHold returns "" unless a reversal would restore an outage, and no check shows that updated hosts or their requests fail.
+func (a *assessment) describeOutageHold() string {
+	isHarm := func(measured health.Measurement) bool { return measured.Decision == health.DecisionReverse }
+	// A stage that waits for long loses its hosts to scale-downs, and with them its evidence. A check that names a service has seen its hosts fail.
+	hasFailedService := isHarm(a.Measurements[health.CheckEvidence]) && a.Measurements[health.CheckEvidence].Service != health.AllServices
+	if len(a.endedOutages) == 0 || hasFailedService || slices.ContainsFunc(a.Measurements[health.CheckFailedHosts:health.CheckCPU], isHarm) {
+		return ""
+	}
+	return formatOutageHold(a.reason, a.endedOutages[0].service)
+}
+
+// checkEndedOutages returns what the completion waits for, or "". The repaired hosts have had no CPU before their stages to compare with.
+// An excess that it has found ends only within the envelope itself, or repeated readings would soon pass by chance.
+func (m *Monitor) checkEndedOutages(a *assessment) string {
+	for _, outage := range a.endedOutages {
+		allowed := a.Limits.Services[outage.service].Envelope.CPUCost
+		if outage.service != m.costlyService {
+			allowed = allowed * health.DemandTolerance / spec.One
+		}
+		if allowed > 0 && outage.cpuFactor > allowed {
+			check := plan.Check{Name: health.CheckCPU.String(), Service: outage.service, Measured: outage.cpuFactor, Allowed: allowed}
+			a.checks = append(slices.DeleteFunc(a.checks, func(other plan.Check) bool { return other.Name == check.Name }), check)
+			m.costlyService = outage.service
+			return formatOutageHold(fmt.Sprintf("the cpu_cost is %v times that before the outage; the limit is %v", check.Measured, allowed), outage.service)
+		}
+	}
+	return ""
+}
+
+func formatOutageHold(excess, service string) string {
+	return fmt.Sprintf("recovery: %s; twin does not reverse, because service %q fails with the old value: "+
+		"supersede the rollout with a better value, revert it, or abort it and start its value with a wider envelope", excess, service)
+}
+
+// isUntestable reports whether the stage lacks evidence only because all updated hosts were already down, while no host reads its keys.
+func (a *assessment) isUntestable() bool {
+	isHostKey := func(change revision.Change) bool { return !spec.IsControllerKey(string(change.Path)) }
+	return a.Cause == health.CheckEvidence && !a.isCatchUp() && a.latestTested.hostCount == 0 && a.confirmedCount == len(a.Stage.Writes) &&
+		!slices.ContainsFunc(a.Stage.Writes, func(write plan.Write) bool { return slices.ContainsFunc(write.Changes, isHostKey) })
+}

@@ -1,0 +1,53 @@
+package signals
+
+import (
+	"context"
+	"time"
+
+	"github.com/kobaltline/twin/internal/model/health"
+	"github.com/kobaltline/twin/internal/push/rollout"
+)
+
+// bisectionCount narrows the start of an outage to an eighth of its duration.
+const bisectionCount = 3
+
+// findOutageAge returns Result.OutageAge. A time at which the repaired hosts have no series counts as one before the outage.
+func (q *Query) findOutageAge(ctx context.Context, source *store, rates map[string]health.Reading) (time.Duration, error) {
+	var repaired []string
+	for host, rate := range rates {
+		if health.HasEndedErrors(rate) && q.IsUpdated[host] {
+			repaired = append(repaired, host)
+		}
+	}
+	if len(repaired) == 0 {
+		return 0, nil
+	}
+	// The outage was in progress at failingAge before BaselineAt, and not at healthyAge, which is 0 until such a time is found.
+	var failingAge, healthyAge time.Duration
+	probeAge := func(age time.Duration) error {
+		past, err := q.fetchRates(ctx, source, q.BaselineAt.Add(-age), nil)
+		failingCount := 0
+		for _, host := range repaired {
+			if rate := rates[host]; past[host].errorRate-rate.After > (rate.Before-rate.After)/4 {
+				failingCount++
+			}
+		}
+		if 2*failingCount >= len(repaired) {
+			failingAge = age
+		} else {
+			healthyAge = age
+		}
+		return err
+	}
+	for healthyAge == 0 && failingAge < rollout.MaxOutageAge {
+		if err := probeAge(max(2*failingAge, q.Bake, time.Second)); err != nil {
+			return 0, err
+		}
+	}
+	for index := 0; healthyAge > 0 && index < bisectionCount; index++ {
+		if err := probeAge((failingAge + healthyAge) / 2); err != nil {
+			return 0, err
+		}
+	}
+	return q.Now.Sub(q.BaselineAt) + max(failingAge, healthyAge), nil
+}
