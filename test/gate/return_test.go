@@ -45,7 +45,7 @@ func TestAReturnToARecentRevisionNeedsNoHeadroom(t *testing.T) {
 
 func TestOnlyAWholeRevisionThatWasNotRevertedIsAReturn(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
-	first := c.completeChange("set: {image: v1}")
+	earliest, first := c.completeChange("set: {base: 1}"), c.completeChange("set: {image: v1}")
 	second := c.completeChange("set: {image: v2, flag: new}")
 	c.revertRollout(c.completeChange("set: {image: v3}"))
 	for fields, expected := range map[string]string{
@@ -63,5 +63,7 @@ func TestOnlyAWholeRevisionThatWasNotRevertedIsAReturn(t *testing.T) {
 	}
 	outdated := c.rehearseChange("services: [api], set: {image: v1}, unset: [flag]", fastPlan).ID
 	c.completeChange("set: {other: 1}")
+	c.runCommand("rollout", "start", outdated, "--dry-run")
+	c.revertRollout(earliest)
 	c.assertRefusal("no longer returns service api", "rollout", "start", outdated)
 }

@@ -89,3 +89,24 @@ func TestFixOfAnOutageStillReversesIfItsHostsFail(t *testing.T) {
 	f.runFor(1000)
 	testsupport.AssertEqual(t, "IsReversed", f.Rollout.IsReversed, true)
 }
+
+func TestControllerSettingWaitsWhileAllItsHostsAreDown(t *testing.T) {
+	f := newTestFleet(t, 1)
+	for name := range f.agents {
+		f.failHost(name, false)
+	}
+	f.decide(func(decision *plan.Decision) error {
+		edits := []plan.Edit{{Path: "autoscaler.max_hosts", Value: "14"}}
+		return decision.QueueRollout(plan.Request{ID: rolloutID, Plan: f.Stages}, []plan.Target{{Service: "api", Edits: edits}})
+	})
+	for name := range f.agents {
+		member, _ := f.Recording.FindMember(name)
+		f.getReport(member).Values["autoscaler.max_hosts"] = "8"
+	}
+	f.runFor(2000)
+	testsupport.AssertEqual(t, f.describeState(), []bool{f.Rollout.IsReversed, strings.HasPrefix(f.describeState(), "recovery: ")}, []bool{false, true})
+	for name := range f.agents {
+		f.healHost(name)
+	}
+	f.expectFinish(12)
+}

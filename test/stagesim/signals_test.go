@@ -3,6 +3,7 @@ package stagesim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -195,4 +196,32 @@ func TestErrorsOfACallerWithoutAgentsReverseTheRollout(t *testing.T) {
 		f.Signals.ErrorRates[fmt.Sprint("web", index)] = health.Reading{IsKnown: true, After: int64(spec.One / 2)}
 	}
 	f.expectRun(100, "0s stage 3, 62s reverse, 63s stage 3, 64s finish", `caller "web"`)
+}
+
+func TestFewFailedRequestsOfAQuietHostAreChance(t *testing.T) {
+	for _, test := range []struct {
+		failedCount, requestCount int64
+		expectsReversal           bool
+	}{{1, 16, false}, {2, 40, false}, {4, 16, true}, {1, 1, true}, {100, 1600, true}} {
+		f := newTestFleet(t, 1)
+		f.Services = []string{"api"}
+		f.exportSeries("")
+		f.onApply = func(host string) {
+			f.Signals.ErrorRates[host] = health.Reading{IsKnown: true, After: test.failedCount * int64(spec.One) / test.requestCount}
+			f.Signals.RequestCounts = map[string]int64{host: test.requestCount}
+		}
+		f.runFor(120)
+		testsupport.AssertEqual(t, fmt.Sprint("reversal after ", test), f.Rollout.IsReversed, test.expectsReversal)
+	}
+}
+
+func TestErrorRateIsNotMeasuredWithoutItsQuery(t *testing.T) {
+	for signals, expected := range map[*spec.Signals]bool{{ErrorRate: "errors"}: true, {RequestsPerSecond: "requests"}: false} {
+		f := newTestFleet(t, 6)
+		f.exportSeries("")
+		f.Policy.Signals = signals
+		f.expectFinish(24)
+		isMeasured := slices.ContainsFunc(f.Rollout.Checks, func(check plan.Check) bool { return check.Name == "error_rate" })
+		testsupport.AssertEqual(t, fmt.Sprint("a measurement under ", signals), isMeasured, expected)
+	}
 }

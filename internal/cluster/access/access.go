@@ -111,13 +111,18 @@ func (r Rules) describeOwners(services []string) string {
 	return "the owners of " + strings.Join(names, ", ") + " are: " + strings.Join(r.ListOwners(services), ", ")
 }
 
-// CheckUrgent refuses unless caller may submit with api.PriorityUrgent.
-func (r Rules) CheckUrgent(caller Caller) error {
+// CheckUrgent refuses unless caller may submit with api.PriorityUrgent. While a halt is in force, so may an owner of all services of change,
+// which may be nil.
+func (r Rules) CheckUrgent(caller Caller, change *spec.Change, hasHalt bool) error {
+	if hasHalt && change != nil && len(change.Services.Names) > 0 && !change.Services.IsRelative() && len(r.listForeignServices(change.Services.Names, caller)) == 0 {
+		return nil
+	}
 	isListed := func(name string) bool { return name == caller.Name || slices.Contains(caller.Teams, name) }
 	if caller.Role == api.RoleOperator || r.Urgent == nil && !r.HasTeams() || slices.ContainsFunc(r.Urgent, isListed) {
 		return nil
 	}
-	return api.Errorf(api.CodeForbidden, "%q may not use the priority urgent: the policy's `urgent` names neither that submitter nor its team", caller.Name)
+	return api.Errorf(api.CodeForbidden, "%q may not use the priority urgent: the policy's `urgent` names neither that submitter nor its team, "+
+		"and an owner of the services may only while a halt is in force", caller.Name)
 }
 
 // GetShare returns the name under which caller's work shares the queue: its first team's, or else its own.

@@ -73,10 +73,11 @@ func (a *startAttempt) listDriftRisks(reader *document.Reader) (risks []ledger.R
 		if target.Service == "" || len(drift) == 0 {
 			continue
 		}
-		// The admission refuses this drift unless it is approved, or is on hosts that have left the fleet.
+		// The admission refuses this drift unless it is approved, is on hosts that have left the fleet, or has the new values.
 		a.queued.ApprovedDrift = append(a.queued.ApprovedDrift, target.Service)
 		var differences api.HostDifferences
-		if reader.AddDrift(target.Service, &differences); differences.DriftCount == 0 {
+		drift = slices.DeleteFunc(drift, func(difference plan.Difference) bool { return reader.Mirror.State.EndsDrift(&target, difference) })
+		if reader.AddSelectedDrift(target.Service, drift, &differences); differences.DriftCount == 0 {
 			continue
 		}
 		a.drift[target.Service] = differences.Drift[0].String()

@@ -77,6 +77,10 @@ func (s *Service) admitRequest(ctx context.Context, call rollouts.Call, request 
 	}
 	if err == nil && !request.DryRun {
 		err = a.checkHasHosts()
+	} else if err == nil && a.describeLockWait() == "" {
+		err = s.rollouts.ReadDocuments(ctx, func(reader *document.Reader) error {
+			return reader.Mirror.State.CheckStart(a.buildRequest(), a.targets)
+		})
 	}
 	return a, err
 }

@@ -35,7 +35,7 @@ func (a *startAttempt) checkReturns(fleet *snapshot.Fleet) error {
 	for _, service := range slices.Sorted(maps.Keys(a.change.Returns)) {
 		rehearsed := a.change.Returns[service]
 		found, isReturn := current[service]
-		if err == nil && (!isReturn || found.Effect.CPUCost > rehearsed.Effect.CPUCost || found.Effect.StartupTime > rehearsed.Effect.StartupTime) {
+		if err == nil && (!isReturn || !rehearsed.Covers(found)) {
 			return api.Errorf(api.CodeGateRefused, "the change no longer returns service %s to the values and the measured effect of rollout %s; rehearse it again",
 				service, rehearsed.Rollout)
 		}

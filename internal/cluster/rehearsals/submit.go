@@ -93,8 +93,11 @@ func (s *Service) SubmitRehearsal(ctx context.Context, id string, request api.Re
 		return rehearsalrecord.Document{}, err
 	}
 	if request.Priority == api.PriorityUrgent {
-		rules, err := s.ledger.ReadRules()
-		if err = cmp.Or(err, rules.CheckUrgent(access.GetCaller(ctx))); err != nil {
+		rules, rulesError := s.ledger.ReadRules()
+		err := s.ledger.ReadWithTimeout(ctx, func(view *ledger.View) error {
+			return cmp.Or(rulesError, rules.CheckUrgent(access.GetCaller(ctx), request.Change, len(view.ListHalts()) > 0))
+		})
+		if err != nil {
 			return rehearsalrecord.Document{}, err
 		}
 	}

@@ -105,7 +105,7 @@ func listComingStages(steps []spec.Stage, rules ledger.PolicyRules, serviceSizes
 func (r *Reader) listMembers(service string, further map[string]revision.Path) map[string]rollout.Member {
 	members := map[string]rollout.Member{}
 	for name := range further {
-		if host := r.Mirror.State.GetHost(name); host != nil && !host.IsController {
+		if host := r.Mirror.State.GetHost(name); host != nil && !host.IsController && r.Mirror.State.IsInFleet(name) {
 			members[name] = rollout.Member{Name: name, Service: service, Zone: host.Zone}
 		}
 	}

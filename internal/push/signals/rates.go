@@ -18,6 +18,8 @@ type hostRate struct {
 	isKnown   bool
 	// isIdle is true if the samples show that the host has no requests.
 	isIdle bool
+	// requestRate is in requests per second. It is 0 without a query for it.
+	requestRate float64
 	// coveredShare is the share of the host's requests that have an error rate.
 	coveredShare float64
 	// weights holds the request rate of each series by its labels, or 1 if the policy has no query for it.

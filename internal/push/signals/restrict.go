@@ -47,6 +47,24 @@ func parsePromQL(query string) (parser.Expr, error) {
 	return parser.NewParser(parser.Options{EnableExperimentalFunctions: true}).ParseExpr(query)
 }
 
+// findLongestRange returns the longest range of a selector or a subquery, or 0 if query has none or is not PromQL.
+func findLongestRange(query string) (longest time.Duration) {
+	expression, err := parsePromQL(query)
+	if err != nil {
+		return 0
+	}
+	parser.Inspect(expression, func(node parser.Node, _ []parser.Node) error {
+		switch node := node.(type) {
+		case *parser.MatrixSelector:
+			longest = max(longest, node.Range)
+		case *parser.SubqueryExpr:
+			longest = max(longest, node.Range)
+		}
+		return nil
+	})
+	return longest
+}
+
 // restrictQuery returns a query whose result depends only on samples within limits. A store evaluates
 // a selector to a sample up to five minutes old, and a range to whatever it holds, under the query's own time.
 func restrictQuery(query string, limits sampleLimits) (string, error) {

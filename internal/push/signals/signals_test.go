@@ -180,3 +180,10 @@ func TestOutageAgePrecedesTheErrorsThatUpdatedHostsNoLongerHave(t *testing.T) {
 		t.Errorf("OutageAge is %v s; expected a little over %d s", age, now-outageAt)
 	}
 }
+
+func TestRequestCountCoversTheQueryRangeSinceTheApply(t *testing.T) {
+	for errorRate, expected := range map[string]int64{"rate(errors[1m]) / rate(requests[1m])": 30, "rate(errors[1h])": 300, "errors": 300} {
+		query := Query{Signals: &spec.Signals{ErrorRate: errorRate}, AppliedAt: time.Unix(0, 0), Now: time.Unix(600, 0)}
+		testsupport.AssertEqual(t, errorRate, query.countRequests(map[string]hostRate{"a": {requestRate: 0.5}, "b": {}}), map[string]int64{"a": expected})
+	}
+}

@@ -68,8 +68,11 @@ func listServiceEnvelopes(envelopes map[string]spec.Envelope) []string {
 func listReturns(returns map[string]spec.Return) []string {
 	return groupByService(slices.Sorted(maps.Keys(returns)), formatNames, func(service string) (_, text string) {
 		own := returns[service]
-		return service, fmt.Sprintf("returns to the values of rollout %s, with their measured effect %s; the stages allow the policy's envelope on top of it",
-			own.Rollout, own.Effect)
+		if own.RehearsedCPUCost > 0 {
+			text = fmt.Sprintf(", of which the recording lacks only a cpu_cost of %v", own.RehearsedCPUCost)
+		}
+		return service, fmt.Sprintf("returns to the values of rollout %s, with their measured effect %s%s; the stages allow the policy's envelope on top of it",
+			own.Rollout, own.Effect, text)
 	})
 }
 

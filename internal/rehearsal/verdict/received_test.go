@@ -98,3 +98,13 @@ func TestTheGroupingOfACostAndATargetDoesNotAlterAVerdict(t *testing.T) {
 		encodeWith("edits: [{services: [web], multiply: {cpu_cost: 0.3}}, {services: [web], multiply: {autoscaler.target_cpu: 0.3}}]"),
 		encodeWith("services: [web], multiply: {cpu_cost: 0.3, autoscaler.target_cpu: 0.3}"))
 }
+
+func TestAReturnWithoutAnEffectNeedsNoFidelity(t *testing.T) {
+	fleet := newShop(t, 12, 0.4, "services: {db: {autoscaler.enabled: true, load_shedding: true, autoscaler.target_cpu: 0.2}}")
+	for cpuCost, needsFidelity := range map[spec.Ratio]bool{spec.One: false, spec.One * 11 / 10: true} {
+		returns := map[string]spec.Return{"db": {Rollout: "earlier", Effect: spec.Envelope{CPUCost: cpuCost, StartupTime: spec.One}}}
+		change := fleet.Snapshot.Config.AddReturns(parseChange(fleet, "services: [db], set: {image: v1}"), returns, []string{"db"})
+		unverified := fmt.Sprint(rehearseChange(t, fleet, change, "no-fault").Unverified)
+		testsupport.AssertEqual(t, "deviation in "+unverified, strings.Contains(unverified, "does not follow the recording"), needsFidelity)
+	}
+}

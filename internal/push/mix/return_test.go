@@ -1,0 +1,42 @@
+package mix
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+func TestAReturnIsNotRehearsedWithASavingThatTheRecordingLacks(t *testing.T) {
+	f, policyEnvelope := newSmallFleet(t), spec.NewDefaultPolicy().Envelope
+	f.commitChange("services: [api], set: {version: 1}")
+	f.commitRollout(f.startMeasured("set: {version: 2}", plan.Measurement{CPUCost: spec.One / 2}))
+	change := f.recording.Config.StartFit(parseChange("services: [api], set: {version: 1}"), policyEnvelope)
+	returns := FindReturns(f.state, &f.recording.Fleet, change, f.now)
+	change = f.recording.Config.AddReturns(change, returns, []string{"api"})
+	listFactors := func() []spec.Ratio {
+		rehearsed := change.GetEnvelope("api").CPUCost
+		return []spec.Ratio{returns["api"].Effect.CPUCost, rehearsed, rehearsed * change.GetTolerance("api", policyEnvelope).CPUCost / spec.One}
+	}
+	testsupport.AssertEqual(t, "measured, rehearsed and live factors", listFactors(), []spec.Ratio{2 * spec.One, spec.One, 2 * policyEnvelope.CPUCost})
+
+	OmitRehearsedCosts(returns)
+	testsupport.AssertEqual(t, "factors during an upgrade", listFactors(), []spec.Ratio{2 * spec.One, 2 * spec.One, 2 * policyEnvelope.CPUCost})
+	if encoded := string(testsupport.RequireValue(json.Marshal(change))); strings.Contains(encoded, "rehearsed_cpu_cost") {
+		t.Errorf("release 0.5.0 cannot parse the change %s", encoded)
+	}
+}
+
+func TestALiveMixLacksPushedReplicasThatALaterRecordingLacks(t *testing.T) {
+	for sampleOffset, expected := range map[int]spec.Value{-10: "4", 10: "12"} {
+		f := newSmallFleet(t)
+		f.setSample(f.recording.SampleCount + sampleOffset)
+		f.commitChange("services: [api], set: {replicas: 12}")
+		live, committed := f.pinStage(f.startRollout("services: [api], set: {version: 2}"), "api-0000")
+		actual := []spec.Value{resolveValue(live, nil, nil, "replicas"), resolveValue(committed, nil, nil, "replicas")}
+		testsupport.AssertEqual(t, "live and committed replicas", actual, []spec.Value{expected, "12"})
+	}
+}
