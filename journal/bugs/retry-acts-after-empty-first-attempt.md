@@ -4,5 +4,5 @@
 - Got: the retry of an abort that had changed nothing ended a later revert.
 - Cause: an empty decision stored no outcome.
 - Fix: it does, and the router stores the response. See [idempotency-middleware](../idempotency-middleware.md).
-- Test: TestEveryMutatingRouteBindsItsKeyAndActsOnce.
+- Test: TestTheRetryOfAnEmptyDecisionDecidesNothing, TestEveryMutatingRouteBindsItsKeyAndActsOnce.
 - Cost: see that entry.

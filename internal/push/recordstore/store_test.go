@@ -13,10 +13,14 @@ import (
 	"github.com/kobaltline/twin/test/testsupport/ledgertest"
 )
 
+func encodeFirstDecision() (ledger.Decision, error) {
+	mirror := records.NewMirror(0)
+	return mirror.EncodeDecision(mirror.State.BeginDecision(time.Now()), ledger.BuiltInScenarios{})
+}
+
 func startMigratedLedger(t *testing.T) *ledger.Ledger {
-	replica, mirror := ledgertest.Start(t, 1).Servers[0].Ledger, records.NewMirror(0)
-	first := testsupport.RequireValue(mirror.EncodeDecision(mirror.State.BeginDecision(time.Now()), ledger.BuiltInScenarios{}))
-	testsupport.RequireNoError(t, replica.CommitDecision(ledgertest.NewContext(t), "", first))
+	replica := ledgertest.Start(t, 1).Servers[0].Ledger
+	testsupport.RequireNoError(t, replica.CommitDecision(ledgertest.NewContext(t), "", testsupport.RequireValue(encodeFirstDecision())))
 	return replica
 }
 
@@ -56,4 +60,28 @@ func TestRepeatedConflictsWithAnotherServerAreReported(t *testing.T) {
 		return addAttachment(view, mirror, decision)
 	})
 	testsupport.RequireError(t, err, ErrContended)
+}
+
+func TestADecisionOnAReplacedRecordingIsMadeAgain(t *testing.T) {
+	server, ctx := ledgertest.Start(t, 1).Servers[0], ledgertest.NewContext(t)
+	server.AddSnapshot(t, "latest", "chunk")
+	testsupport.RequireNoError(t, server.Ledger.CommitDecision(ctx, "", testsupport.RequireValue(encodeFirstDecision())))
+	store, unloadedIDs := New(server.Ledger, ledger.BuiltInScenarios{}, 0), []string{"replaced", "latest"}
+	store.LoadRecording = func(context.Context) (id string, err error) {
+		id, unloadedIDs = unloadedIDs[0], unloadedIDs[1:]
+		return id, nil
+	}
+	testsupport.RequireNoError(t, store.CommitDecision(ctx, "request", time.Minute, addAttachment))
+	testsupport.AssertEqual(t, "count of recordings that were not loaded", len(unloadedIDs), 0)
+}
+
+func TestTheRetryOfAnEmptyDecisionDecidesNothing(t *testing.T) {
+	store, callCount := New(startMigratedLedger(t), ledger.BuiltInScenarios{}, 0), 0
+	for range 2 {
+		testsupport.RequireNoError(t, store.CommitDecision(ledgertest.NewContext(t), "request", time.Minute, func(*ledger.View, *records.Mirror, *plan.Decision) error {
+			callCount++
+			return nil
+		}))
+	}
+	testsupport.AssertEqual(t, "calls of the decider", callCount, 1)
 }
