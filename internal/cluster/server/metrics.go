@@ -132,7 +132,7 @@ func (sink metricSink) addFlag(name, help string, isSet bool) {
 // addPushMetrics reports this server's view of the live push.
 func (sink metricSink) addPushMetrics(s *Server) {
 	sink.addGauge("twin_relays", "Relays connected to this server.", float64(len(s.hub.Presence.ListRelays())))
-	sink.addGauge("twin_agents", "Hosts with a stream to one of those relays.", float64(s.hub.Presence.Connected().CountMembers()))
+	sink.addGauge("twin_agents", "Hosts with a stream to one of those relays.", float64(s.hub.Presence.CountAgents()))
 	sink.addGauge("twin_halts", "Halts that this server holds.", float64(len(s.hub.ListHalts())))
 	// A recovering replica reports no rollout metrics.
 	_ = s.push.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) error {

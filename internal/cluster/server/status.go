@@ -47,7 +47,7 @@ func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
 		})
 	}
 	status.DuplicateHosts = s.hub.Presence.ListDuplicateHosts()
-	status.Relays, status.AgentCount = s.hub.Presence.ListRelays(), s.hub.Presence.Connected().CountMembers()
+	status.Relays, status.AgentCount = s.hub.Presence.ListRelays(), s.hub.Presence.CountAgents()
 	if status.Leader != "" {
 		status.Disconnected = s.listDisconnections(&status)
 	}

@@ -152,7 +152,7 @@ func checkEnrollmentToken(view *ledger.View, request trustlink.EnrollmentRequest
 
 // checkNameIsFree protects the hosts whose certificates are the offline authority's, and the names MACHINE/NAME of other machines.
 func (s *Service) checkNameIsFree(ctx context.Context, recordingID, host, service string) error {
-	if s.hub.Presence.Connected().HasMember(host) || s.hub.Presence.GetControllers().HasMember(host) {
+	if s.hub.Presence.IsConnected(host) {
 		return api.Errorf(api.CodeForbidden, "an agent with the name %q is connected", host)
 	}
 	services, err := s.listRecordedServices(ctx, recordingID, host)

@@ -74,3 +74,23 @@ func TestCallerKeepsItsReportsForMoreRolloutsThanFitIntoAPresence(t *testing.T) 
 	}
 	testsupport.AssertEqual(t, "reports", p.Agents().ByName["caller"].GetReports(), reports[rolloutCount:])
 }
+
+func TestAgentCountFollowsConnectionsAndDisconnectedHostsExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPresence()
+		session := addTestSession(p)
+		sendAndCount := func(presence *twinv1.HostPresence) int {
+			p.updateSession(session, &twinv1.WatchRequest{Hosts: []*twinv1.HostPresence{presence}})
+			return p.CountAgents()
+		}
+		testsupport.AssertEqual(t, "count with a host", sendAndCount(&twinv1.HostPresence{Host: "a"}), 1)
+		testsupport.AssertEqual(t, "count with a controller", sendAndCount(&twinv1.HostPresence{Host: "controller", Controller: true}), 1)
+		testsupport.AssertEqual(t, "controller is connected", p.IsConnected("controller") && p.GetControllers().HasMember("controller"), true)
+		testsupport.AssertEqual(t, "count after a disconnection", sendAndCount(&twinv1.HostPresence{Host: "a", Disconnected: true}), 0)
+		testsupport.AssertEqual(t, "host is connected", p.IsConnected("a"), false)
+		testsupport.AssertEqual(t, "host is retained", p.lastSeen["a"].IsZero(), false)
+		time.Sleep(hostRetention + hostExpiryInterval)
+		sendAndCount(&twinv1.HostPresence{Host: "b"})
+		testsupport.AssertEqual(t, "host has expired", p.lastSeen["a"].IsZero(), true)
+	})
+}
