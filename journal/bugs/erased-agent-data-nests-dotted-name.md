@@ -1,4 +1,4 @@
-# erased-agent-data-nests-dotted-name (open)
+# erased-agent-data-nests-dotted-name
 
 - Found by: the push core's developer (a model), as the limit of [a fix](mapping-value-loses-names.md).
 - Symptom: A rollout removes `example.org: info` from a mapping, the agent's data directory is erased, and the rollout is reverted. The file gets `example: {org: info}`.
@@ -9,5 +9,7 @@
 - Tried in the simulator's agent: refusing a rollback that has no saved spelling and must create the key's parent. The wrong name no longer appears.
   But the rule also refuses to restore an ordinary `db.pool.max` whose removal had emptied `pool`, which works without it, and that revert's stages did not end.
   A refused rollback of a nested key is the more common harm, so the rule was dropped.
-- A whole fix has the agent report each key's names, the ledger store them per host, and the permit return them. That changes both messages and the agent's writer, and was not built.
-- Test: `TestRollbackRestoresADottedNameAfterTheAgentsDataWasErased` of `test/pushsim`, an expected failure.
+- Fix: Since [agents report each key's names](push-deletes-managed-dotted-sibling.md), a captured leaf has them. The permit returns them for the keys that the file lacks.
+  A new host thus also gets the fleet's spelling of a restored key.
+- Cost: One more field in the permit, which an agent of 0.5.0 ignores. The names are those of the service's default, so an erased host that had spelled the key differently gets the others' spelling.
+- Test: `TestRollbackRestoresADottedNameAfterTheAgentsDataWasErased` of `test/pushsim`.

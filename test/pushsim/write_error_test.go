@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
+	"github.com/kobaltline/twin/test/testsupport"
 )
 
 func TestWriteErrorEndsWithTheRevertOfItsRollout(t *testing.T) {
@@ -16,5 +16,7 @@ func TestWriteErrorEndsWithTheRevertOfItsRollout(t *testing.T) {
 	f.revertRollouts("A")
 	f.advanceTime(4 * pollInterval)
 	f.requireFiles("", "h2", "db=scalar")
-	knownbug.Expect(t, "write-error-outlasts-revert", strings.Contains(describeError(), "is not a mapping"), "h2 has nothing to write, and keeps its write error")
+	testsupport.AssertEqual(t, "error after the revert", describeError(), "")
+	f.startValues("B", "db.pool=new", slowSerial)
+	testsupport.AssertEqual(t, "the error is shown while the key is pushed again", strings.Contains(describeError(), "is not a mapping"), true)
 }

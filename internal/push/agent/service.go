@@ -145,7 +145,7 @@ func (t *fileTarget) prepareWrite(permit *twinv1.Permit) error {
 	}
 	t.document, t.originals = document, nil
 	document.IsRevert = rollout.IsRevert(permit)
-	document.NestedKeys, document.Order = permit.GetNestedKeys(), map[string][]string{}
+	document.NestedKeys, document.DottedNames, document.Order = permit.GetNestedKeys(), permit.GetDottedNames(), map[string][]string{}
 	for pointer, names := range permit.GetOrders() {
 		document.Order[pointer] = names.GetNames()
 	}

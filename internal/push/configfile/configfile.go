@@ -26,6 +26,8 @@ type Document struct {
 	Order map[string][]string
 	// NestedKeys holds the built-in keys that a write adds as it does application keys.
 	NestedKeys []string
+	// DottedNames says how the next write spells keys that the file lacks, in the form of IndexDottedNames.
+	DottedNames map[string]uint64
 	// IsRevert is true if the next write undoes earlier ones. It then removes no dotted name beside a key's value.
 	IsRevert bool
 

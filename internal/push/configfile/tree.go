@@ -9,6 +9,7 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/push/revision"
 )
 
 const (
@@ -108,7 +109,24 @@ func splitKey(mapping *yaml.Node, key string) (name, rest string) {
 }
 
 // resolvePath returns the names that lead to key, whether or not the file has it.
-func (d *Document) resolvePath(key string) (path []string) {
+func (d *Document) resolvePath(key string) []string {
+	path, mask := d.inferPath(key), d.DottedNames[key]
+	if mask == 0 || d.findNode(path) != nil {
+		return path
+	}
+	path = nil
+	for index, segment := range strings.Split(key, ".") {
+		if index > 0 && mask>>(index-1)&1 == 1 {
+			path[len(path)-1] += "." + segment
+		} else {
+			path = append(path, segment)
+		}
+	}
+	return path
+}
+
+// inferPath is resolvePath by the names of the file alone.
+func (d *Document) inferPath(key string) (path []string) {
 	mapping := d.root.Content[0]
 	if name, isEscaped := spec.UnescapeKey(key); isEscaped && findMember(mapping, key) == nil {
 		return []string{name}
@@ -206,7 +224,7 @@ func (d *Document) setMember(mapping *yaml.Node, path []string, value *yaml.Node
 			child = d.detachNode(mapping, current)
 		}
 		if child.Kind != yaml.MappingNode {
-			return fmt.Errorf("%q is not a mapping", name)
+			return fmt.Errorf("%q %w", name, revision.ErrNotMapping)
 		}
 		if err := d.setMember(child, path[1:], value); err != nil {
 			return err

@@ -38,6 +38,17 @@ func (v *hostView) listAssignments(write *Write) (keys revision.Paths, values ma
 	return revision.NewPaths(keys...), values
 }
 
+// indexAddedNames returns Answer.DottedNames: how the hosts spelled those of keys that write adds, when their values were captured.
+func indexAddedNames(write *Write, keys revision.Paths) map[string]uint64 {
+	masks := map[string]uint64{}
+	for _, change := range write.Changes {
+		if mask := write.Target.GetLeaf(change.Path).DottedNames; mask != 0 && change.From == "" && keys.Has(change.Path) {
+			masks[string(change.Path)] = mask
+		}
+	}
+	return masks
+}
+
 // findAddressablePath returns the path of change, or else the managed mapping of its first name that no key can state. An agent finds
 // no name with an empty segment, and nests a dotted name that its file lacks, unless a rollback restores the saved spelling.
 func (v *hostView) findAddressablePath(write *Write, change revision.Change, origin revision.Paths) revision.Path {

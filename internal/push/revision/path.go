@@ -3,6 +3,7 @@
 package revision
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -11,6 +12,9 @@ import (
 
 // Path names an entry of a config file by the names that lead to it, joined with dots.
 type Path string
+
+// ErrNotMapping ends the error of a write of a member whose parent is a scalar in the file.
+var ErrNotMapping = errors.New("is not a mapping")
 
 // ParsePath returns the path of a key of a change. A built-in key and its escaped form are one entry of the file.
 func ParsePath(key string) Path {
