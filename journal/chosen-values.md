@@ -46,6 +46,7 @@ which the derived config takes from two listed ones, or select the config by the
 | B. The default is the majority at the first start, then the last completed value or an adopted majority. | 18 | 0 |
 | C. Some live mix of each step has each modelled value of the files, and no rollback came between the rehearsal and the step. | 146 | 0 |
 | D. Under a halt and without a worker, repeated reverts restore every host that has missed a rollback. | 141 | 0 |
+| E. No value completes before its last host has had it for a bake, however rollouts supersede each other. | 106 | 0 |
 
 The checks of C also run in the general histories, but 200 of those did not reach either fault: few hosts are cut off between a write and its report.
 D found that the first version of rule 4 was incomplete, in over 30 of 150 seeds.
