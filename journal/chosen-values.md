@@ -49,4 +49,5 @@ which the derived config takes from two listed ones, or select the config by the
 | E. No value completes before its last host has had it for a bake, however rollouts supersede each other. | 106 | 0 |
 
 The checks of C also run in the general histories, but 200 of those did not reach either fault: few hosts are cut off between a write and its report.
+Further general histories then showed two faults of the new rules: a later stage of a host hid its earlier permit (seed 26000995), and a move deleted a key of a new image (26000732).
 D found that the first version of rule 4 was incomplete, in over 30 of 150 seeds.

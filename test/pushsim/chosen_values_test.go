@@ -257,9 +257,10 @@ func TestRulesOfMoves(t *testing.T) {
 		},
 		"reimaged-into-other-service-gets-old-files-value": func(t *testing.T) {
 			f := newFleet(t, "mode=old", 3)
-			f.pushValues("A", "mode=", atOnce)
-			f.findAgent("h0").reimage(parseDocument("size=image"))
-			f.moveAndRequireFile("h0", "size=image")
+			f.storeRecording(map[string]plan.RecordedService{"api": {Given: newValues("size=pushed")}})
+			f.pushValues("A", "mode= size=pushed", atOnce)
+			f.findAgent("h0").reimage(parseDocument("size=pushed"))
+			f.moveAndRequireFile("h0", "size=pushed")
 		},
 		"revert-deletes-empty-section": func(t *testing.T) {
 			f := newFleet(t, "db="+checker.EmptyMapping, 2)

@@ -31,14 +31,15 @@ type liveValues struct {
 func (s *State) selectLiveFile(host *hostState, assumption writeAssumption) revision.Values {
 	view := s.getView(host)
 	var changes []revision.Change
-	if assumption == assumeApplied {
-		changes = host.Permitted
-	}
 	for _, assigned := range s.assignments[host.Name] {
 		isCertain := assigned.stage.Phase == PhaseApplying && host.presence.isConnected()
 		if assigned.stage.Phase != PhaseBaking && !s.isSettled(assigned.Write) && (isCertain || assumption != assumeUnapplied) {
 			changes = assigned.Changes
 		}
+	}
+	// An earlier permit that was applied voids the stage's write.
+	if assumption == assumeApplied && len(host.Permitted) > 0 {
+		changes = host.Permitted
 	}
 	// A host gets no value of a path before it has reported its own.
 	unreported := view.committed.ListValues().Select(func(path revision.Path) bool {
