@@ -158,6 +158,8 @@ func (f *agentFlags) runAgent(command *cobra.Command) error {
 	}
 	config.Logger, enrollment.Host = enrollment.Logger, f.host.Name
 	defer config.Identity.PersistRevocations(config.DataDirectory, config.Logger)()
+	config.IssuerRefusals = make(chan struct{}, 1)
+	enrollment.IssuerRefusals = config.IssuerRefusals
 	go enrollment.RenewUntilDone(command.Context())
 	running, err := agent.Open(config)
 	if err != nil {

@@ -28,7 +28,8 @@ func newRelayCommand() *cobra.Command {
 			}
 			defer listener.Close()
 			config.Address, config.Logger = cmp.Or(config.Address, getListenerAddress(listener)), newLogger(command)
-			defer config.Identity.PersistRevocations(cmp.Or(dataDirectory, credentialsDirectory), config.Logger)()
+			config.DataDirectory = cmp.Or(dataDirectory, credentialsDirectory)
+			defer config.Identity.PersistRevocations(config.DataDirectory, config.Logger)()
 			running := relay.New(config)
 			stopMonitoring, err := serveMonitoring(monitoringAddress, running.NewMonitoringHandler())
 			if err != nil {
@@ -40,7 +41,7 @@ func newRelayCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&dataDirectory, "data-dir", "", "directory of the list of revoked certificates (default: --credentials)")
+	flags.StringVar(&dataDirectory, "data-dir", "", "directory of the lists of revoked certificates and tokens (default: --credentials)")
 	flags.StringVar(&credentialsDirectory, "credentials", "", "directory of the relay's credentials")
 	flags.StringVar(&listenAddress, "listen", "127.0.0.1:7402", "host:port on which the relay accepts agents")
 	flags.StringVar(&config.Address, "advertise", "", "address shown in twin status (default: --listen)")

@@ -82,7 +82,7 @@ var expectedCallers = []struct{ expression, callers, callersWithTeams string }{
 	{`^POST /v1/(rehearsals|rehearsals/\{id\}/suggestions|halts|scans)$`, proposers, proposers},
 	{`^(POST|PUT) /v1/(chunks|snapshots)`, "importer operator", "importer operator"},
 	{`^(PUT /v1/policy|DELETE /v1/snapshots/)`, "operator", "operator"},
-	{`^GET /relay/v1/(watch|leader-watch|permits|trust|enrollment)$`, "relay", "relay"},
+	{`^GET /relay/v1/(watch|leader-watch|permits|trust|enrollment|revocations)$`, "relay", "relay"},
 	{`^GET /relay/v1/forwarded-watch$|^(GET )?/peer/`, "server", "server"},
 	{`^GET /worker/`, "worker", "worker"},
 }

@@ -76,11 +76,19 @@ func (s *Service) enrollAgent(ctx context.Context, request trustlink.EnrollmentR
 	var recording ledger.Snapshot
 	var revocationCount uint64
 	var isReserved bool
+	var renewedSerial string
 	err = s.ledger.Read(ctx, func(view *ledger.View) error {
 		previous, _ = view.GetEnrollment(signing.Host)
 		recording, _ = view.GetLatestRecording()
 		revocationCount, isReserved = view.CountRevocations(), isEnrollmentValid(view, previous)
-		if isReserved && previous.KeyDigest == signing.KeyDigest && previous.Service == request.Service {
+		if previous.KeyDigest == signing.KeyDigest {
+			if renewedSerial = previous.Serial; isReserved && previous.Service == request.Service {
+				return nil
+			}
+		}
+		// Only a ledger that a restore has replaced can have issued a later certificate than the recorded one.
+		if subject, isValid := verifyCertificate(view, request, signing); isValid && subject.IssuedAt.After(previous.IssuedAt) {
+			isReserved, renewedSerial = true, subject.Serial
 			return nil
 		}
 		return checkEnrollmentToken(view, request, previous, signing, isReserved)
@@ -95,10 +103,6 @@ func (s *Service) enrollAgent(ctx context.Context, request trustlink.EnrollmentR
 	if err != nil {
 		return nil, err
 	}
-	renewedSerial := ""
-	if previous.KeyDigest == signing.KeyDigest {
-		renewedSerial = previous.Serial
-	}
 	certificate, subject, err := issuer.CertifyAgent(signing, request.Service, renewedSerial)
 	if err != nil {
 		return nil, api.Errorf(api.CodeInvalidInput, "certify the key: %v", err)
@@ -111,6 +115,21 @@ func (s *Service) enrollAgent(ctx context.Context, request trustlink.EnrollmentR
 		s.logger.Info("agent enrolled", "host", signing.Host, "service", request.Service, "serial", subject.Serial)
 	}
 	return certificate, err
+}
+
+// verifyCertificate returns the subject of request.Certificate, if that is valid for the key, the host and the service of the request.
+func verifyCertificate(view *ledger.View, request trustlink.EnrollmentRequest, signing pki.SigningRequest) (pki.Peer, bool) {
+	for _, content := range view.ListIssuers() {
+		issuer, err := pki.ParseIssuer(content)
+		if err != nil {
+			continue
+		}
+		if subject, isValid := issuer.VerifyAgent(request.Certificate, signing, request.Service); isValid {
+			revocations := readRevocations(view)
+			return subject, !issuer.Subject().IsRevoked(revocations...) && !subject.IsRevoked(revocations...)
+		}
+	}
+	return pki.Peer{}, false
 }
 
 // getSubject returns that of the latest certificate of enrollment.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/base/wakeup"
 	"github.com/kobaltline/twin/internal/push/document"
 	"github.com/kobaltline/twin/internal/rpc/link"
@@ -37,13 +38,13 @@ func readRevocations(view *ledger.View) (revocations []pki.Revocation) {
 // FollowTrust applies the replica's revocations to this server, and publishes them, until ctx ends. It signs them again
 // after a renewal of the server's certificate, because agents ignore a list whose signer has expired or is revoked.
 func (s *Service) FollowTrust(ctx context.Context) {
-	changed, unsubscribe := s.ledger.Subscribe(ledger.TableTrust)
+	changed, unsubscribe := s.ledger.Subscribe(ledger.TableTrust, ledger.TableTokens)
 	defer unsubscribe()
 	for published := ""; ctx.Err() == nil; {
-		update, err := s.readTrust()
+		update, tokenIDs, err := s.readTrust()
 		signerSerial := s.identity.Subject().Serial
-		if state := document.ComputeState(update.Trust) + signerSerial; err == nil && state != published {
-			if err = s.publishTrust(update); err == nil {
+		if state := document.ComputeState(update.Trust) + document.ComputeState(tokenIDs) + signerSerial; err == nil && state != published {
+			if err = s.publishTrust(update, tokenIDs); err == nil {
 				published = state
 			}
 		}
@@ -67,9 +68,15 @@ func (s *Service) waitForTrustChange(ctx context.Context, changed <-chan struct{
 	}
 }
 
-func (s *Service) readTrust() (update trustlink.Update, err error) {
+// readTrust also returns the revoked tokens that have not expired.
+func (s *Service) readTrust() (update trustlink.Update, tokenIDs []string, err error) {
 	err = s.ledger.ReadUnrecovered(func(view *ledger.View) error {
 		update.Revocations = readRevocations(view)
+		for _, token := range view.ListTokens() {
+			if token.Revoked && !token.IsExpired(time.Now()) {
+				tokenIDs = append(tokenIDs, token.ID)
+			}
+		}
 		for _, content := range view.ListIssuers() {
 			issuer, err := pki.ParseIssuer(content)
 			if err != nil {
@@ -79,10 +86,10 @@ func (s *Service) readTrust() (update trustlink.Update, err error) {
 		}
 		return nil
 	})
-	return update, err
+	return update, tokenIDs, err
 }
 
-func (s *Service) publishTrust(update trustlink.Update) (err error) {
+func (s *Service) publishTrust(update trustlink.Update, tokenIDs []string) (err error) {
 	// No agent connects to a server, so a server trusts no issuer.
 	if err := s.identity.AddTrust(pki.Trust{Revocations: update.Revocations}); err != nil {
 		return err
@@ -90,9 +97,35 @@ func (s *Service) publishTrust(update trustlink.Update) (err error) {
 	if ofRelays := slices.DeleteFunc(slices.Clone(update.Revocations), func(r pki.Revocation) bool { return r.Host != "" }); len(ofRelays) > 0 {
 		update.ForAgents, err = s.identity.SignRevocations(ofRelays)
 	}
+	if err == nil && len(update.Revocations)+len(tokenIDs) > 0 {
+		update.ForRestore, err = s.identity.SignRevocations(trustlink.RevokedCredentials{Certificates: update.Revocations, TokenIDs: tokenIDs})
+	}
 	s.feed.latest.Store(&update)
 	s.feed.changes.NotifyAll()
 	return err
+}
+
+// RepeatRevocations commits what the ledger lacks of the signed list that a relay returns on conn.
+func (s *Service) RepeatRevocations(conn *link.Conn) {
+	defer time.AfterFunc(trustlink.EnrollmentTimeout, conn.Close).Stop()
+	signed, err := trustlink.ReceiveDocument[[]byte](conn)
+	if err != nil {
+		return
+	}
+	var revoked trustlink.RevokedCredentials
+	if err := s.identity.VerifyRevocations(signed, &revoked); err != nil {
+		trustlink.SendDocument(conn, api.Errorf(api.CodeInvalidInput, "%v", err))
+		return
+	}
+	var certificates []ledger.CertificateRevocation
+	for _, revocation := range revoked.Certificates {
+		certificates = append(certificates, ledger.CertificateRevocation(revocation))
+	}
+	var refusal *api.Error
+	if err := s.ledger.RepeatRevocations(conn.Context(), certificates, revoked.TokenIDs); err != nil {
+		refusal = api.Errorf(api.CodeUnavailable, "%v", err)
+	}
+	trustlink.SendDocument(conn, refusal)
 }
 
 // SendTrust sends each update on conn, until the link fails, the server drains or it has no leader.

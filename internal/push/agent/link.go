@@ -13,6 +13,7 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/base/wakeup"
 	"github.com/kobaltline/twin/internal/rpc/link"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 )
 
 const (
@@ -155,6 +156,9 @@ func (g *hostGroup) maintainLink(ctx context.Context, linkIndex int, addresses [
 		}
 		if ctx.Err() == nil {
 			g.agent.warnings.Do(func() { g.agent.config.Logger.Warn("no connection to a relay", "relay", address, "error", err) })
+		}
+		if pki.IsUnknownIssuerAlert(err) {
+			wakeup.Send(g.agent.config.IssuerRefusals)
 		}
 		wakeup.Send(g.linkEnded)
 		if relay.conn != nil || attempt+1 >= len(addresses) {

@@ -38,6 +38,8 @@ type Config struct {
 	Servers  []string
 	Identity *pki.Identity
 	Logger   *slog.Logger
+	// DataDirectory is empty if the relay stores nothing.
+	DataDirectory string
 }
 
 // Relay connects agents to the servers.
@@ -89,8 +91,13 @@ func (r *Relay) Serve(ctx context.Context, listener net.Listener) {
 	running.Go(func() { r.maintainLeaderWatch(ctx) })
 	running.Go(func() { r.forwardRequests(ctx) })
 	running.Go(func() { r.reportIsolation(ctx) })
+	archive := trustlink.NewRevocationArchive(r.config.Identity, r.config.Servers, r.config.DataDirectory, r.config.Logger)
+	running.Go(func() { archive.Run(ctx) })
 	running.Go(func() {
-		trustlink.FollowServers(ctx, r.config.Identity, r.config.Servers, r.config.Logger, r.publishRevocations)
+		trustlink.FollowServers(ctx, r.config.Identity, r.config.Servers, r.config.Logger, func(update trustlink.Update) {
+			r.publishRevocations(update)
+			archive.ReceiveUpdate(update)
+		})
 	})
 	tlsConfig := r.newTLSConfig()
 	r.config.Logger.Info("relay started", "address", r.config.Address, "servers", r.config.Servers)

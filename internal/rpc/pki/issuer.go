@@ -14,6 +14,8 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/kobaltline/twin/internal/base/durable"
@@ -69,7 +71,7 @@ func ParseSigningRequest(encoded []byte) (SigningRequest, error) {
 	if err != nil {
 		return SigningRequest{}, err
 	}
-	digest := fmt.Sprintf("%x", sha256.Sum256(request.RawSubjectPublicKeyInfo))
+	digest := computeKeyDigest(request.RawSubjectPublicKeyInfo)
 	return SigningRequest{Host: request.Subject.CommonName, KeyDigest: digest, publicKey: request.PublicKey}, request.CheckSignature()
 }
 
@@ -90,6 +92,27 @@ func (i Issuer) CertifyAgent(request SigningRequest, service, renewedSerial stri
 		return nil, Peer{}, err
 	}
 	return leaf.Raw, parseSubject(leaf), nil
+}
+
+// VerifyAgent returns the subject of a DER certificate, if it is an unexpired one of the issuer for the key and the host of request in service.
+func (i Issuer) VerifyAgent(certificate []byte, request SigningRequest, service string) (subject Peer, isValid bool) {
+	leaf, err := x509.ParseCertificate(certificate)
+	if err != nil || leaf.CheckSignatureFrom(i.keyPair.Leaf) != nil {
+		return subject, false
+	}
+	subject = parseSubject(leaf)
+	return subject, computeKeyDigest(leaf.RawSubjectPublicKeyInfo) == request.KeyDigest && time.Now().Before(subject.NotAfter) &&
+		slices.Equal(subject.Hosts, []string{request.Host}) && slices.Equal(subject.Services, []string{service})
+}
+
+func computeKeyDigest(publicKeyInfo []byte) string {
+	return fmt.Sprintf("%x", sha256.Sum256(publicKeyInfo))
+}
+
+// IsUnknownIssuerAlert reports whether err is a peer's TLS alert unknown_ca, whose type package tls does not export.
+func IsUnknownIssuerAlert(err error) bool {
+	const unknownAuthority = tls.AlertError(48)
+	return err != nil && strings.Contains(err.Error(), "remote error: "+unknownAuthority.Error())
 }
 
 // IsRenewedInTime reports whether the certificate is an enrolled one whose agent has not yet missed its renewal for long.
@@ -138,6 +161,15 @@ func readEnrollmentKey(path string) (EnrollmentKey, error) {
 // ReadCertifiedKey returns the key of the directory's certificate, which only a renewal may use.
 func (e Enrollee) ReadCertifiedKey() (EnrollmentKey, error) {
 	return readEnrollmentKey(filepath.Join(string(e), IdentityFile))
+}
+
+// ReadCertificate returns the DER certificate of the directory, or nil.
+func (e Enrollee) ReadCertificate() []byte {
+	certificates, err := readAuthorities(filepath.Join(string(e), IdentityFile))
+	if err != nil {
+		return nil
+	}
+	return certificates.certificates[0].Raw
 }
 
 // EnsureUncertifiedKey returns the key for a new enrollment. That is never the certified key, of which revoked copies may exist.

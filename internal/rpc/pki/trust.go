@@ -140,8 +140,8 @@ func (s *signedRevocations) computeDigest() []byte {
 	return digest[:]
 }
 
-// SignRevocations returns the input of AddSignedRevocations. The identity must be a server's.
-func (i *Identity) SignRevocations(revocations []Revocation) (encoded []byte, err error) {
+// SignRevocations returns the input of VerifyRevocations, and for a slice of Revocation that of AddSignedRevocations. The identity must be a server's.
+func (i *Identity) SignRevocations(revocations any) (encoded []byte, err error) {
 	keyPair := i.keyPair.getValue()
 	key, isECDSA := keyPair.PrivateKey.(*ecdsa.PrivateKey)
 	if !isECDSA {
@@ -159,6 +159,15 @@ func (i *Identity) SignRevocations(revocations []Revocation) (encoded []byte, er
 
 // AddSignedRevocations is AddTrust for a result of SignRevocations from any source.
 func (i *Identity) AddSignedRevocations(encoded []byte) error {
+	var trust Trust
+	if err := i.VerifyRevocations(encoded, &trust.Revocations); err != nil {
+		return err
+	}
+	return i.AddTrust(trust)
+}
+
+// VerifyRevocations decodes a result of SignRevocations into revocations, if a server with a valid certificate has signed it.
+func (i *Identity) VerifyRevocations(encoded []byte, revocations any) error {
 	var signed signedRevocations
 	if err := json.Unmarshal(encoded, &signed); err != nil {
 		return err
@@ -174,10 +183,6 @@ func (i *Identity) AddSignedRevocations(encoded []byte) error {
 	if key, isECDSA := signer.PublicKey.(*ecdsa.PublicKey); !isECDSA || !ecdsa.VerifyASN1(key, signed.computeDigest(), signed.Signature) {
 		return errors.New("the signature of the revocations is invalid")
 	}
-	var trust Trust
 	subjects := []Peer{parseSubject(signer), parseSubject(chains[0][len(chains[0])-1])}
-	if err := errors.Join(checkRole(signer, []Role{RoleServer}), i.trust.checkChain(subjects), json.Unmarshal(signed.Payload, &trust.Revocations)); err != nil {
-		return err
-	}
-	return i.AddTrust(trust)
+	return errors.Join(checkRole(signer, []Role{RoleServer}), i.trust.checkChain(subjects), json.Unmarshal(signed.Payload, revocations))
 }

@@ -27,6 +27,8 @@ const (
 
 	maxEnrollmentDelay   = 30 * time.Second
 	renewalCheckInterval = 10 * time.Minute
+	// issuerRefusalDelay is the shortest time for which a relay must refuse the issuer. One that has just started knows none.
+	issuerRefusalDelay = 5 * time.Second
 )
 
 // EnrollmentRequest asks for an agent's certificate.
@@ -36,6 +38,8 @@ type EnrollmentRequest struct {
 	Service        string `json:"service"`
 	// Token is not needed for the key of a valid certificate.
 	Token string `json:"token,omitempty"`
+	// Certificate is the agent's current one, in DER. It proves an enrollment that a restored ledger lacks.
+	Certificate []byte `json:"certificate,omitempty"`
 }
 
 // EnrollmentResponse has a DER certificate or an error.
@@ -79,6 +83,8 @@ type Enrollment struct {
 	Host, Service string
 	Relays        []string
 	Logger        *slog.Logger
+	// IssuerRefusals is nil, or receives a value whenever a relay does not know the issuer of the certificate.
+	IssuerRefusals <-chan struct{}
 }
 
 // requestCertificate renews the certified key without a token. If the servers refuse that, it enrolls another key with the token.
@@ -112,7 +118,7 @@ func (e Enrollment) certifyKey(ctx context.Context, key pki.EnrollmentKey, token
 	if err != nil {
 		return api.Errorf(api.CodeInvalidInput, "the credentials directory needs the cluster's %s: %v", pki.CAFile, err)
 	}
-	request := EnrollmentRequest{Service: e.Service, Token: token}
+	request := EnrollmentRequest{Service: e.Service, Token: token, Certificate: enrollee.ReadCertificate()}
 	if request.SigningRequest, err = key.NewSigningRequest(e.Host); err != nil {
 		return api.Errorf(api.CodeInvalidInput, "sign the request for host %.200q: %v", e.Host, err)
 	}
@@ -148,9 +154,11 @@ func (e Enrollment) EnsureCertificate(ctx context.Context) error {
 	}
 }
 
-// RenewUntilDone renews an enrolled certificate at the agent's start, and after each quarter of its validity. It leaves any other alone.
+// RenewUntilDone renews an enrolled certificate at the agent's start, after each quarter of its validity, and if the relays
+// do not know its issuer, which a restore may have lost. It leaves any other alone.
 func (e Enrollment) RenewUntilDone(ctx context.Context) {
-	for isDue := true; ; isDue = false {
+	refusalDelay := issuerRefusalDelay
+	for isDue := true; ctx.Err() == nil; {
 		subject, err := pki.ReadSubject(e.CredentialsDirectory)
 		needsRenewal := isDue && time.Since(subject.IssuedAt) > EnrollmentTimeout || time.Until(subject.NotAfter) < pki.EnrolledValidity*3/4
 		if err == nil && subject.IsEnrolled && needsRenewal {
@@ -159,10 +167,30 @@ func (e Enrollment) RenewUntilDone(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			e.Logger.Warn("cannot renew the certificate", "error", err, "expiry", subject.NotAfter)
 		}
+		if isDue = e.waitForLastingRefusal(ctx, refusalDelay); isDue {
+			refusalDelay = min(2*refusalDelay, maxEnrollmentDelay)
+		} else {
+			refusalDelay = issuerRefusalDelay
+		}
+	}
+}
+
+// waitForLastingRefusal returns true once the relays have refused the issuer for one to two times delay, and false at the next check of the expiry.
+func (e Enrollment) waitForLastingRefusal(ctx context.Context, delay time.Duration) bool {
+	timeout, duration := time.After(renewalCheckInterval/2+rand.N(renewalCheckInterval)), delay+rand.N(delay)
+	for firstAt, lastAt := (time.Time{}), (time.Time{}); ; {
 		select {
 		case <-ctx.Done():
-			return
-		case <-time.After(renewalCheckInterval/2 + rand.N(renewalCheckInterval)):
+			return false
+		case <-timeout:
+			return false
+		case <-e.IssuerRefusals:
+		}
+		if time.Since(lastAt) > issuerRefusalDelay {
+			firstAt = time.Now()
+		}
+		if lastAt = time.Now(); lastAt.Sub(firstAt) >= duration {
+			return true
 		}
 	}
 }

@@ -32,6 +32,8 @@ type Update struct {
 	pki.Trust
 	// ForAgents is the input of pki.Identity.AddSignedRevocations, without the revocations of hosts. It is empty if there is no other.
 	ForAgents []byte `json:"for_agents,omitempty"`
+	// ForRestore is the signed RevokedCredentials, or empty if there are none.
+	ForRestore []byte `json:"for_restore,omitempty"`
 }
 
 // SendDocument queues one frame.

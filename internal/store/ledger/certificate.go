@@ -30,6 +30,10 @@ type CertificateRevocation struct {
 	Time   time.Time `json:"time"`
 }
 
+func (r CertificateRevocation) getKey() string {
+	return fmt.Sprintf("%s%q %q %q", revocationPrefix, r.Serial, r.Name, r.Host)
+}
+
 // Enrollment reserves a host's name for one key, until its latest certificate expires or is revoked.
 type Enrollment struct {
 	Host      string    `json:"host"`
@@ -103,7 +107,7 @@ func applyRevokeCertificate(tx *transaction, input revokeCertificateInput) (Cert
 		revocation.Time = enrollment.IssuedAt
 	}
 	tx.incrementCounter(revocationCounter)
-	tx.putRecord(TableTrust, fmt.Sprintf("%s%q %q %q", revocationPrefix, revocation.Serial, revocation.Name, revocation.Host), revocation)
+	tx.putRecord(TableTrust, revocation.getKey(), revocation)
 	tx.recordEvent(input.Event)
 	return revocation, nil
 }

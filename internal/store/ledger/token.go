@@ -96,6 +96,10 @@ func (t Token) describe() string {
 	return text
 }
 
+func (t Token) isPermanentOperator() bool {
+	return t.Role == RoleOperator && !t.Revoked && t.ExpiresAt.IsZero()
+}
+
 // IsExpired reports whether the token's validity has ended at now.
 func (t Token) IsExpired(now time.Time) bool { return !t.ExpiresAt.IsZero() && now.After(t.ExpiresAt) }
 
@@ -239,7 +243,7 @@ func applyRevokeTokens(tx *transaction, idOrName string) ([]Token, error) {
 			tx.putRecord(TableTokens, token.ID, token)
 			revoked = append(revoked, token)
 		}
-		operatorRemains = operatorRemains || (token.Role == RoleOperator && !token.Revoked && token.ExpiresAt.IsZero())
+		operatorRemains = operatorRemains || token.isPermanentOperator()
 	}
 	if len(revoked) == 0 {
 		return nil, newRefusal(ErrNotFound, "no token has the ID or name %q", idOrName)

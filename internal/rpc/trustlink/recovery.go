@@ -1,0 +1,109 @@
+package trustlink
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/base/durable"
+	"github.com/kobaltline/twin/internal/base/wakeup"
+	"github.com/kobaltline/twin/internal/rpc/link"
+	"github.com/kobaltline/twin/internal/rpc/pki"
+)
+
+const (
+	// RecoveryPath is the URL path at which a relay returns one Update.ForRestore, and a server answers with an optional api.Error.
+	RecoveryPath = "/relay/v1/revocations"
+
+	signedRevocationsFile = "signed-revocations.json"
+)
+
+// RevokedCredentials is the signed document of Update.ForRestore.
+type RevokedCredentials struct {
+	Certificates []pki.Revocation `json:"certificates,omitempty"`
+	TokenIDs     []string         `json:"token_ids,omitempty"`
+}
+
+// RevocationArchive keeps the servers' list of revoked credentials on a relay, so that a restored ledger gets those that its backup lacks.
+// It replaces its list only after a server has committed all entries.
+type RevocationArchive struct {
+	identity *pki.Identity
+	servers  []string
+	// directory is empty if the list is kept only in memory.
+	directory string
+	logger    *slog.Logger
+	latest    atomic.Pointer[[]byte]
+	updates   chan struct{}
+}
+
+// NewRevocationArchive starts no goroutine.
+func NewRevocationArchive(identity *pki.Identity, servers []string, directory string, logger *slog.Logger) *RevocationArchive {
+	return &RevocationArchive{identity: identity, servers: servers, directory: directory, logger: logger, updates: make(chan struct{}, 1)}
+}
+
+// ReceiveUpdate does not block.
+func (a *RevocationArchive) ReceiveUpdate(update Update) {
+	a.latest.Store(&update.ForRestore)
+	wakeup.Send(a.updates)
+}
+
+// Run returns when ctx ends.
+func (a *RevocationArchive) Run(ctx context.Context) {
+	path, stored := filepath.Join(a.directory, signedRevocationsFile), []byte(nil)
+	if a.directory != "" {
+		stored, _ = os.ReadFile(path) // Without the file, the relay has nothing to return.
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-a.updates:
+		}
+		latest := *a.latest.Load()
+		if bytes.Equal(latest, stored) {
+			continue
+		}
+		for delay := minRetryDelay; len(stored) > 0 && isTransient(a.returnRevocations(ctx, stored)); delay = min(2*delay, maxEnrollmentDelay) {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(delay):
+			}
+		}
+		if len(latest) == 0 {
+			continue
+		}
+		if stored = latest; a.directory != "" {
+			if err := errors.Join(os.MkdirAll(a.directory, 0o700), durable.WriteFile(path, stored, 0o600)); err != nil {
+				a.logger.Warn("cannot store the revoked credentials, so a restore after a restart forgets them", "path", path, "error", err)
+			}
+		}
+	}
+}
+
+func (a *RevocationArchive) returnRevocations(ctx context.Context, signed []byte) error {
+	address := a.servers[rand.IntN(len(a.servers))]
+	conn, err := link.DialHTTP(ctx, address, RecoveryPath, a.identity.ClientTLS(pki.RoleServer), Config)
+	if err != nil {
+		return api.Errorf(api.CodeUnavailable, "%s: %v", address, err)
+	}
+	defer conn.Close()
+	defer time.AfterFunc(EnrollmentTimeout, conn.Close).Stop()
+	SendDocument(conn, signed)
+	refusal, err := ReceiveDocument[*api.Error](conn)
+	if err != nil {
+		return api.Errorf(api.CodeUnavailable, "%s: %v", address, err)
+	}
+	if refusal == nil {
+		return nil
+	}
+	a.logger.Warn("a server has not accepted the revoked credentials", "server", address, "error", refusal)
+	return refusal
+}
