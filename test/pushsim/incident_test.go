@@ -82,6 +82,30 @@ var incidentCases = map[string]func(*testing.T){
 		f.requireStatus("fix", plan.StatusReverted)
 		f.requireFiles("mode=old")
 	},
+	"incident-skips-hosts-that-are-behind": func(t *testing.T) {
+		f := newFleetWithLaggingHost(t)
+		f.startIncident("fix", "mode=new", serial)
+		f.waitForHolders("mode=new", 4)
+		f.advanceTime(600)
+		f.requireStatus("fix", plan.StatusComplete)
+		f.addWebHost("web-new", "mode=old size=old")
+		f.waitForHolders("mode=new", 5)
+		f.requireHolders("size=new", 3)
+		f.revertRollouts("fix")
+		f.waitForHolders("mode=old", 5)
+		f.requireHolders("size=new", 3)
+		f.resumeRollout("")
+		f.waitUntilIdle()
+		f.requireFiles("mode=old size=new")
+	},
+	"failed-incident-leaves-a-host-that-is-behind": func(t *testing.T) {
+		f := newFleetWithLaggingHost(t)
+		f.failsHealthCheck = func(a *agent) bool { return a.file["mode"] == "bad" && a.file["size"] == "old" }
+		f.startIncident("fix", "mode=bad", serial)
+		f.waitForHolders("mode=bad size=old", 1)
+		f.waitForHolders("mode=old", 4)
+		f.requireHolders("size=new", 3)
+	},
 	"incident-passes-no-halt-of-a-restore": func(t *testing.T) {
 		f := newFleet(t, "mode=old", 4)
 		f.createBackup()
@@ -144,4 +168,16 @@ var incidentCases = map[string]func(*testing.T){
 		f.revertRollouts("fix")
 		testsupport.AssertEqual(t, "value after the revert", controller.file["autoscaler.max_hosts"], "4")
 	},
+}
+
+// newFleetWithLaggingHost returns a halted fleet in which h0 lacks size=new.
+func newFleetWithLaggingHost(t *testing.T) fleet {
+	f := newFleet(t, "mode=old size=old", 4)
+	f.setHostsConnected(false, "h0")
+	f.advanceTime(60)
+	f.pushValues("earlier", "size=new", atOnce)
+	f.haltRollout("")
+	f.setHostsConnected(true, "h0")
+	f.advanceTime(60)
+	return f
 }

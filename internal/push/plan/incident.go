@@ -34,6 +34,29 @@ func (d *Decision) declareIncident(request *Request) error {
 	return nil
 }
 
+// isIncident reports whether source is an open incident, or an ended one that is exempt from a halt in force.
+func (s *State) isIncident(source Source) bool {
+	rollout := s.rollouts[source.Rollout]
+	return rollout != nil && rollout.Incident != nil || slices.ContainsFunc(s.halts, func(halt Halt) bool { return slices.Contains(halt.Incidents, source.Rollout) })
+}
+
+// restrictWrite returns write with only the sources and the changes of kept, or nil if there are none or they overlap one of omitted.
+// No stage lists a controller, so it gets no part of a config.
+func (v *hostView) restrictWrite(write, kept *Write, omitted []revision.Change) *Write {
+	if len(kept.Changes) == 0 || v.IsController {
+		return nil
+	}
+	var unchanged []revision.Leaf
+	for _, change := range omitted {
+		if slices.ContainsFunc(kept.Changes, func(other revision.Change) bool { return other.Path.Overlaps(change.Path) }) {
+			return nil
+		}
+		unchanged = append(unchanged, v.observed.GetLeaf(change.Path))
+	}
+	write.Target, write.Sources, write.Changes = write.Target.SetLeaves(unchanged...), kept.Sources, kept.Changes
+	return write
+}
+
 // precedesRollout orders two queued starts of one path. An incident overtakes the ordinary ones that wait for their locks.
 func (r *Rollout) precedesRollout(other *Rollout) bool {
 	switch {
