@@ -8,12 +8,16 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/scenarioset"
 	"github.com/kobaltline/twin/internal/push/gate"
 	"github.com/kobaltline/twin/internal/push/migration"
+	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
 const (
 	migrationRetryInterval = 50 * time.Millisecond
+	repairRetryInterval    = 10 * time.Second
+	// repairRequestID makes the ledger remember the repair. Repeating it changes nothing.
+	repairRequestID = "repair-host-specific-paths"
 	// maxMigrationPartBytes keeps each command below replication.MaxCommandBytes, even if its records do not compress.
 	maxMigrationPartBytes = 4 << 20
 )
@@ -86,4 +90,44 @@ func (s *Service) attemptMigration(ctx context.Context) error {
 		s.logger.Info("live push migrated", "records", len(command.Records), "kept_host_values", len(overrides))
 	}
 	return nil
+}
+
+// repairMigration corrects a conversion by release 0.5.0, once for each ledger. It returns early if the term ends.
+func (s *Service) repairMigration() {
+	for {
+		err := s.attemptRepair(s.term)
+		if err == nil || sleepFor(s.term, repairRetryInterval) != nil {
+			return
+		}
+		s.logger.Debug("the repair of the migration is pending", "error", err)
+	}
+}
+
+func (s *Service) attemptRepair(ctx context.Context) error {
+	isNeeded := false
+	err := s.ledger.ReadWithTimeout(ctx, func(view *ledger.View) error {
+		isRepaired, _ := view.FindDecision(repairRequestID) // A refusal is final.
+		isNeeded = !isRepaired && len(view.OpenLegacy().ListRollouts(1)) > 0
+		return nil
+	})
+	if err != nil || !isNeeded {
+		return err
+	}
+	if err := s.catalog.WaitForRecording(ctx); err != nil {
+		return err
+	}
+	var converted []*plan.Service
+	err = s.ledger.ReadLocal(func(view *ledger.View) (err error) {
+		converted, err = migration.ListServices(view, s.catalog.GetRecording())
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.rollouts.CommitDecision(ctx, repairRequestID, func(_ *ledger.View, _ *records.Mirror, decision *plan.Decision) error {
+		for _, service := range converted {
+			decision.RepairHostSpecificPaths(service)
+		}
+		return nil
+	})
 }

@@ -107,6 +107,7 @@ func (s *Service) superviseRollouts() {
 	if s.migrateLivePush() != nil {
 		return
 	}
+	s.term.Go(s.repairMigration)
 	supervisor := supervisor.Supervisor{
 		Hub: s.hub, BuiltIn: scenarioset.GetBuiltInReferences(), RehearseStep: s.steps.RehearseStep, LoadRehearsal: s.loadSupervisedRehearsal, OpenPusher: s.openPusher,
 		ReadPolicy: s.ledger.ReadPolicyFields,
