@@ -91,6 +91,18 @@ func TestRulesOfVotes(t *testing.T) {
 			f.startValues("B", "mode=pushed", observableSerial)
 			f.requireDefault("mode=old")
 		},
+		"approved-start-makes-drift-unadoptable": func(t *testing.T) {
+			for expected, editedHosts := range map[string][]string{"mode=edited": {"h0", "h1"}, "mode=completed": {"h0"}} {
+				f := newFleet(t, "mode=old", 3)
+				f.pushValues("A", "mode=completed", atOnce)
+				f.editHosts("mode", "edited", editedHosts...)
+				f.pushValues("B", "mode=reverted", atOnce)
+				f.revertRollouts("B")
+				f.requireDefault("mode=completed")
+				testsupport.RequireNoError(t, f.adoptDrift("web"))
+				f.requireDefault(expected)
+			}
+		},
 		"one-edit-replaces-completed-value": func(t *testing.T) {
 			f := newFleet(t, "mode=old", 3)
 			f.storeRecording(nil)
@@ -212,6 +224,9 @@ func TestRulesOfLateWrites(t *testing.T) {
 			f.advanceTime(3)
 			stage, _ := f.getState().ReadStageState(f.getState().ListStages()[0].ID, nil)
 			testsupport.AssertEqual(t, "outcome", stage.Listings[0].Outcome, plan.OutcomeUnapplied)
+			f.getState().SetPresence("h0", "web", plan.PresenceUnhealthy)
+			stage, _ = f.getState().ReadStageState(stage.Stage.ID, nil)
+			testsupport.AssertEqual(t, "outcome once the host fails", stage.Listings[0].Outcome, plan.OutcomeApplied)
 		},
 	})
 }

@@ -48,7 +48,7 @@ func (c *Checker) ListHeldValues(host *Host, isConnected bool) (held []HeldValue
 	for _, leaf := range slices.Sorted(maps.Keys(host.written)) {
 		isManaged := isCovered(leaf, c.managed[host.Service]) && !isRelated(leaf, c.released[host.Service])
 		// A move restores an own value, which the host need not have reported to its new service.
-		isRestored := len(host.memberships) > 0 && c.isOwnValue[pathValue{host.Service, leaf, host.written[leaf]}]
+		isRestored := len(host.memberships) > 0 && !c.isPushedOnly(host.Service, leaf, host.written[leaf])
 		if isManaged && !isRestored && isCovered(leaf, c.options.ModelledPaths) && !host.IsController && !c.hasRestored {
 			held = append(held, HeldValue{host.Name, leaf, host.written[leaf], isConnected})
 		}
