@@ -95,7 +95,7 @@ func (c *Checker) checkRehearsed(host *Host, changed []string, file Document, st
 			}
 			// A disk can have the value of another service's change, which this service takes for the host's own if it has none.
 			isKept := !slices.Contains(changed, leaf) && (host.written[leaf] == "" || host.hasLostData) || host.overwritten[leaf+"="+file[leaf]] != ""
-			if isKept && config.Document[leaf] == "" && !c.wasPushedTo(host.Service, leaf, file[leaf]) {
+			if (isKept || host.restoresLeftover(leaf, file)) && config.Document[leaf] == "" && !c.wasPushedTo(host.Service, leaf, file[leaf]) {
 				return false
 			}
 			isOwn := !isPushed && (!slices.Contains(changed, leaf) && host.written[leaf] == "" || host.overwritten[leaf+"="+file[leaf]] != "")
