@@ -87,7 +87,9 @@ func TestHostsAreTheTruthAfterARestore(t *testing.T) {
 			f.advanceTime(2 * pollInterval)
 			drift := f.getState().ListDrift("web")
 			testsupport.AssertEqual(t, "differences", len(drift), 3)
-			testsupport.AssertEqual(t, "value", drift[0].From, `"lost"`)
+			for _, difference := range drift {
+				testsupport.AssertEqual(t, "value of "+difference.Host, difference.From, `"lost"`)
+			}
 		},
 		"restore-blocks-reverts-without-drift": func(t *testing.T) {
 			for _, lost := range []struct{ values, given, drifted string }{{"mode=new", "mode=new", ""}, {"mode", "mode=old", "h0 h1"}} {
@@ -159,8 +161,8 @@ func (f fleet) changeFleet(random *rand.Rand) {
 	case 3:
 		f.startChange(newChange(f.allocateName("rollout-"), key, atOnce, zones[0]))
 	case 4:
-		if len(f.rolloutIDs) > 0 {
-			_ = f.revertRollout(f.rolloutIDs[len(f.rolloutIDs)-1-random.IntN(min(2, len(f.rolloutIDs)))])
+		if ids := slices.DeleteFunc(slices.Clone(f.rolloutIDs), func(id string) bool { return id == "running" }); len(ids) > 0 {
+			_ = f.revertRollout(ids[len(ids)-1-random.IntN(min(2, len(ids)))])
 		}
 	case 5:
 		f.replaceHosts([]string{a.Name}, []string{f.allocateName("host-")}, image)
@@ -193,7 +195,13 @@ func TestRestoreOfARandomHistoryChangesNoFile(t *testing.T) {
 			f.storeRecording(map[string]plan.RecordedService{"web": {Given: newValues("banner=stated")}})
 			for step := range 12 {
 				if f.changeFleet(random); step == 4 {
+					// No later change touches the key of a rollout that runs at the backup, so its repetition must write nothing.
+					if seed%3 == 0 {
+						f.startValues("running", "db.user=new", serial)
+						f.advanceTime(random.IntN(12))
+					}
 					f.createBackup()
+					f.waitUntilIdle()
 				}
 			}
 			expected := f.listFiles()
