@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
@@ -37,12 +38,15 @@ func TestAQueuedStartNeedsItsOwnersAndItsRecordingAtItsTurn(t *testing.T) {
 	c, ann, _, fred := startTeamsCluster(t)
 	shared, own := ann.rehearseFile("services: [api, web], set: {mode: new}, "+fastPlan), fred.rehearseFile("services: [web], set: {mode: last}, "+fastPlan)
 	fred.expectExit(0, "approve", shared, "--reason", "from no value")
-	c.agents["web-0000"].Stop()
+	// Without a relay, the holder of the locks cannot complete.
+	relay := c.ListProcesses(pki.RoleRelay)[0]
+	relay.Stop()
+	c.waitForAgentCount(0)
 	holder := fred.readID("rollout", "start", fred.rehearseFile("services: [web], set: {mode: fix}, "+fastPlan))
 	sharedRollout, ownRollout := ann.readID("rollout", "start", shared, "--queue"), fred.readID("rollout", "start", own, "--queue")
 	c.storeRecording(fleetConfig)
 	c.runCommand("snapshot", "prune", "--older-than", "0s")
-	c.startAgent("web-0000", "web")
+	testsupport.RequireNoError(t, relay.Start())
 	c.waitForStatus(holder, api.RolloutComplete)
 	assertContains(t, c.waitForStatus(sharedRollout, api.RolloutAborted).Reason, "until its other owners")
 	c.waitForStatus(ownRollout, api.RolloutComplete)
