@@ -40,6 +40,12 @@ func (c *Checker) CheckWrite(w Write) {
 	if !isExempt && !completesMove && len(stages) == 0 {
 		c.Failf("budget: no stage lists %s", host.Name)
 	}
+	// What a move restores is the host's own value, even if its image had it from another service's rollout.
+	for _, leaf := range changed {
+		if value := w.File[leaf]; value != "" && host.isNew && host.restoresLeftover(leaf, w.File) && !c.wasPushedTo(host.Service, leaf, value) {
+			c.isOwnValue[pathValue{host.Service, leaf, value}], host.overwritten[leaf+"="+value] = true, leaf
+		}
+	}
 	c.checkRehearsed(host, changed, w.File, stages)
 	c.checkReplacedValues(w, changed)
 	c.checkSecrets(host, changed, w.File)
@@ -95,7 +101,7 @@ func (c *Checker) checkRehearsed(host *Host, changed []string, file Document, st
 			}
 			// A disk can have the value of another service's change, which this service takes for the host's own if it has none.
 			isKept := !slices.Contains(changed, leaf) && (host.written[leaf] == "" || host.hasLostData) || host.overwritten[leaf+"="+file[leaf]] != ""
-			if (isKept || host.restoresLeftover(leaf, file)) && config.Document[leaf] == "" && !c.wasPushedTo(host.Service, leaf, file[leaf]) {
+			if isKept && config.Document[leaf] == "" && !c.wasPushedTo(host.Service, leaf, file[leaf]) {
 				return false
 			}
 			isOwn := !isPushed && (!slices.Contains(changed, leaf) && host.written[leaf] == "" || host.overwritten[leaf+"="+file[leaf]] != "")
