@@ -31,6 +31,8 @@ defaults: {autoscaler.enabled: false, threads: 16}
 keys:
   threads: {inert: true}
   mode: {inert: true}
+  level.org.example: {inert: true}
+  level.org.example.sql: {inert: true}
   db_password: {inert: true}
   first_load: {effects: {cpu_cost: "value >= 1000 ? 1.8 : 1.0"}}
   second_load: {effects: {cpu_cost: "value >= 1000 ? 1.8 : 1.0"}}

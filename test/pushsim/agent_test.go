@@ -274,6 +274,7 @@ func (a *agent) applyPermit(permit *twinv1.Permit) {
 	}
 	if a.writeError = errReadOnly; !a.isReadOnly {
 		document := a.readDocument()
+		document.IsRevert = rollout.IsRevert(permit)
 		document.NestedKeys, document.DottedNames, document.Order = permit.GetNestedKeys(), permit.GetDottedNames(), map[string][]string{}
 		for pointer, names := range permit.GetOrders() {
 			document.Order[pointer] = names.GetNames()

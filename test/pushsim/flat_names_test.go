@@ -7,12 +7,13 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
 func TestPushOfADottedNameKeepsTheOneBesideIt(t *testing.T) {
 	const short, long = shortName + "=warn", longName + "=trace"
-	// Each step is a push, whose edits commas separate, or the revert of the last push that is left.
+	// Each step is a push, whose edits commas separate, or the revert of the last push that is left, or of the one before it.
 	for _, test := range []struct{ kind, steps, expected string }{
 		{"both", short + " " + long, "warn,trace"},
 		{"short", short + " " + long, "warn,trace"},
@@ -24,6 +25,18 @@ func TestPushOfADottedNameKeepsTheOneBesideIt(t *testing.T) {
 		{"short", short + " " + long + " revert revert", "info,"},
 		{"both", long + " " + short + " revert revert", "info,debug"},
 		{"both", short + " " + longName + "=", "warn,"},
+		{"both", long + " " + short + " logging.org=error", "warn,trace"},
+		{"both", short + " logging.org=error", "warn,debug"},
+		{"both", short + " logging.org=error revert revert", "info,debug"},
+		{"both", short + " " + long + " revert revert", "info,debug"},
+		{"both", short + " " + long + " logging.org.other=warn revert-earlier", "warn,debug"},
+		{"both", short + " " + long + " revert-earlier", "info,trace"},
+		{"both", short + " logging.org.other=warn logging.org=error", "warn,debug"},
+		{"both", long + " " + longName + ".bind=warn", "info,trace"},
+		{"short", long + " " + longName + ".bind=warn " + longName + "=debug", "info,debug"},
+		{"both", "logging.org=error " + short, "warn,debug"},
+		{"both", "logging.org=error " + longName + "=", "info,"},
+		{"both", "logging.org=error " + short + " revert revert", "info,debug"},
 		{"both", long + " logging= revert", "info,trace"},
 		{"both", short + " logging= revert", "warn,debug"},
 	} {
@@ -35,18 +48,24 @@ func TestPushOfADottedNameKeepsTheOneBesideIt(t *testing.T) {
 			f.advanceTime(5)
 			var ids []string
 			for step := range strings.FieldsSeq(test.steps) {
-				if step == "revert" {
+				switch step {
+				case "revert":
 					f.revertRollouts(ids[len(ids)-1])
 					ids = ids[:len(ids)-1]
-				} else {
+				case "revert-earlier":
+					f.revertRollouts(ids[len(ids)-2])
+				default:
 					ids = append(ids, f.allocateName("r"))
 					f.pushValues(ids[len(ids)-1], strings.ReplaceAll(step, ",", " "), atOnce)
+					f.requireStatus(ids[len(ids)-1], plan.StatusComplete)
 				}
 			}
 			f.requireLevels(map[string]string{"h0": test.expected})
-			var file struct{ Logging map[string]string } // A nested name does not decode.
+			var file struct{ Logging map[string]any }
 			testsupport.RequireNoError(t, yaml.Unmarshal(testsupport.RequireValue(os.ReadFile(f.findAgent("h0").path)), &file))
-			testsupport.AssertEqual(t, "names", file.Logging["org.example"]+","+file.Logging["org.example.sql"], test.expected)
+			shortValue, _ := file.Logging["org.example"].(string)
+			longValue, _ := file.Logging["org.example.sql"].(string)
+			testsupport.AssertEqual(t, "values of the dotted names", shortValue+","+longValue, test.expected)
 		})
 	}
 }

@@ -155,15 +155,29 @@ func (d *Document) inferPath(key string) (path []string) {
 // It omits built-in keys, which have a spelling of their own.
 func (d *Document) IndexDottedNames(keys []string) map[string]uint64 {
 	masks := map[string]uint64{}
-	for _, key := range keys {
-		path, firstDot := d.resolvePath(key), 0
+	addPath := func(path []string) {
+		key, firstDot := strings.Join(path, "."), 0
 		if len(path) > strings.Count(key, ".") || spec.IsBuiltInKey(key) || d.findNode(path) == nil {
-			continue
+			return
 		}
 		for _, name := range path {
 			dotCount := strings.Count(name, ".")
 			masks[key] |= (1<<dotCount - 1) << firstDot
 			firstDot += dotCount + 1
+		}
+	}
+	for _, key := range keys {
+		if strings.Contains(key, ".") {
+			addPath(d.resolvePath(key))
+			// The dot after a value is inside the names that extend it, which its report omits.
+			if d.hasNamesBesideValue(key) {
+				masks[key] |= 1 << strings.Count(key, ".")
+			}
+			continue
+		}
+		// No key has the whole top level, so the text of their first segment stands for the dotted names there.
+		for _, path := range listDottedMembers(d.root.Content[0], key) {
+			addPath(path)
 		}
 	}
 	return masks

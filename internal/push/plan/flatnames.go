@@ -13,8 +13,13 @@ import (
 // one extends the other, such as "org.example" and "org.example.sql". Only the report of a parent of the shorter one has both.
 func (s *State) listFlatNameParents(target *Target) (parents revision.Paths) {
 	service := s.findService(target.Service)
-	addParent := func(shorter revision.Path) {
-		if parent := shorter.GetParent(); parent != "" && !service.Committed.Paths.Covers(parent) {
+	// Each prefix of a dotted name may be a flat name too, so the parent is the name's mapping, or at the top level its first segment.
+	addParent := func(shorter revision.Path, spelling revision.Leaf) {
+		parent := shorter.GetParent()
+		for parent.GetParent() != "" && spelling.SplitsName(parent) {
+			parent = parent.GetParent()
+		}
+		if parent != "" && !service.Committed.Paths.Covers(parent) {
 			parents = parents.Add(parent)
 		}
 	}
@@ -31,20 +36,31 @@ func (s *State) listFlatNameParents(target *Target) (parents revision.Paths) {
 	for _, edit := range target.Edits {
 		for _, leaf := range leaves {
 			if leaf.IsFlatName() && leaf.Path != edit.Path && leaf.Path.Contains(edit.Path) {
-				addParent(leaf.Path)
-			} else if isScalar(edit) && leaf.SplitsName(edit.Path) {
-				addParent(edit.Path)
+				addParent(leaf.Path, leaf)
+			} else if leaf.SplitsName(edit.Path) {
+				addParent(edit.Path, leaf)
 			}
 		}
 		if isScalar(edit) && slices.ContainsFunc(target.Edits, func(other Edit) bool { return other.Path != edit.Path && edit.Path.Contains(other.Path) }) {
-			addParent(edit.Path)
+			addParent(edit.Path, revision.Leaf{})
 		}
 	}
 	return parents
 }
 
-// keepsFlatName reports whether path is, or lies beside, a flat name that has a value before and after write. The agent finds such a path by its own key.
+// hasFlatName reports whether a host has a value of path under a dotted name.
+func (service *serviceState) hasFlatName(path revision.Path) bool {
+	return slices.ContainsFunc(service.hosts, func(host *hostState) bool { return host.Observed.GetLeaf(path).IsFlatName() })
+}
+
+// keepsFlatName reports whether path is, or lies beside, a flat name that has a value before and after write, or ends inside a name that write keeps.
+// The agent finds such a path by its own key.
 func (v *hostView) keepsFlatName(write *Write, path revision.Path) bool {
+	isKept := func(leaf revision.Leaf) bool { return leaf.SplitsName(path) && write.Target.GetValue(leaf.Path) != "" }
+	// The agent would nest a new name with a dot.
+	if !write.Target.GetLeaf(path).IsFlatName() && slices.ContainsFunc(v.observed, isKept) {
+		return true
+	}
 	for ; path != ""; path = path.GetParent() {
 		if v.observed.GetLeaf(path).IsFlatName() && write.Target.GetValue(path) != "" {
 			return true

@@ -10,16 +10,35 @@ func (l Leaf) hasDotInName(prefix Path) bool {
 	return l.DottedNames>>strings.Count(string(prefix), ".")&1 == 1
 }
 
-// IsFlatName reports whether the leaf is a value under a name with a dot, such as "org.example". A longer path,
-// such as that of "org.example.sql", is then no member of it but lies beside it, and neither displaces the other.
+// IsFlatName reports whether the leaf is a value under a name with a dot, such as "org.example", or one that such names extend.
+// A longer path, such as that of "org.example.sql", is then no member of it but lies beside it, and neither displaces the other.
 func (l Leaf) IsFlatName() bool {
 	parent := l.Path.GetParent()
-	return l.Value != "" && l.Value != "{}" && l.Value != "null" && parent != "" && l.hasDotInName(parent)
+	return l.Value != "" && l.Value != "{}" && l.Value != "null" && parent != "" && (l.hasDotInName(parent) || l.hasDotInName(l.Path))
 }
 
 // SplitsName reports whether path ends inside one of the leaf's names.
 func (l Leaf) SplitsName(path Path) bool {
 	return path != l.Path && path.Contains(l.Path) && l.hasDotInName(path)
+}
+
+// liesBeside reports whether the leaf stays when path gets a value. At the top level, no report would have both.
+func (l Leaf) liesBeside(path Path) bool { return path.GetParent() != "" && l.SplitsName(path) }
+
+// hasFlatName is Leaf.IsFlatName for the value of path. A pushed leaf may lack its spelling, which a leaf beside it shows.
+func (c Config) hasFlatName(path Path) bool {
+	setting, _ := c.findSetting(path)
+	return setting.IsFlatName() || setting.Value != "" && slices.ContainsFunc(c, func(other Setting) bool { return other.Value != "" && other.liesBeside(path) })
+}
+
+// newCopyTest is Paths.NewCoverTest for a copy from origin to c. A flat name that has a value in both covers no longer path.
+func (c Config) newCopyTest(origin Config, paths Paths) func(Path) bool {
+	isFlat := func(path Path) bool { return c.hasFlatName(path) && origin.GetValue(path) != "" }
+	if !slices.ContainsFunc(c, func(setting Setting) bool { return setting.DottedNames != 0 }) {
+		return paths.NewCoverTest()
+	}
+	isCovered := paths.Select(func(path Path) bool { return !isFlat(path) }).NewCoverTest()
+	return func(path Path) bool { return paths.Has(path) || isCovered(path) }
 }
 
 // AddDottedNames returns v in which each leaf also has the dotted names of the path of spellings that contains it.

@@ -243,7 +243,12 @@ func (v Values) SetLeaves(leaves ...Leaf) Values {
 	members := added.ListPaths()
 	parents := members.Select(func(path Path) bool { return !added.GetLeaf(path).IsFlatName() && !v.GetLeaf(path).IsFlatName() })
 	return selectElements(v, func(leaf Leaf) bool {
-		return !parents.Covers(leaf.Path) && (leaf.IsFlatName() || !members.hasMember(leaf.Path))
+		for path := leaf.Path; path != ""; path = path.GetParent() {
+			if parents.Has(path) && !leaf.liesBeside(path) {
+				return false
+			}
+		}
+		return leaf.IsFlatName() || !members.hasMember(leaf.Path)
 	}).ReplaceLeaves(leaves...)
 }
 

@@ -108,7 +108,7 @@ func TestOnlySamplesFromAfterTheApplyAreEvidence(t *testing.T) {
 	assertCurrentEvidence(t, url, appliedAt, promQLQueries...)
 }
 
-// assertFallbackNeedsAbsence reads queries whose errors come from a job that has sampled a just before the apply, and b long ago.
+// assertFallbackNeedsAbsence reads queries whose errors come from a job that has sampled a once since the apply. The series of b and d have ended before it.
 func assertFallbackNeedsAbsence(t *testing.T, url string, appliedAt time.Time, queries ...string) {
 	t.Helper()
 	for _, errorRate := range queries {
@@ -120,7 +120,7 @@ func assertFallbackNeedsAbsence(t *testing.T, url string, appliedAt time.Time, q
 
 // listSlowErrorSeries also has host c, whose errors have ended before the apply and whose samples go on.
 func listSlowErrorSeries() (series []testSeries) {
-	for host, endSecond := range map[string]int{"a": 0, "b": -450, "c": 120} {
+	for host, endSecond := range map[string]int{"a": 15, "b": -450, "c": 120, "d": -15} {
 		labels := fmt.Sprintf(`{instance="%s:80"}`, host)
 		series = append(series,
 			testSeries{"served_total" + labels, 120, func(second int) float64 { return float64(2 * (600 + second)) }},

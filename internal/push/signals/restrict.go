@@ -21,6 +21,8 @@ const (
 type sampleLimits struct {
 	// maxRange bounds the age of every sample, and maxAge that of a series' latest one.
 	maxRange, maxAge time.Duration
+	// maxInterval is the time without a sample after which a series has ended.
+	maxInterval time.Duration
 }
 
 // subtractOffset returns the limits relative to the time of a selector with offset. A range must be positive, so each is at least 1 ms.
@@ -28,7 +30,7 @@ func (l sampleLimits) subtractOffset(offset time.Duration) sampleLimits {
 	subtract := func(limit time.Duration) time.Duration {
 		return max(time.Millisecond, (limit - offset).Truncate(time.Millisecond))
 	}
-	return sampleLimits{subtract(l.maxRange), subtract(l.maxAge)}
+	return sampleLimits{subtract(l.maxRange), subtract(l.maxAge), l.maxInterval}
 }
 
 // splitSubquery divides maxRange between the window of a subquery and the ranges of its expression, which each step evaluates.
@@ -40,7 +42,7 @@ func (l sampleLimits) splitSubquery(window, step, offset time.Duration) (newWind
 		// A rate needs several steps.
 		newStep = min(cmp.Or(step, defaultStep), max(time.Millisecond, newWindow/4).Truncate(time.Millisecond))
 	}
-	return newWindow, newStep, sampleLimits{maxRange: maxRange - newWindow, maxAge: l.maxAge}
+	return newWindow, newStep, sampleLimits{maxRange: maxRange - newWindow, maxAge: l.maxAge, maxInterval: l.maxInterval}
 }
 
 func parsePromQL(query string) (parser.Expr, error) {
@@ -145,12 +147,13 @@ func (r promQLRestriction) restrictCall(call *parser.Call) parser.Expr {
 	return result
 }
 
-// addUnsampled returns `restricted or (unrestricted and selector)` if r.keepsUnsampled is true. A series that the store has marked as stale has ended.
+// addUnsampled returns `restricted or (unrestricted and selector)` if r.keepsUnsampled is true. A series has ended
+// if the store has marked it as stale, or after maxInterval.
 func (r promQLRestriction) addUnsampled(restricted, unrestricted parser.Expr, selector *parser.VectorSelector) parser.Expr {
 	if !r.keepsUnsampled {
 		return restricted
 	}
-	return combineSets(restricted, parser.LOR, combineSets(unrestricted, parser.LAND, selector, nil), nil)
+	return combineSets(restricted, parser.LOR, filterBySample(combineSets(unrestricted, parser.LAND, selector, nil), selector, r.maxInterval), nil)
 }
 
 func combineSets(left parser.Expr, operator parser.ItemType, right parser.Expr, matching *parser.VectorMatching) parser.Expr {
@@ -256,7 +259,11 @@ func (r metricsQLRestriction) restrictRollup(expression metricsql.Expr, defaultW
 	if r.isInSubquery {
 		recent.At = &metricsql.FuncExpr{Name: "end"}
 	}
-	return rollup, fmt.Sprintf("last_over_time(%s)", recent.AppendString(nil))
+	filter = fmt.Sprintf("last_over_time(%s)", recent.AppendString(nil))
+	if recent.Window = newMetricsQLDuration(r.maxInterval); r.keepsUnsampled {
+		filter += fmt.Sprintf(" or last_over_time(%s)", recent.AppendString(nil))
+	}
+	return rollup, filter
 }
 
 // convertMetricsQLDuration returns 0 for nil, and newMetricsQLDuration nil for 0.
@@ -278,7 +285,7 @@ func (r metricsQLRestriction) appendFilter(expression metricsql.Expr, filter, un
 		return expression
 	}
 	if r.keepsUnsampled {
-		return rawExpression(fmt.Sprintf("((%s and %s) or %s)", expression.AppendString(nil), filter, unrestricted))
+		return rawExpression(fmt.Sprintf("((%s or %s) and (%s))", expression.AppendString(nil), unrestricted, filter))
 	}
 	return rawExpression(fmt.Sprintf("(%s and %s)", expression.AppendString(nil), filter))
 }
