@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/api/spec"
@@ -176,5 +177,24 @@ func TestUnwritableHostsDoNotStarveARevert(t *testing.T) {
 		f.revertRollout()
 		f.expectFinish(2)
 		testsupport.AssertEqual(t, "IsUpdated of the writable host", f.Records[names[writableIndex]].IsUpdated, false)
+	}
+}
+
+func TestOneUnhealthyHostOfSixStallsNoRollout(t *testing.T) {
+	for _, test := range []struct {
+		hostCount, downCount int
+		expectsCompletion    bool
+	}{{6, 1, true}, {7, 1, true}, {5, 1, false}, {7, 2, false}} {
+		f := newTestFleet(t, 3)
+		f.Services, f.Recording = []string{"api"}, &rollout.Recording{}
+		for index := test.hostCount; index < 12; index++ {
+			delete(f.agents, fmt.Sprint("api", index))
+		}
+		for index := range test.downCount {
+			f.failHost(fmt.Sprint("api", index), false)
+		}
+		transcript := f.runFor(3000)
+		testsupport.AssertEqual(t, fmt.Sprint("completion of ", test, " after ", transcript), f.Rollout.Status == plan.StatusComplete, test.expectsCompletion)
+		testsupport.AssertEqual(t, "a stage of two hosts", strings.Contains(transcript, "stage 2"), false)
 	}
 }
