@@ -5,4 +5,4 @@
 - Cause: The inverse of each later saving applied to all samples.
 - Fix: `Return.RehearsedCPUCost` has the part of the effect that the recording's middle sample lacks. The live checks allow the whole effect. A first attempt lowered `effect` itself, which changed that field's meaning for the programs that read it.
 - Test: TestAReturnIsNotRehearsedWithASavingThatTheRecordingLacks.
-- Cost: One factor covers all samples. Release 0.5.0 cannot parse the new field, so it is omitted, and the whole effect rehearsed, until all servers are upgraded.
+- Cost: One factor covers all samples. Release 0.5.0 cannot parse the new field, and never meets it: a new server stores no rehearsal until all servers are upgraded.

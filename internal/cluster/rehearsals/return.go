@@ -12,10 +12,8 @@ import (
 
 // FindReturns is mix.FindReturns on the local replica.
 func (s *Service) FindReturns(fleet *snapshot.Fleet, change *spec.Change) (returns map[string]spec.Return, err error) {
-	err = s.push.ReadLocal(func(view *ledger.View, mirror *records.Mirror) error {
-		if returns = mix.FindReturns(mirror.State, fleet, change, time.Now()); !view.HasVersion5() {
-			mix.OmitRehearsedCosts(returns)
-		}
+	err = s.push.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) error {
+		returns = mix.FindReturns(mirror.State, fleet, change, time.Now())
 		return nil
 	})
 	return returns, err

@@ -1,8 +1,6 @@
 package mix
 
 import (
-	"encoding/json"
-	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/api/spec"
@@ -17,17 +15,9 @@ func TestAReturnIsNotRehearsedWithASavingThatTheRecordingLacks(t *testing.T) {
 	change := f.recording.Config.StartFit(parseChange("services: [api], set: {version: 1}"), policyEnvelope)
 	returns := FindReturns(f.state, &f.recording.Fleet, change, f.now)
 	change = f.recording.Config.AddReturns(change, returns, []string{"api"})
-	listFactors := func() []spec.Ratio {
-		rehearsed := change.GetEnvelope("api").CPUCost
-		return []spec.Ratio{returns["api"].Effect.CPUCost, rehearsed, rehearsed * change.GetTolerance("api", policyEnvelope).CPUCost / spec.One}
-	}
-	testsupport.AssertEqual(t, "measured, rehearsed and live factors", listFactors(), []spec.Ratio{2 * spec.One, spec.One, 2 * policyEnvelope.CPUCost})
-
-	OmitRehearsedCosts(returns)
-	testsupport.AssertEqual(t, "factors during an upgrade", listFactors(), []spec.Ratio{2 * spec.One, 2 * spec.One, 2 * policyEnvelope.CPUCost})
-	if encoded := string(testsupport.RequireValue(json.Marshal(change))); strings.Contains(encoded, "rehearsed_cpu_cost") {
-		t.Errorf("release 0.5.0 cannot parse the change %s", encoded)
-	}
+	rehearsed := change.GetEnvelope("api").CPUCost
+	factors := []spec.Ratio{returns["api"].Effect.CPUCost, rehearsed, rehearsed * change.GetTolerance("api", policyEnvelope).CPUCost / spec.One}
+	testsupport.AssertEqual(t, "measured, rehearsed and live factors", factors, []spec.Ratio{2 * spec.One, spec.One, 2 * policyEnvelope.CPUCost})
 }
 
 func TestALiveMixLacksPushedReplicasThatALaterRecordingLacks(t *testing.T) {

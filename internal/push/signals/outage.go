@@ -12,7 +12,8 @@ import (
 const bisectionCount = 3
 
 // findOutageAge returns Result.OutageAge. A time at which the repaired hosts have no series counts as one before the outage.
-func (q *Query) findOutageAge(ctx context.Context, source *store, rates map[string]health.Reading) (time.Duration, error) {
+// So does one for which the store gives no answer, because the current rates remain evidence.
+func (q *Query) findOutageAge(ctx context.Context, source *store, rates map[string]health.Reading) time.Duration {
 	var repaired []string
 	for host, rate := range rates {
 		if health.HasEndedErrors(rate) && q.IsUpdated[host] {
@@ -20,12 +21,14 @@ func (q *Query) findOutageAge(ctx context.Context, source *store, rates map[stri
 		}
 	}
 	if len(repaired) == 0 {
-		return 0, nil
+		return 0
 	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
 	// The outage was in progress at failingAge before BaselineAt, and not at healthyAge, which is 0 until such a time is found.
 	var failingAge, healthyAge time.Duration
-	probeAge := func(age time.Duration) error {
-		past, err := q.fetchRates(ctx, source, q.BaselineAt.Add(-age), nil)
+	probeAge := func(age time.Duration) {
+		past, _ := q.fetchRates(ctx, source, q.BaselineAt.Add(-age), nil)
 		failingCount := 0
 		for _, host := range repaired {
 			if rate := rates[host]; past[host].errorRate-rate.After > (rate.Before-rate.After)/4 {
@@ -37,17 +40,12 @@ func (q *Query) findOutageAge(ctx context.Context, source *store, rates map[stri
 		} else {
 			healthyAge = age
 		}
-		return err
 	}
 	for healthyAge == 0 && failingAge < rollout.MaxOutageAge {
-		if err := probeAge(max(2*failingAge, q.Bake, time.Second)); err != nil {
-			return 0, err
-		}
+		probeAge(max(2*failingAge, q.Bake, time.Second))
 	}
 	for index := 0; healthyAge > 0 && index < bisectionCount; index++ {
-		if err := probeAge((failingAge + healthyAge) / 2); err != nil {
-			return 0, err
-		}
+		probeAge((failingAge + healthyAge) / 2)
 	}
-	return q.Now.Sub(q.BaselineAt) + max(failingAge, healthyAge), nil
+	return q.Now.Sub(q.BaselineAt) + max(failingAge, healthyAge)
 }

@@ -166,7 +166,10 @@ func TestOutageAgePrecedesTheErrorsThatUpdatedHostsNoLongerHave(t *testing.T) {
 	const now, baselineAt, outageAt = 100_000, 99_000, 97_000
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		rate := 0.001
-		if at := testsupport.RequireValue(strconv.ParseFloat(r.FormValue("time"), 64)); at >= outageAt && at <= baselineAt {
+		if at := testsupport.RequireValue(strconv.ParseFloat(r.FormValue("time"), 64)); at < outageAt-1000 {
+			http.Error(w, "the archive is unavailable", http.StatusServiceUnavailable)
+			return
+		} else if at >= outageAt && at <= baselineAt {
 			rate = 0.6
 		}
 		fmt.Fprintf(w, `{"status": "success", "data": {"resultType": "vector", "result": [{"metric": {"host": "a"}, "value": [0, "%v"]}]}}`, rate)
