@@ -105,7 +105,7 @@ func listComingStages(steps []spec.Stage, rules ledger.PolicyRules, serviceSizes
 func (r *Reader) listMembers(service string, further map[string]revision.Path) map[string]rollout.Member {
 	members := map[string]rollout.Member{}
 	for name := range further {
-		if host := r.Mirror.State.GetHost(name); host != nil && !host.IsController && r.Mirror.State.IsInFleet(name) {
+		if host := r.Mirror.State.GetHost(name); host != nil && !host.IsController {
 			members[name] = rollout.Member{Name: name, Service: service, Zone: host.Zone}
 		}
 	}
@@ -141,6 +141,8 @@ func (r *Reader) addHostProblems(progress *api.RolloutProgress, record *plan.Rol
 			return !isOwn(difference) && (!record.IsReversed || !slices.ContainsFunc(edits.Edits, isWithdrawn))
 		}), edits)
 	}
+	// A host that has left the fleet matters only while it may hold a reverted value.
+	maps.DeleteFunc(behind, func(name string, _ revision.Path) bool { return !record.IsReversed && !state.IsInFleet(name) })
 	members := r.listMembers(service, behind)
 	if records.DecodeDetails(record).Workload != "" { // Its hosts are the connected replicas, and not the recorded pods.
 		maps.DeleteFunc(members, func(name string, _ rollout.Member) bool { return r.Agents.ByName[name].GetDiskId() != record.ID })
