@@ -76,18 +76,26 @@ func (o object) canonicalize() object {
 		}}}
 		o.tree["spec"] = fields
 	}
-	canonical := any(o.tree)
-	if typed := gatedKinds[o.group+"/"+o.kind](); decodeTree(o.tree, typed) == nil { // The API server refuses an object that does not decode.
-		encoded, _ := json.Marshal(typed) // A decoded object always encodes.
-		canonical, _ = decodeJSONTree(encoded)
+	o.tree, o.omitsNamespace = canonicalizeTree(o.tree, gatedKinds[o.group+"/"+o.kind]()), false
+	if template := getMember[map[string]any](o.tree, "spec", "template"); o.kind == "Rollout" && template != nil { // Its ReplicaSets have the template in that spelling.
+		getMember[map[string]any](o.tree, "spec")["template"] = canonicalizeTree(template, new(corev1.PodTemplateSpec))
 	}
-	o.tree, o.omitsNamespace = getMember[map[string]any](mergeCanonical(o.tree, canonical)), false
 	delete(o.tree, "apiVersion")
 	if pod := getMember[map[string]any](o.getTemplate(), "spec"); pod["serviceAccount"] != nil { // a deprecated alias
 		pod["serviceAccountName"] = cmp.Or(pod["serviceAccountName"], pod["serviceAccount"])
 		delete(pod, "serviceAccount")
 	}
 	return o
+}
+
+// canonicalizeTree returns a copy of tree in the spelling of typed, which it overwrites.
+func canonicalizeTree(tree map[string]any, typed any) map[string]any {
+	canonical := any(tree)
+	if decodeTree(tree, typed) == nil { // The API server refuses an object that does not decode.
+		encoded, _ := json.Marshal(typed) // A decoded object always encodes.
+		canonical, _ = decodeJSONTree(encoded)
+	}
+	return getMember[map[string]any](mergeCanonical(tree, canonical))
 }
 
 // mergeCanonical returns a copy of tree with the values of canonical, and without the zero values that canonical omits. It keeps unknown fields.

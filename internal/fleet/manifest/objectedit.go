@@ -172,6 +172,9 @@ type ObjectEdit struct {
 	// AddedConfigMaps holds the names of those that only the new version refers to.
 	AddedConfigMaps []string
 
+	// itemDigest is Digest without the orders of lists, and orders has the new order of each list whose names differ, by path.
+	itemDigest               string
+	orders                   map[string][]string
 	paths                    []string
 	oldReplicas, newReplicas string
 	isCreation, isDeletion   bool
@@ -195,6 +198,15 @@ func CompareObjects(before, after *Object) ObjectEdit {
 		}
 	}
 	edit.paths, edit.Digest = append(edit.paths, slices.Sorted(maps.Keys(values))...), computeDigest(after.GetKey(), after.getTargetName(), values)
+	edit.orders = map[string][]string{}
+	for path, versions := range values {
+		_, wasList := versions[0].(itemOrder)
+		if order, isList := versions[1].(itemOrder); wasList || isList {
+			edit.orders[path] = order
+			delete(values, path)
+		}
+	}
+	edit.itemDigest = computeDigest(after.GetKey(), after.getTargetName(), values)
 	oldTargets := ListPodReferences(before.tree)
 	for _, target := range ListPodReferences(after.tree) {
 		if target.Kind == ConfigMapKind && !slices.Contains(oldTargets, target) {
@@ -241,6 +253,9 @@ type Binding struct {
 	Namespace string `json:"namespace,omitempty"`
 	// Digest is ObjectEdit.Digest.
 	Digest string `json:"digest"`
+	// ItemDigest is Digest without the orders of lists, and Orders has the new names of those lists, by path. Both are empty if the edit has no such order.
+	ItemDigest string              `json:"item_digest,omitempty"`
+	Orders     map[string][]string `json:"orders,omitempty"`
 	// Counts holds the values that spec.replicas may have afterwards, or keptCount.
 	Counts []string `json:"counts"`
 	// ConfigMaps holds the content digest of each of ObjectEdit.AddedConfigMaps that the manifests have, by name.
@@ -265,13 +280,29 @@ func (b *Binding) Covers(edit *ObjectEdit, configMaps []*Object) bool {
 		return b.ConfigMaps[stored.Name] != "" && b.ConfigMaps[stored.Name] != stored.computeContentDigest()
 	}
 	hasCount := slices.Contains(b.Counts, cmp.Or(edit.newReplicas, "1")) || slices.Contains(b.Counts, keptCount) && edit.keepsCount()
-	return b.Digest == edit.Digest && b.matchesNamespace(edit.Object.Namespace) && hasCount && !slices.ContainsFunc(configMaps, isAltered)
+	return (b.Digest == edit.Digest || b.coversItems(edit)) && b.matchesNamespace(edit.Object.Namespace) && hasCount && !slices.ContainsFunc(configMaps, isAltered)
+}
+
+// coversItems reports whether edit is the reviewed one in lists to which other writers have added items.
+func (b *Binding) coversItems(edit *ObjectEdit) bool {
+	return b.ItemDigest != "" && b.ItemDigest == edit.itemDigest && maps.EqualFunc(b.Orders, edit.orders, func(reviewed, applied []string) bool {
+		return slices.Equal(intersectNames(reviewed, applied), intersectNames(applied, reviewed))
+	})
 }
 
 // CoversReader reports whether the edit of a ConfigMap is rehearsed on a workload that reads it, given as Object.GetKey. Flagger's copy counts as its original.
 func (b *Binding) CoversReader(key string) bool {
 	name := key[strings.LastIndexByte(key, '/')+1:]
 	return len(b.Owners) == 0 || slices.Contains(b.Owners, name) || slices.Contains(b.Owners, strings.TrimSuffix(name, "-primary"))
+}
+
+// HasOldValuesOf reports whether other edits only the pods' spec, and b edits each of those fields from the same old value.
+func (b *Binding) HasOldValuesOf(other *Binding) bool {
+	isEditedByOther := func(path string) bool { return !strings.HasPrefix(path, templateMetadataPrefix) }
+	return b.Service != "" && b.Service == other.Service && b.Key == other.Key && b.BaseDigest == other.BaseDigest && slices.Equal(other.Counts, []string{keptCount}) &&
+		slices.ContainsFunc(other.Paths, isEditedByOther) && !slices.ContainsFunc(other.Paths, func(path string) bool {
+		return isEditedByOther(path) && (!strings.HasPrefix(path, templateSpecPrefix) || !slices.Contains(b.Paths, path))
+	})
 }
 
 // IsApplied reports whether a workload has the reviewed values and the reviewed pod template.

@@ -33,7 +33,12 @@ func ReviewObjects(baseText, headText string, fields map[string]json.RawMessage,
 	if change == nil {
 		return nil, nil, file{}.wrapError(cmp.Or(err, errors.New("nothing that runs differs between the manifests")))
 	}
-	bindings, err := bindObjects(oldObjects, newObjects, change, services, listConfigOwners(before, after), findCommonNamespace(change, fleet))
+	mayResetCount := func(id WorkloadID, service string) bool {
+		own, _ := findService(fleet, before.findOrAdd(id).kind, id) // diffInFleet has returned its error.
+		runsAsCopy := service != "" && service != own && before.findOrAdd(id).findRunningID(id) != id
+		return runsAsCopy || change.GetEdit(service, "").Set[spec.AppliedReplicasKey] != ""
+	}
+	bindings, err := bindObjects(oldObjects, newObjects, services, listConfigOwners(before, after), findCommonNamespace(change, fleet), mayResetCount)
 	if err == nil {
 		change, err = MergeChanges(fields, change, other)
 	}
@@ -183,7 +188,7 @@ func listConfigOwners(before, after Workloads) map[objectID][]string {
 
 // bindObjects returns a Binding for each gated object that differs, and for each workload whose service does.
 func bindObjects(
-	oldObjects, newObjects []object, change *spec.Change, services map[WorkloadID]string, owners map[objectID][]string, defaultNamespace string,
+	oldObjects, newObjects []object, services map[WorkloadID]string, owners map[objectID][]string, defaultNamespace string, mayResetCount func(WorkloadID, string) bool,
 ) (bindings []Binding, err error) {
 	versions := map[objectID][2]*Object{}
 	var ids []objectID
@@ -209,7 +214,10 @@ func bindObjects(
 		} else if edit.IsEmpty() {
 			continue
 		}
-		binding.Counts = listReviewedCounts(&edit, change.GetEdit(binding.Service, "").Set[spec.AppliedReplicasKey] != "")
+		if len(edit.orders) > 0 {
+			binding.ItemDigest, binding.Orders = edit.itemDigest, edit.orders
+		}
+		binding.Counts = listReviewedCounts(&edit, mayResetCount(id.WorkloadID, binding.Service))
 		for _, name := range edit.AddedConfigMaps {
 			for otherID, pair := range versions {
 				if otherID.kind == "ConfigMap" && otherID.Name == name && mayShareNamespace(otherID.WorkloadID, id.WorkloadID) && pair[1] != nil {
@@ -223,7 +231,7 @@ func bindObjects(
 }
 
 // listReviewedCounts returns Binding.Counts. The count before an apply need not be the manifest's, so only the rehearsed result is bound.
-// isReset is true if the change rehearses that the apply overwrites the count of an autoscaler.
+// isReset is true if the change rehearses that the apply overwrites the count of an autoscaler, or if the service is a controller's copy of the workload.
 func listReviewedCounts(edit *ObjectEdit, isReset bool) []string {
 	switch {
 	case edit.isCreation || edit.isDeletion || edit.newReplicas != "" && edit.newReplicas != edit.oldReplicas:
@@ -246,7 +254,9 @@ func MergeChanges(fields map[string]json.RawMessage, changes ...*spec.Change) (*
 			if _, isEdited := editsByService[service]; isEdited {
 				return nil, spec.Errorf("", 0, "service %q gets edits from two files, or from a file and from manifests; review them one at a time", service)
 			}
-			editsByService[service] = change.GetEdit(service, "")
+			edit := change.GetEdit(service, "")
+			edit.Envelope = spec.Envelope{} // fields has that of the result.
+			editsByService[service] = edit
 		}
 		for pointer, names := range change.Order {
 			order[pointer] = append(order[pointer], slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(order[pointer], name) })...)
