@@ -36,6 +36,10 @@ type StepRequest struct {
 	StableWorkload string `json:"stable_workload"`
 	FromPercent    int    `json:"from_percent"`
 	ToPercent      int    `json:"to_percent"`
+	// PodCount is the workload's current size. FromPodCount and ToPodCount count its pods with the new template, as the percentages do its traffic.
+	PodCount     int `json:"pod_count,omitempty"`
+	FromPodCount int `json:"from_pod_count,omitempty"`
+	ToPodCount   int `json:"to_pod_count,omitempty"`
 }
 
 // ObjectDecision answers an ObjectAdmissionRequest or a StepRequest.

@@ -60,7 +60,7 @@ func (c *controller) judgeReferencedObject(ctx context.Context, request *admissi
 // Deployments count, because a review decides for the other kinds, which are never reversed.
 // It reads each candidate, because the index may still have one that the same client has just edited or deleted.
 func (c *controller) findRequiringWorkload(ctx context.Context, namespace string, target manifest.PodReference) (string, error) {
-	readers, err := c.workloads.listReaders(namespace, target)
+	readers, err := c.workloads.listReaders(ctx, namespace, target)
 	for _, reader := range readers {
 		if target.Kind == manifest.ConfigMapKind && !strings.HasPrefix(reader, deploymentKeyPrefix) {
 			continue

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"slices"
-	"strings"
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
@@ -37,109 +35,38 @@ type workloadReference struct {
 	Name string `json:"name"`
 }
 
+// exposure is the weight of the traffic that the new version gets, and the count of its pods.
+type exposure struct{ weight, podCount int }
+
 // progression is the object of a progressive-delivery controller. The step comes from it, and not from the caller, which is unauthenticated.
 type progression interface {
-	// findNextStep returns the workload with the new pod template, and its weight now and after the next step, in percent.
-	findNextStep() (workload workloadReference, fromPercent, toPercent int)
-	// readStableTemplate returns the pod template that the steps replace, without what the controller has added to it.
-	readStableTemplate(ctx context.Context, cluster dynamic.Interface, namespace string) (map[string]any, error)
+	// getWorkload returns the workload with the new pod template.
+	getWorkload() workloadReference
+	// findNextStep returns the exposure now, the largest one before the controller asks again, and the weight of all traffic.
+	findNextStep() (from, to exposure, totalWeight int, err error)
+	// readStableVersion returns the pod template that the steps replace, without what the controller has added to it, and the workload's size.
+	readStableVersion(ctx context.Context, cluster dynamic.Interface, namespace string) (template map[string]any, podCount int, err error)
 }
 
-type flaggerCanary struct {
-	Spec struct {
-		TargetRef workloadReference `json:"targetRef"`
-		Analysis  struct {
-			StepWeight  int   `json:"stepWeight"`
-			StepWeights []int `json:"stepWeights"`
-			MaxWeight   int   `json:"maxWeight"`
-		} `json:"analysis"`
-	} `json:"spec"`
-	Status struct {
-		CanaryWeight int `json:"canaryWeight"`
-	} `json:"status"`
+// measureStep returns the request for the next step of p, without its workloads and PodCount.
+func measureStep(p progression) (api.StepRequest, error) {
+	from, to, totalWeight, err := p.findNextStep()
+	fromWeight := min(from.weight, totalWeight)
+	fromPercent, addedPercent := fromWeight*fullWeight/totalWeight, divideRoundingUp((min(to.weight, totalWeight)-fromWeight)*fullWeight, totalWeight)
+	return api.StepRequest{FromPercent: fromPercent, ToPercent: min(fromPercent+addedPercent, fullWeight), FromPodCount: from.podCount, ToPodCount: to.podCount}, err
 }
 
-// findNextStep gives the promotion no weight: it is a rolling update of the primary, under that workload's own strategy.
-func (c *flaggerCanary) findNextStep() (workloadReference, int, int) {
-	analysis, weight := c.Spec.Analysis, c.Status.CanaryWeight
-	next, maxWeight := weight+analysis.StepWeight, cmp.Or(analysis.MaxWeight, fullWeight)
-	if weights := analysis.StepWeights; len(weights) > 0 {
-		maxWeight = weights[len(weights)-1]
-		if index := slices.Index(weights, weight); analysis.StepWeight == 0 && (weight == 0 || index >= 0 && index+1 < len(weights)) {
-			next = weights[index+1]
-		} else if analysis.StepWeight == 0 {
-			next = fullWeight
-		}
-	}
-	if weight >= maxWeight {
-		next = weight
-	}
-	return c.Spec.TargetRef, weight, min(next, fullWeight)
-}
+func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
-func (c *flaggerCanary) readStableTemplate(ctx context.Context, cluster dynamic.Interface, namespace string) (map[string]any, error) {
-	return readTemplate(ctx, cluster.Resource(workloadResources[c.Spec.TargetRef.Kind]).Namespace(namespace), c.Spec.TargetRef.Name+"-primary")
-}
-
-func readTemplate(ctx context.Context, objects dynamic.ResourceInterface, name string) (map[string]any, error) {
+// readTemplate returns the pod template and the count of replicas of a workload.
+func readTemplate(ctx context.Context, objects dynamic.ResourceInterface, name string) (template map[string]any, podCount int, err error) {
 	object, err := objects.Get(ctx, name, metav1.GetOptions{})
 	if err != nil {
-		return nil, fmt.Errorf("read the stable version: %w", err)
+		return nil, 0, fmt.Errorf("read the stable version: %w", err)
 	}
-	template, _, err := unstructured.NestedMap(object.Object, "spec", "template")
-	return template, err
-}
-
-type argoRollout struct {
-	Metadata objectName `json:"metadata"`
-	Spec     struct {
-		WorkloadRef *workloadReference `json:"workloadRef"`
-		Strategy    struct {
-			Canary struct {
-				Steps []struct {
-					SetWeight *int `json:"setWeight"`
-				} `json:"steps"`
-			} `json:"canary"`
-		} `json:"strategy"`
-	} `json:"spec"`
-	Status struct {
-		CurrentStepIndex int    `json:"currentStepIndex"`
-		StableHash       string `json:"stableRS"`
-	} `json:"status"`
-}
-
-// findNextStep takes the end of the steps, and a blue/green promotion, for a step to the full weight.
-func (r *argoRollout) findNextStep() (workload workloadReference, fromPercent, toPercent int) {
-	workload = *cmp.Or(r.Spec.WorkloadRef, &workloadReference{"Rollout", r.Metadata.Name})
-	for index, step := range r.Spec.Strategy.Canary.Steps {
-		if step.SetWeight != nil && index >= r.Status.CurrentStepIndex {
-			return workload, fromPercent, *step.SetWeight
-		} else if step.SetWeight != nil {
-			fromPercent = *step.SetWeight
-		}
-	}
-	return workload, fromPercent, fullWeight
-}
-
-// readStableTemplate omits the term of the strategy's antiAffinity, which names the hash of another ReplicaSet.
-func (r *argoRollout) readStableTemplate(ctx context.Context, cluster dynamic.Interface, namespace string) (map[string]any, error) {
-	template, err := readTemplate(ctx, cluster.Resource(replicaSetResource).Namespace(namespace), r.Metadata.Name+"-"+r.Status.StableHash)
-	antiAffinityPath := []string{"spec", "affinity", "podAntiAffinity"}
-	for _, field := range []string{"preferredDuringSchedulingIgnoredDuringExecution", "requiredDuringSchedulingIgnoredDuringExecution"} {
-		path := append(antiAffinityPath, field)
-		terms, _, _ := unstructured.NestedSlice(template, path...)
-		if terms = slices.DeleteFunc(terms, func(term any) bool { return strings.Contains(encodeObject(term), `"rollouts-pod-template-hash"`) }); len(terms) > 0 {
-			err = cmp.Or(err, unstructured.SetNestedSlice(template, terms, path...))
-		} else {
-			unstructured.RemoveNestedField(template, path...)
-		}
-	}
-	for _, path := range [][]string{antiAffinityPath, antiAffinityPath[:2]} {
-		if members, _, _ := unstructured.NestedMap(template, path...); len(members) == 0 {
-			unstructured.RemoveNestedField(template, path...)
-		}
-	}
-	return template, err
+	replicaCount, _, _ := unstructured.NestedInt64(object.Object, "spec", "replicas") // A DaemonSet has none.
+	template, _, err = unstructured.NestedMap(object.Object, "spec", "template")
+	return template, int(replicaCount), err
 }
 
 // serveFlagger answers a webhook of Flagger, which advances only after a successful status.
@@ -170,7 +97,11 @@ func (c *controller) judgeStep(r *http.Request, endpoint string, resource schema
 		if err != nil {
 			return api.ObjectDecision{}, err
 		}
-		reference, fromPercent, toPercent := decoded.findNextStep()
+		request, err := measureStep(decoded)
+		if err != nil {
+			return api.ObjectDecision{Reason: err.Error()}, nil
+		}
+		reference := decoded.getWorkload()
 		workloadResource, isKnown := workloadResources[reference.Kind]
 		if !isKnown {
 			return api.ObjectDecision{}, fmt.Errorf("the target's kind %.40q is no workload", reference.Kind)
@@ -179,8 +110,8 @@ func (c *controller) judgeStep(r *http.Request, endpoint string, resource schema
 		if err != nil {
 			return api.ObjectDecision{}, err
 		}
-		request := api.StepRequest{Workload: encodeObject(workload), FromPercent: fromPercent, ToPercent: toPercent}
-		template, err := decoded.readStableTemplate(ctx, c.cluster, name.Namespace)
+		template, podCount, err := decoded.readStableVersion(ctx, c.cluster, name.Namespace)
+		request.Workload, request.PodCount = encodeObject(workload), podCount
 		if err = cmp.Or(err, unstructured.SetNestedMap(workload.Object, template, "spec", "template")); err != nil {
 			return api.ObjectDecision{}, err
 		}

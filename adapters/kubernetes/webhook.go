@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"time"
 
 	admissionv1 "k8s.io/api/admission/v1"
 	appsv1 "k8s.io/api/apps/v1"
@@ -24,6 +25,10 @@ const (
 	maxRequestBytes = 7 << 20
 	// stageMode is the mode of a namespace whose Deployments are updated in stages.
 	stageMode = "stage"
+	// rehearsalWait is how long a request waits for a rehearsal. It then uses the verdicts before another edit outdates them, and client-go's
+	// ten retries last about a minute.
+	rehearsalWait         = 3 * time.Second
+	rehearsalPollInterval = 250 * time.Millisecond
 )
 
 var configMapResource = corev1.SchemeGroupVersion.WithResource("configmaps")
@@ -35,7 +40,7 @@ func (c *controller) newWebhookHandler() http.Handler {
 	modes := map[string]func(api.ObjectDecision) *admissionv1.AdmissionResponse{"enforce": enforceDecision, "audit": reportDecision}
 	if c.stages != nil {
 		modes[stageMode] = enforceDecision
-		router.Handle("POST /pods", serveAdmission(c.holdPod))
+		router.Handle("POST /pods", serveAdmission(c.mutateObject))
 	}
 	for mode, respond := range modes {
 		router.Handle("POST /"+mode, serveAdmission(func(ctx context.Context, request *admissionv1.AdmissionRequest) *admissionv1.AdmissionResponse {
@@ -74,21 +79,6 @@ func serveAdmission(answer func(context.Context, *admissionv1.AdmissionRequest) 
 		review.Request, review.Response.UID = nil, review.Request.UID
 		writeJSON(w, http.StatusOK, review)
 	})
-}
-
-// holdPod refuses no pod. If it fails, the chart's admission policy refuses one that should have been held.
-func (c *controller) holdPod(ctx context.Context, request *admissionv1.AdmissionRequest) *admissionv1.AdmissionResponse {
-	var pod corev1.Pod
-	response, err := &admissionv1.AdmissionResponse{Allowed: true}, json.Unmarshal(request.Object.Raw, &pod)
-	if err == nil {
-		response.Patch, err = c.stages.BuildPodPatch(ctx, request.Namespace, &pod)
-	}
-	if err != nil {
-		slog.Warn("cannot decide whether to hold a pod", "namespace", request.Namespace, "error", err)
-	} else if response.Patch != nil {
-		response.PatchType = new(admissionv1.PatchTypeJSONPatch)
-	}
-	return response
 }
 
 func (c *controller) judgeStagedEdit(ctx context.Context, request *admissionv1.AdmissionRequest) (api.ObjectDecision, error) {
@@ -154,7 +144,7 @@ func (c *controller) judgeRequest(
 		question.NewObject, err = convertScale(request, request.Object.Raw)
 		err = cmp.Or(oldErr, err)
 	case request.Resource.Resource == configMapResource.Resource:
-		question.Readers, err = c.workloads.listReaders(request.Namespace, manifest.PodReference{Kind: manifest.ConfigMapKind, Name: request.Name})
+		question.Readers, err = c.workloads.listReaders(ctx, request.Namespace, manifest.PodReference{Kind: manifest.ConfigMapKind, Name: request.Name})
 		if question.Readers = append(question.Readers, updateReaders...); err == nil && len(question.Readers) == 0 {
 			return api.ObjectDecision{Allowed: true}, nil
 		}
@@ -165,7 +155,10 @@ func (c *controller) judgeRequest(
 		return decision, cmp.Or(err, fmt.Errorf("the request for %q has no object", request.Name))
 	}
 	edit := manifest.CompareObjects(before, after)
-	if edit.IsEmpty() {
+	if edit.IsEmpty() && isStaged {
+		decision.Reason = "this edit changes only the spelling of the pod template, for which Kubernetes would replace all pods; apply it again, or together with a reviewed edit of the template"
+		return decision, nil
+	} else if edit.IsEmpty() {
 		return api.ObjectDecision{Allowed: true}, nil
 	}
 	// While no workload read such a ConfigMap, it could get any content.
@@ -178,7 +171,12 @@ func (c *controller) judgeRequest(
 		}
 		question.ConfigMaps = append(question.ConfigMaps, encodeObject(configMap))
 	}
-	return c.gate.AdmitObject(ctx, question)
+	for deadline := time.Now().Add(rehearsalWait); ; time.Sleep(rehearsalPollInterval) {
+		decision, err = c.gate.AdmitObject(ctx, question)
+		if err != nil || decision.RetryAfterSeconds == 0 || time.Now().After(deadline) {
+			return decision, err
+		}
+	}
 }
 
 func encodeObject(object any) string {

@@ -80,7 +80,7 @@ func (k *kubelet) reportPods(ctx context.Context) {
 			k.isStarted[pod.Name] = true
 			k.startedCounts[container.Image]++
 		}
-		if pod.Status.Phase == corev1.PodRunning || container.Image == k.pausedImage {
+		if pod.Status.Phase != corev1.PodPending || container.Image == k.pausedImage {
 			continue
 		}
 		isReady, state := "True", `"ready": true, "restartCount": 0, "state": {"running": {}}`

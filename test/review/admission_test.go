@@ -167,21 +167,47 @@ func TestOneOfTwoSimultaneousEditsThatFailTogetherIsAdmitted(t *testing.T) {
 	testsupport.AssertEqual(t, "the count of admitted edits", admittedCount.Load(), 1)
 }
 
-func TestRefusalNamesTheRolloutOfAnEditThatWasNeverStored(t *testing.T) {
+func TestRefusalNamesTheHaltedRolloutOfAnEditThatWasNeverStored(t *testing.T) {
 	c := startWebhookCluster(t)
 	before := version{1, 1000}
 	requestStages := func(after version) api.ObjectDecision {
 		c.reviewVersions(0, before, after)
-		c.requireAdmission(before, after, true)
-		request := api.ObjectAdmissionRequest{OldObject: before.formatJSON(c.service), NewObject: after.formatJSON(c.service), IsStaged: true}
-		return testsupport.RequireValue(c.gate.AdmitObject(t.Context(), request))
+		return c.requestStages(before, after)
 	}
-	abort := "twin rollout abort " + requestStages(version{2, 1000}).Rollout.ID
+	id := requestStages(version{2, 1000}).Rollout.ID
+	c.Try("twin halt " + id)
+	abort := "twin rollout abort " + id
 	if decision := requestStages(version{3, 1000}); decision.Allowed || !strings.Contains(decision.Reason, abort) {
 		t.Fatalf("another edit gets %+v; expected a refusal with %q", decision, abort)
 	}
 	c.Try(abort)
 	testsupport.AssertEqual(t, "the edit is admitted after the abort", requestStages(version{3, 1000}).Allowed, true)
+}
+
+func (c webhookCluster) requestStages(before, after version) api.ObjectDecision {
+	c.requireAdmission(before, after, true)
+	request := api.ObjectAdmissionRequest{OldObject: before.formatJSON(c.service), NewObject: after.formatJSON(c.service), IsStaged: true}
+	return testsupport.RequireValue(c.gate.AdmitObject(c.t.Context(), request))
+}
+
+func TestAnotherEditAbortsAnOrphanedRollout(t *testing.T) {
+	t.Parallel()
+	c, before := startWebhookCluster(t), version{1, 1000}
+	c.reviewVersions(0, before, version{2, 1000})
+	c.requestStages(before, version{2, 1000})
+	c.reviewVersions(0, before, version{3, 1000})
+	testsupport.WaitUntil(t, "the second edit is admitted", func() bool {
+		time.Sleep(time.Second)
+		return c.requestStages(before, version{3, 1000}).Allowed
+	})
+}
+
+func TestAnEditIsNotRehearsedOnOneThatWasNeverStored(t *testing.T) {
+	c := startWebhookCluster(t)
+	for _, after := range []version{{1, 800}, {1, 790}} {
+		c.reviewVersions(0, version{1, 1000}, after)
+		c.requireAdmission(version{1, 1000}, after, false)
+	}
 }
 
 func TestAnotherTeamsReviewDoesNotHideTheOwners(t *testing.T) {

@@ -138,9 +138,9 @@ func TestClusterReviewHasTheGatesAnswer(t *testing.T) {
 
 	r.Replace("deploy/web.yaml", "web:1", "web:2")
 	r.Commit()
-	r.Expect(0, "twin review HEAD^ HEAD", "## PASS", "measures neither the CPU nor the startup time")
+	r.Expect(0, "twin review HEAD^ HEAD", "## PASS", "Nothing enforces that on Kubernetes, except")
 	testsupport.RequireNoError(t, json.Unmarshal([]byte(r.Expect(0, "twin review HEAD^ HEAD --json")), &review))
-	output := r.Expect(0, "twin rehearsal show "+review.Rehearsal.ID, "measures neither the CPU nor the startup time", "Next: apply the reviewed manifests")
+	output := r.Expect(0, "twin rehearsal show "+review.Rehearsal.ID, "Nothing enforces that on Kubernetes, except", "Next: apply the reviewed manifests")
 	testsupport.AssertEqual(t, "the rehearsal promises a reversal", strings.Contains(output, "live stages reverse"), false)
 	r.Expect(1, "twin rollout start "+review.Rehearsal.ID, "apply its manifests instead")
 	r.Run("twin halt --all")

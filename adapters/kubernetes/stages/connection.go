@@ -3,13 +3,13 @@ package stages
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"slices"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/push/agent"
+	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/rollout"
 )
 
@@ -48,7 +48,7 @@ func (c *connection) connectReplicas(workload api.WorkloadRollout, indexes []int
 		Replicas: &agent.ReplicaOptions{ByHost: map[string]agent.Replica{}, DiskID: workload.ID, InitialValues: workload.Values},
 	}
 	for _, index := range indexes {
-		name := fmt.Sprintf("%s~%d", workload.Service, index)
+		name := plan.FormatReplicaName(workload.Service, index)
 		config.Hosts = append(config.Hosts, rollout.Member{Name: name, Service: workload.Service})
 		config.Replicas.ByHost[name] = replica{c.update, index, workload}
 	}

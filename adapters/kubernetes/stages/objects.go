@@ -13,26 +13,24 @@ import (
 	"k8s.io/apimachinery/pkg/api/equality"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
-
-	"github.com/kobaltline/twin/internal/push/agent"
 )
 
 // gateName names the scheduling gate of a held pod, and the label by which it is found.
 const gateName = "twin.internal/held"
 
-// failureReasons are those for which a container waits without ever starting by itself.
-var failureReasons = []string{
-	"CrashLoopBackOff", "ImagePullBackOff", "InvalidImageName", "ErrImageNeverPull", "CreateContainerConfigError", "CreateContainerError", "RunContainerError",
-}
-
 func getHash(object metav1.Object) string {
 	return object.GetLabels()[appsv1.DefaultDeploymentUniqueLabelKey]
 }
 
-// getDeploymentName returns "" unless the pod's owner is a ReplicaSet with the name that a Deployment gives it.
-func getDeploymentName(pod *corev1.Pod) string {
-	if owner := metav1.GetControllerOf(pod); owner != nil && owner.Kind == "ReplicaSet" {
-		if name, hasHash := strings.CutSuffix(owner.Name, "-"+getHash(pod)); hasHash {
+// getDeploymentName returns "" unless object is a Deployment's ReplicaSet, or a pod of one.
+func getDeploymentName(object metav1.Object) string {
+	owner := metav1.GetControllerOf(object)
+	switch {
+	case owner == nil:
+	case owner.Kind == "Deployment":
+		return owner.Name
+	case owner.Kind == "ReplicaSet":
+		if name, hasHash := strings.CutSuffix(owner.Name, "-"+getHash(object)); hasHash {
 			return name
 		}
 	}
@@ -41,25 +39,6 @@ func getDeploymentName(pod *corev1.Pod) string {
 
 func isHeld(pod *corev1.Pod) bool {
 	return slices.Contains(pod.Spec.SchedulingGates, corev1.PodSchedulingGate{Name: gateName})
-}
-
-// describePod takes a pod that has neither been ready nor failed for one that starts.
-func describePod(pod *corev1.Pod, wasReady bool) agent.ReplicaStatus {
-	status := agent.ReplicaStatus{Name: pod.Name, IsReady: slices.ContainsFunc(pod.Status.Conditions, func(condition corev1.PodCondition) bool {
-		return condition.Type == corev1.PodReady && condition.Status == corev1.ConditionTrue
-	})}
-	hasFailed := false
-	for _, container := range slices.Concat(pod.Status.InitContainerStatuses, pod.Status.ContainerStatuses) {
-		status.RestartCount += int(container.RestartCount)
-		hasFailed = hasFailed || container.State.Waiting != nil && slices.Contains(failureReasons, container.State.Waiting.Reason)
-	}
-	status.IsStarting = !status.IsReady && !wasReady && !hasFailed && status.RestartCount == 0
-	for _, condition := range pod.Status.Conditions {
-		if condition.Type == corev1.PodScheduled && condition.Reason == corev1.PodReasonUnschedulable {
-			status.StartError = fmt.Sprintf("pod %s cannot be scheduled: %s", pod.Name, condition.Message)
-		}
-	}
-	return status
 }
 
 // describeCreationError returns why set, which may be nil, cannot create a pod, or "".
@@ -110,7 +89,7 @@ func (m *Manager) listReplicaSets(ctx context.Context, deployment *appsv1.Deploy
 	return sets, nil
 }
 
-// listPods returns those of deployment that have not ended, oldest first. It reads no cache, which could lack a release.
+// listPods returns those of deployment that are not being deleted, oldest first. It reads no cache, which could lack a release.
 func (m *Manager) listPods(ctx context.Context, deployment *appsv1.Deployment) (pods []*corev1.Pod, err error) {
 	list, err := m.cluster.CoreV1().Pods(deployment.Namespace).List(ctx, selectChildren(deployment))
 	if err != nil {
@@ -118,7 +97,7 @@ func (m *Manager) listPods(ctx context.Context, deployment *appsv1.Deployment) (
 	}
 	for index := range list.Items {
 		pod := &list.Items[index]
-		if getDeploymentName(pod) == deployment.Name && pod.DeletionTimestamp == nil && pod.Status.Phase != corev1.PodFailed && pod.Status.Phase != corev1.PodSucceeded {
+		if getDeploymentName(pod) == deployment.Name && pod.DeletionTimestamp == nil {
 			pods = append(pods, pod)
 		}
 	}
@@ -134,35 +113,12 @@ func (m *Manager) releasePod(ctx context.Context, pod *corev1.Pod) error {
 	return err
 }
 
-// encodeReplacement returns a JSON patch that replaces path in the version of object that was read.
-func encodeReplacement(object metav1.Object, path string, value any) []byte {
-	patch, _ := json.Marshal([]map[string]any{ // Plain data always encodes.
-		{"op": "replace", "path": "/metadata/resourceVersion", "value": object.GetResourceVersion()}, {"op": "replace", "path": path, "value": value},
-	})
+// encodeReplacement returns a JSON patch that sets values, by path, in the version of object that was read.
+func encodeReplacement(object metav1.Object, values map[string]any) []byte {
+	operations := []map[string]any{{"op": "replace", "path": "/metadata/resourceVersion", "value": object.GetResourceVersion()}}
+	for path, value := range values {
+		operations = append(operations, map[string]any{"op": "add", "path": path, "value": value})
+	}
+	patch, _ := json.Marshal(operations) // Plain data always encodes.
 	return patch
-}
-
-// growReplicaSet gives set, which may be nil, addedCount more replicas, and updates it.
-func (m *Manager) growReplicaSet(ctx context.Context, set *appsv1.ReplicaSet, addedCount int) error {
-	if set == nil || addedCount <= 0 {
-		return nil
-	}
-	patch := encodeReplacement(set, "/spec/replicas", int(*set.Spec.Replicas)+addedCount)
-	patched, err := m.cluster.AppsV1().ReplicaSets(set.Namespace).Patch(ctx, set.Name, types.JSONPatchType, patch, metav1.PatchOptions{})
-	if err == nil {
-		*set = *patched
-	}
-	return err
-}
-
-// restoreTemplate leaves the fields with their managers, whose next server-side apply would otherwise conflict with this controller.
-func (m *Manager) restoreTemplate(ctx context.Context, deployment *appsv1.Deployment, set *appsv1.ReplicaSet) error {
-	deployments := m.cluster.AppsV1().Deployments(deployment.Namespace)
-	_, err := deployments.Patch(ctx, deployment.Name, types.JSONPatchType, encodeReplacement(deployment, "/spec/template", getTemplate(set)), metav1.PatchOptions{})
-	if err != nil || len(deployment.ManagedFields) == 0 {
-		return err
-	}
-	patch, _ := json.Marshal(map[string]any{"metadata": map[string]any{"managedFields": deployment.ManagedFields}}) // Plain data always encodes.
-	_, err = deployments.Patch(ctx, deployment.Name, types.MergePatchType, patch, metav1.PatchOptions{})
-	return err
 }

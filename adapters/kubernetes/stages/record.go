@@ -41,35 +41,68 @@ type record struct {
 	// Updated holds the indexes of the replicas with the new template, in the order of their writes. Others holds the rest.
 	Updated []int `json:"updated,omitempty"`
 	Others  []int `json:"others,omitempty"`
+	// Retired holds the indexes that a scale-down has removed from Updated. An added replica with one of them would appear to have drifted.
+	Retired []int `json:"retired,omitempty"`
+	// Pods has an entry for each replica in Updated that has had a pod.
+	Pods map[int]podHistory `json:"pods,omitempty"`
+	// BaselineMillicores is the mean CPU of the pods with the old template at their first reading.
+	BaselineMillicores int64 `json:"baseline_millicores,omitempty"`
+	// AdmissionCount counts the repeated admissions of the template. Each restarts writeTimeout.
+	AdmissionCount int `json:"admission_count,omitempty"`
+	// OldOwnership is that from before the admission. It is nil in a record of release 0.5.0.
+	OldOwnership *ownership `json:"old_ownership,omitempty"`
+	// HasOldOwnership is true once a reversal has restored OldOwnership.
+	HasOldOwnership bool `json:"has_old_ownership,omitempty"`
+	// IsReverted is true once the rollout has ended with all replicas in Others. The record then yields to that of another update.
+	IsReverted bool `json:"reverted,omitempty"`
 	// IsReversing is true from just before the old template is restored.
 	IsReversing bool `json:"reversing,omitempty"`
 	// IsAbandoned is true while only the abort of the rollout remains.
 	IsAbandoned bool `json:"abandoned,omitempty"`
 
 	stored metav1.ObjectMeta
+	// storedText is the encoding that was last read or saved.
+	storedText string
+	// oldSetName is that of the ReplicaSet with OldHash. Only a new record has it.
+	oldSetName string
 }
 
-// resize adds replicas with the old template, or removes first those that the update has yet to write. It reports whether it changed r.
-func (r *record) resize(replicaCount int) bool {
+// resize adds replicas with the old template, or removes first those that the update has yet to write, and then those of the earliest stages.
+// In each list, it removes a failed replica or one for which isWaiting is true last, because the current stage depends on those.
+func (r *record) resize(replicaCount int, isWaiting func(index int) bool) {
 	excess := len(r.Updated) + len(r.Others) - replicaCount
-	isChanged, lists := excess != 0, []*[]int{&r.Others, &r.Updated}
+	lists := []*[]int{&r.Others, &r.Updated}
 	if r.IsReversing {
 		slices.Reverse(lists)
 	}
 	for _, list := range lists {
-		removedCount := min(max(excess, 0), len(*list))
-		*list, excess = (*list)[:len(*list)-removedCount], excess-removedCount
+		for _, keepsNeeded := range []bool{true, false} {
+			*list = slices.DeleteFunc(*list, func(index int) bool {
+				if excess <= 0 || keepsNeeded && (r.Pods[index].Failure != "" || isWaiting(index)) {
+					return false
+				}
+				if excess--; list == &r.Updated {
+					r.Retired = append(r.Retired, index)
+					delete(r.Pods, index)
+				}
+				return true
+			})
+		}
 	}
-	for index, existing := 0, r.listIndexes(); excess < 0; index++ {
-		if _, found := slices.BinarySearch(existing, index); !found {
+	for index, used := 0, slices.Sorted(slices.Values(slices.Concat(r.Updated, r.Others, r.Retired))); excess < 0; index++ {
+		if _, found := slices.BinarySearch(used, index); !found {
 			r.Others, excess = append(r.Others, index), excess+1
 		}
 	}
-	return isChanged
 }
 
 func (r *record) listIndexes() []int {
 	return slices.Sorted(slices.Values(slices.Concat(r.Updated, r.Others)))
+}
+
+func (r *record) encode() string {
+	encoded, _ := json.Marshal(r) // Plain data always encodes.
+	return string(encoded)
 }
 
 func computeDigest(value any) string {
@@ -87,7 +120,7 @@ type recordStore struct {
 }
 
 func decodeRecord(object *corev1.ConfigMap) (*record, error) {
-	decoded := &record{stored: object.ObjectMeta}
+	decoded := &record{stored: object.ObjectMeta, storedText: object.Data["record"], Pods: map[int]podHistory{}}
 	if err := json.Unmarshal([]byte(object.Data["record"]), decoded); err != nil {
 		return nil, fmt.Errorf("decode ConfigMap %s: %w", object.Name, err)
 	}
@@ -105,11 +138,14 @@ func (s recordStore) readRecord(ctx context.Context, name string) (*record, erro
 	return decodeRecord(object)
 }
 
-// saveRecord creates a new record, and otherwise replaces only the version that r was read from.
+// saveRecord creates a new record, and otherwise replaces only the version that r was read from. It skips an unchanged one.
 func (s recordStore) saveRecord(ctx context.Context, r *record) (err error) {
-	encoded, _ := json.Marshal(r) // Plain data always encodes.
+	encoded := r.encode()
+	if encoded == r.storedText {
+		return nil
+	}
 	object := &corev1.ConfigMap{ObjectMeta: r.stored, Data: map[string]string{
-		"record": string(encoded), "namespace": r.Namespace, "deployment": r.Name, "free_hashes": strings.Join(r.FreeHashes, ","),
+		"record": encoded, "namespace": r.Namespace, "deployment": r.Name, "free_hashes": strings.Join(r.FreeHashes, ","),
 	}}
 	object.Name, object.Labels = formatRecordName(r.Namespace, r.Name), map[string]string{holdsLabel: strconv.FormatBool(!r.IsAbandoned)}
 	if object.ResourceVersion == "" {
@@ -118,7 +154,7 @@ func (s recordStore) saveRecord(ctx context.Context, r *record) (err error) {
 		object, err = s.configMaps.Update(ctx, object, metav1.UpdateOptions{})
 	}
 	if err == nil {
-		r.stored = object.ObjectMeta
+		r.stored, r.storedText = object.ObjectMeta, encoded
 	}
 	return err
 }

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	corev1 "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
@@ -19,43 +19,61 @@ import (
 type replicaState struct {
 	agent.ReplicaStatus
 	isUpdated bool
+	history   podHistory
 }
 
-// publishReplicas assigns the released pods to the replicas of their template. A replica keeps its pod for as long as that exists.
-func (u *update) publishReplicas() {
-	previous, next := *u.replicas.Load(), map[int]replicaState{}
-	for isUpdated, indexes := range map[bool][]int{false: u.record.Others, true: u.record.Updated} {
-		released, unassigned := u.view.selectGroup(isUpdated).released, map[string]*corev1.Pod{}
+// publishReplicas assigns the released pods to the replicas of their template, and saves the record. A replica keeps its pod for as long as that exists.
+func (u *update) publishReplicas(ctx context.Context) error {
+	r, previous, next := u.record, *u.replicas.Load(), map[int]replicaState{}
+	histories := map[bool]map[int]podHistory{false: {}, true: r.Pods}
+	for index, state := range previous {
+		if !state.isUpdated {
+			histories[false][index] = state.history
+		}
+	}
+	r.Pods = map[int]podHistory{}
+	for isUpdated, indexes := range map[bool][]int{false: r.Others, true: r.Updated} {
+		released, unassigned, assigned := u.view.selectGroup(isUpdated).released, map[string]*corev1.Pod{}, map[int]*corev1.Pod{}
 		for _, pod := range released {
 			unassigned[pod.Name] = pod
 		}
 		for _, index := range indexes {
-			status := agent.ReplicaStatus{IsStarting: true}
-			if pod := unassigned[previous[index].Name]; pod != nil {
-				status = describePod(pod, !previous[index].IsStarting)
-				delete(unassigned, pod.Name)
-			}
-			next[index] = replicaState{status, isUpdated}
+			name := histories[isUpdated][index].Name
+			assigned[index] = unassigned[name]
+			delete(unassigned, name)
 		}
 		spares := slices.DeleteFunc(slices.Clone(released), func(pod *corev1.Pod) bool { return unassigned[pod.Name] == nil })
 		for _, index := range indexes {
-			if next[index].Name == "" && len(spares) > 0 {
-				next[index], spares = replicaState{describePod(spares[0], false), isUpdated}, spares[1:]
+			if assigned[index] == nil && len(spares) > 0 {
+				assigned[index], spares = spares[0], spares[1:]
 			}
-			state := next[index]
+			state, history := replicaState{isUpdated: isUpdated}, histories[isUpdated][index]
+			if state.history, state.ReplicaStatus = history.assignPod(assigned[index], u.view.ended[history.Name], isUpdated); isUpdated {
+				r.Pods[index] = state.history
+			}
+			if state.history.Failure != history.Failure {
+				slog.Warn("a replica has failed", "rollout", r.Rollout.ID, "cause", state.history.Failure)
+			}
 			state.StartError = cmp.Or(state.StartError, describeCreationError(u.view.sets[u.getAwaitedHash(index, state)]))
 			next[index] = state
 		}
 	}
+	u.addCPU(next)
+	if err := u.records.saveRecord(ctx, r); err != nil {
+		u.view = nil
+		return err
+	}
 	u.replicas.Store(&next)
+	return nil
 }
 
 // getAwaitedHash returns that of the ReplicaSet from which a replica needs a pod, or "".
 func (u *update) getAwaitedHash(index int, state replicaState) string {
+	isWaiting := !u.waiting[index].IsZero()
 	switch {
-	case state.Name != "":
-		return u.waiting[index]
-	case state.isUpdated:
+	case state.Name != "" && !isWaiting:
+		return ""
+	case state.isUpdated != isWaiting:
 		return u.record.NewHash
 	}
 	return u.record.OldHash
@@ -68,10 +86,10 @@ func (u *update) writeReplica(index int, isUpdated bool, isPermitted func() bool
 	defer u.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(u.ctx, requestTimeout)
 	defer cancel()
-	r := *u.record
-	source, destination, hash := &r.Others, &r.Updated, r.NewHash
+	r := u.record
+	source, destination := &r.Others, &r.Updated
 	if !isUpdated {
-		source, destination, hash = destination, source, r.OldHash
+		source, destination = destination, source
 	}
 	switch {
 	case u.view != nil && slices.Contains(*destination, index):
@@ -80,24 +98,22 @@ func (u *update) writeReplica(index int, isUpdated bool, isPermitted func() bool
 		return agent.ErrWriteDeferred
 	case !isUpdated && !r.IsReversing:
 		r.IsReversing, r.FreeHashes, u.view = true, nil, nil // The next reconciliation restores the template.
-		return deferWrite(u.records.saveRecord(ctx, &r))
+		return deferWrite(u.records.saveRecord(ctx, r))
 	}
 	if group := u.view.selectGroup(isUpdated); len(group.released) <= len(*destination) {
 		if len(group.held) == 0 {
-			return deferWrite(u.requestPod(ctx, index, hash, len(*destination)))
+			u.waiting[index] = time.Now()
+			return deferWrite(u.resizeReplicaSets(ctx))
 		}
 		if err := u.releaseOldest(ctx, group); err != nil {
 			return deferWrite(err)
 		}
 	}
-	*source, *destination = slices.DeleteFunc(slices.Clone(*source), func(other int) bool { return other == index }), append(slices.Clone(*destination), index)
-	if err := u.records.saveRecord(ctx, &r); err != nil {
-		u.view = nil
+	*source, *destination = slices.DeleteFunc(*source, func(other int) bool { return other == index }), append(*destination, index)
+	delete(u.waiting, index)
+	if err := u.publishReplicas(ctx); err != nil {
 		return deferWrite(err)
 	}
-	*u.record = r
-	delete(u.waiting, index)
-	u.publishReplicas()
 	return nil
 }
 
@@ -107,15 +123,6 @@ func deferWrite(err error) error {
 		slog.Warn("cannot write a replica", "error", err)
 	}
 	return agent.ErrWriteDeferred
-}
-
-// requestPod makes the ReplicaSet with hash large enough for its replicaCount replicas, and for all that wait with a permit.
-// Under a small maxSurge, a stage would otherwise end before most of its pods exist.
-func (u *update) requestPod(ctx context.Context, index int, hash string, replicaCount int) error {
-	maps.DeleteFunc(u.waiting, func(_ int, otherHash string) bool { return otherHash != hash })
-	u.waiting[index] = hash
-	set := u.view.sets[hash]
-	return u.growReplicaSet(ctx, set, min(replicaCount+len(u.waiting), len(*u.replicas.Load()))-int(*set.Spec.Replicas))
 }
 
 // replica implements agent.Replica.

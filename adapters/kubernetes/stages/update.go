@@ -20,28 +20,38 @@ import (
 	"github.com/kobaltline/twin/api"
 )
 
-// writeTimeout is how long the API server may take to store an edit after its admission.
-const writeTimeout = 40 * time.Second
+const (
+	// writeTimeout is how long the API server may take to store an edit after its admission.
+	writeTimeout = 40 * time.Second
+	// requestLifetime is how long a pod is held for a replica that has not repeated its write, as after a halt.
+	requestLifetime = 5 * time.Second
+)
 
 var errEnded = errors.New("the update has ended")
 
 // update follows one record.
 type update struct {
 	*Manager
-	ctx       context.Context
-	startedAt time.Time
+	ctx context.Context
 	// endStatus is empty unless the rollout had ended at the last request.
 	endStatus atomic.Value
 	// replicas is replaced as a whole, so that the agent reads it without the mutex.
-	replicas atomic.Pointer[map[int]replicaState]
+	replicas        atomic.Pointer[map[int]replicaState]
+	millicoresByPod atomic.Pointer[map[string]int64]
+	startCPUWatch   sync.Once
 
 	// mutex guards the remaining fields, and orders all writes to the cluster.
 	mutex  sync.Mutex
 	record *record
 	// view is nil unless the last reconciliation has succeeded, and the Deployment has the template of the update's direction.
 	view *view
-	// waiting holds the replicas whose last write found no held pod, with the hash of the ReplicaSet that it needs.
-	waiting map[int]string
+	// waiting holds the replicas whose last write found no held pod, with the time of that write.
+	waiting map[int]time.Time
+	// admittedAt is when this process first read the record with admissionCount.
+	admittedAt     time.Time
+	admissionCount int
+	// isRequeued is false until this process has ended the backoff after the pods that the API server has refused without it.
+	isRequeued bool
 }
 
 // view holds the objects of a Deployment, with the writes of this process since they were read.
@@ -49,6 +59,8 @@ type view struct {
 	sets map[string]*appsv1.ReplicaSet
 	// old and updated hold the pods without and with the new template.
 	old, updated podGroup
+	// ended holds the pods that have ended, by name.
+	ended map[string]*corev1.Pod
 }
 
 // podGroup holds pods, oldest first.
@@ -58,9 +70,10 @@ type podGroup struct{ held, released []*corev1.Pod }
 func (m *Manager) runUpdate(ctx context.Context, name string, uid types.UID) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	u := &update{Manager: m, ctx: ctx, startedAt: time.Now(), waiting: map[int]string{}}
+	u := &update{Manager: m, ctx: ctx, admittedAt: time.Now(), waiting: map[int]time.Time{}}
 	u.endStatus.Store(api.RolloutStatus(""))
 	u.replicas.Store(&map[int]replicaState{})
+	u.millicoresByPod.Store(&map[string]int64{})
 	connection := &connection{update: u}
 	defer connection.close()
 	var watchRollout sync.Once
@@ -103,8 +116,11 @@ func (u *update) reconcileRecord(name string, uid types.UID) (rollout api.Worklo
 	if r == nil || r.stored.UID != uid {
 		return rollout, nil, cmp.Or(err, errEnded)
 	}
+	if r.AdmissionCount != u.admissionCount {
+		u.admittedAt, u.admissionCount = time.Now(), r.AdmissionCount
+	}
 	if u.record = r; r.IsAbandoned {
-		if err := u.gate.AbortWorkloadRollout(ctx, r.Rollout.ID); err != nil {
+		if err := cmp.Or(u.requeueOnce(ctx), u.gate.AbortWorkloadRollout(ctx, r.Rollout.ID)); err != nil {
 			return r.Rollout, nil, err
 		}
 		return r.Rollout, nil, u.endUpdate(ctx)
@@ -117,50 +133,76 @@ func (u *update) endUpdate(ctx context.Context) error {
 	if err := u.records.deleteRecord(ctx, u.record); err != nil {
 		return err
 	}
+	u.isRequeued = false
+	if err := u.requeueOnce(ctx); err != nil {
+		slog.Warn("cannot requeue the Deployment of an ended update", "namespace", u.record.Namespace, "name", u.record.Name, "error", err)
+	}
 	slog.Info("update ended", "namespace", u.record.Namespace, "name", u.record.Name, "rollout", u.record.Rollout.ID, "reversed", u.record.IsReversing)
 	return errEnded
+}
+
+func (u *update) requeueOnce(ctx context.Context) error {
+	if u.isRequeued {
+		return nil
+	}
+	deployment, err := u.cluster.AppsV1().Deployments(u.record.Namespace).Get(ctx, u.record.Name, metav1.GetOptions{})
+	if err == nil {
+		err = u.requeueControllers(ctx, deployment)
+	}
+	if u.isRequeued = err == nil || apierrors.IsNotFound(err); u.isRequeued {
+		return nil
+	}
+	return err
 }
 
 // abandonUpdate releases the pods of a Deployment that is gone, or has a template that an exempt caller has written.
 func (u *update) abandonUpdate(ctx context.Context) error {
 	slog.Warn("the Deployment lacks the template of its rollout", "namespace", u.record.Namespace, "name", u.record.Name, "rollout", u.record.Rollout.ID)
-	u.record.IsAbandoned = true
+	u.record.IsAbandoned, u.isRequeued = true, false
 	return u.records.saveRecord(ctx, u.record)
 }
 
 func (u *update) reconcileDeployment(ctx context.Context) error {
 	r := u.record
+	if err := u.requeueOnce(ctx); err != nil {
+		return err
+	}
 	deployment, err := u.cluster.AppsV1().Deployments(r.Namespace).Get(ctx, r.Name, metav1.GetOptions{})
 	if apierrors.IsNotFound(err) || err == nil && deployment.UID != r.UID {
 		return u.abandonUpdate(ctx)
 	} else if err != nil || deployment.Status.ObservedGeneration < deployment.Generation {
-		return err // Its ReplicaSets may not have their sizes yet.
+		return err // The ReplicaSet of its template may not exist yet.
 	}
+	u.startCPUWatch.Do(func() { go u.watchCPU(r.Namespace, selectChildren(deployment).LabelSelector) })
 	sets, err := u.listReplicaSets(ctx, deployment)
 	if err != nil {
 		return err
 	}
-	hash, isChanged := findHash(sets, &deployment.Spec.Template), false
+	hash := findHash(sets, &deployment.Spec.Template)
 	if r.NewHash == "" && computeDigest(deployment.Spec.Template) == r.TemplateDigest {
-		if r.NewHash, isChanged = hash, true; hash == "" {
+		if r.NewHash = hash; hash == "" {
 			return nil
 		}
 	}
 	switch {
-	case r.NewHash == "" && hash == r.OldHash && time.Since(u.startedAt) < writeTimeout:
+	case r.NewHash == "" && hash == r.OldHash && time.Since(u.admittedAt) < writeTimeout:
 		return nil
 	case r.NewHash == "" || hash != r.NewHash && (hash != r.OldHash || !r.IsReversing):
 		return u.abandonUpdate(ctx)
 	}
-	isChanged = r.resize(int(*deployment.Spec.Replicas)) || isChanged
+	r.resize(int(*deployment.Spec.Replicas), func(index int) bool { return !u.waiting[index].IsZero() })
 	endStatus := u.endStatus.Load().(api.RolloutStatus)
-	if isWithdrawn := endStatus != "" && endStatus != api.RolloutComplete && len(r.Updated) == 0; isWithdrawn && !r.IsReversing {
-		r.IsReversing, r.FreeHashes, isChanged = true, nil, true
+	if isWithdrawn := endStatus != "" && endStatus != api.RolloutComplete && len(r.Updated) == 0; isWithdrawn {
+		r.IsReversing, r.FreeHashes = true, nil
 	}
-	if isChanged {
-		if err := u.records.saveRecord(ctx, r); err != nil {
+	if r.IsReversing && hash == r.OldHash {
+		if err := u.restoreOwnership(ctx, deployment); err != nil {
 			return err
 		}
+		r.IsReverted = endStatus != "" && len(r.Updated) == 0
+	}
+	if err := u.records.saveRecord(ctx, r); err != nil {
+		return err
 	}
 	if r.IsReversing && hash == r.NewHash {
 		if sets[r.OldHash] == nil {
@@ -177,18 +219,21 @@ func (u *update) reconcilePods(ctx context.Context, deployment *appsv1.Deploymen
 	if err != nil {
 		return err
 	}
-	r, current := u.record, &view{sets: sets}
+	r, current := u.record, &view{sets: sets, ended: map[string]*corev1.Pod{}}
 	for _, pod := range pods {
-		if group := current.selectGroup(getHash(pod) == r.NewHash); isHeld(pod) {
+		switch group := current.selectGroup(getHash(pod) == r.NewHash); {
+		case hasEnded(pod):
+			current.ended[pod.Name] = pod
+		case isHeld(pod):
 			group.held = append(group.held, pod)
-		} else {
+		default:
 			group.released = append(group.released, pod)
 		}
 	}
-	isRestored := len(r.Updated)+len(current.updated.held)+len(current.updated.released) == 0
+	newSet := sets[r.NewHash]
+	isRestored := r.IsReverted && len(current.updated.held)+len(current.updated.released) == 0 && (newSet == nil || *newSet.Spec.Replicas == 0)
 	// The pods of an aborted or reverted rollout can still get reverse stages, even if all of them are updated.
-	isComplete := endStatus == api.RolloutComplete && !r.IsReversing && len(r.Others) == 0
-	if isComplete || endStatus != "" && r.IsReversing && isRestored {
+	if isComplete := endStatus == api.RolloutComplete && !r.IsReversing && len(r.Others) == 0; isComplete || isRestored {
 		return u.endUpdate(ctx)
 	}
 	for group, replicaCount := range map[*podGroup]int{&current.old: len(r.Others), &current.updated: len(r.Updated)} {
@@ -199,27 +244,10 @@ func (u *update) reconcilePods(ctx context.Context, deployment *appsv1.Deploymen
 		}
 	}
 	u.view = current
-	u.publishReplicas()
-	return u.growReplicaSets(ctx, int(*deployment.Spec.Replicas))
-}
-
-// growReplicaSets corrects a scaling event, which the Deployment's controller divides in proportion to sizes that include held pods.
-func (u *update) growReplicaSets(ctx context.Context, replicaCount int) error {
-	r, sets := u.record, u.view.sets
-	missingCount := replicaCount - max(len(r.Updated), len(u.view.updated.released))
-	if r.IsReversing {
-		missingCount = len(r.Others)
-	}
-	for hash, set := range sets {
-		if hash != r.NewHash {
-			missingCount -= int(*set.Spec.Replicas)
-		}
-	}
-	err := u.growReplicaSet(ctx, sets[r.OldHash], missingCount)
-	if r.IsReversing {
+	if err := u.publishReplicas(ctx); err != nil {
 		return err
 	}
-	return cmp.Or(err, u.growReplicaSet(ctx, sets[r.NewHash], len(r.Updated)-int(*sets[r.NewHash].Spec.Replicas)))
+	return u.resizeReplicaSets(ctx)
 }
 
 func (v *view) selectGroup(isUpdated bool) *podGroup {

@@ -47,10 +47,12 @@ func (s *Service) AdmitObject(ctx context.Context, requestID string, request api
 	}
 	var refusal api.ObjectDecision
 	for _, candidate := range candidates {
-		decision, err := s.judgeReview(ctx, requestID, request, &edit, candidate, candidate.FindBinding(edit.Object.GetKey(), coversEdit))
-		if errors.Is(err, errReversed) {
-			return api.ObjectDecision{Rehearsal: candidate.ID, Reason: fmt.Sprintf("rehearsal %s has this edit, but %v", candidate.ID, err)}, nil
+		if request.IsStaged { // This precedes a new fit, which would be a newer review.
+			if reversal, err := s.describeReversal(candidate, edit.Object.GetKey(), coversEdit); reversal != "" || err != nil {
+				return api.ObjectDecision{Rehearsal: candidate.ID, Reason: fmt.Sprintf("rehearsal %s has this edit, but %s", candidate.ID, reversal)}, err
+			}
 		}
+		decision, err := s.judgeReview(ctx, requestID, request, &edit, candidate, candidate.FindBinding(edit.Object.GetKey(), coversEdit))
 		if err != nil || decision.Allowed || decision.RetryAfterSeconds > 0 {
 			return decision, err
 		}
@@ -120,18 +122,13 @@ func (s *Service) judgeReview(
 			return decision, nil
 		}
 	}
-	if request.IsStaged { // A new fit must not replace a review that was reversed.
-		if _, _, err := s.findWorkloadRollout(review.ID, binding.Service); err != nil {
-			return decision, err
-		}
-	}
 	checked, err := s.checkReview(ctx, review, access.GetToken(ctx).Name)
 	if err != nil {
 		return buildDecision(review.ID, err)
 	}
 	var started *api.WorkloadRollout
 	if request.IsStaged {
-		started, err = checked.prepareWorkloadRollout(ctx, binding.Service, access.GetToken(ctx))
+		started, err = checked.prepareWorkloadRollout(ctx, binding.Service, access.GetToken(ctx), request.DryRun)
 	}
 	if err == nil {
 		err = s.saveAdmission(ctx, requestID, request, edit, checked)

@@ -8,10 +8,13 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/rehearsalrecord"
+	"github.com/kobaltline/twin/internal/cluster/reviews"
+	"github.com/kobaltline/twin/internal/fleet/manifest"
 	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"
@@ -19,38 +22,89 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// errReversed ends the search for a review that admits an edit, or a controller that applies it again would get one rollout for each.
-var errReversed = errors.New("its pods were reversed")
+// orphanAge exceeds the time between the admission that queues a rollout, and the controller's record of it.
+const orphanAge = 10 * time.Second
+
+// listWorkloadRollouts returns the rollouts of a review in service, oldest first, and the ID of its next one.
+func listWorkloadRollouts(view *ledger.View, rehearsalID, service string) (rollouts []*plan.Rollout, nextID string, err error) {
+	for {
+		nextID = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendln(nil, "workload", rehearsalID, service, len(rollouts))))[:rehearsalrecord.IDLength]
+		record, err := records.ReadRollout(view, nextID)
+		if errors.Is(err, ledger.ErrNotFound) {
+			return rollouts, nextID, nil
+		} else if err != nil {
+			return nil, "", err
+		}
+		rollouts = append(rollouts, record)
+	}
+}
+
+// describeReversal returns "" unless the rollout of any review with a matching binding of key has been reversed since the acceptance of review.
+// A controller that applies the edit again would otherwise get one rollout for each review.
+func (s *Service) describeReversal(review *reviews.Review, key string, matches func(*manifest.Binding) bool) (reversal string, err error) {
+	err = s.ledger.ReadLocal(func(view *ledger.View) error {
+		found, err := s.reviewIndex.ListRehearsals(view, key, matches)
+		accepted, _ := view.GetRehearsal(review.ID)
+		for _, other := range found {
+			rollouts, _, err := listWorkloadRollouts(view, other.ID, other.FindBinding(key, matches).Service)
+			for _, record := range rollouts {
+				if record.IsReversed && (other == review || record.Status.IsOpen() || record.EndedAt.After(accepted.AcceptedAt)) {
+					reversal = fmt.Sprintf("its pods were reversed in rollout %s: %s. Correct the edit, or run `twin review` again to repeat it", record.ID, record.Reason)
+				}
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return err
+	})
+	return reversal, err
+}
 
 // findWorkloadRollout returns the ID of the open rollout of a review in service, or else of its next one.
 func (s *Service) findWorkloadRollout(rehearsalID, service string) (id string, isOpen bool, err error) {
-	err = s.ledger.ReadLocal(func(view *ledger.View) error {
-		for attempt := 0; ; attempt++ {
-			id = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendln(nil, "workload", rehearsalID, service, attempt)))[:rehearsalrecord.IDLength]
-			record, err := records.ReadRollout(view, id)
-			switch {
-			case errors.Is(err, ledger.ErrNotFound):
-				return nil
-			case err != nil:
-				return err
-			case record.IsReversed:
-				return fmt.Errorf("%w in rollout %s: %s. Correct the edit, or run `twin review` again to repeat it", errReversed, id, record.Reason)
-			case record.Status.IsOpen():
-				isOpen = true
-				return nil
-			}
+	err = s.ledger.ReadLocal(func(view *ledger.View) (err error) {
+		var rollouts []*plan.Rollout
+		if rollouts, id, err = listWorkloadRollouts(view, rehearsalID, service); len(rollouts) > 0 && rollouts[len(rollouts)-1].Status.IsOpen() {
+			id, isOpen = rollouts[len(rollouts)-1].ID, true
 		}
+		return err
 	})
 	return id, isOpen, err
 }
 
+// listOrphanedRollouts returns the open rollouts of service that no update follows. actor asks for another only while it has no record of the workload.
+// A rollout with a stage has had pods, and one with a halt is an operator's to end.
+func (s *Service) listOrphanedRollouts(service, actor string) (ids []string, err error) {
+	err = s.push.ReadLocal(func(view *ledger.View, mirror *records.Mirror) error {
+		for _, lock := range mirror.State.ListLocks([]plan.Target{{Service: service, Paths: revision.Paths{api.WorkloadRolloutKey}}}, nil) {
+			owner := lock.Rollout
+			isHalted := slices.ContainsFunc(view.ListHalts(), func(halt ledger.HaltRecord) bool { return halt.Rollout == owner.ID })
+			if records.DecodeDetails(owner).Workload != "" && owner.Actor == actor && owner.StageCount == 0 && !isHalted && time.Since(owner.StartedAt) > orphanAge {
+				ids = append(ids, owner.ID)
+			}
+		}
+		return nil
+	})
+	return ids, err
+}
+
 // prepareWorkloadRollout makes the checked start that of a rollout in service alone. It returns nil if the recording lacks service.
 // The start has no ID if an earlier attempt of the same edit has queued it.
-func (c *checkedReview) prepareWorkloadRollout(ctx context.Context, service string, caller ledger.Token) (*api.WorkloadRollout, error) {
+func (c *checkedReview) prepareWorkloadRollout(ctx context.Context, service string, caller ledger.Token, isDryRun bool) (*api.WorkloadRollout, error) {
 	if !slices.Contains(c.listServices(), service) {
 		return nil, nil
 	}
 	id, isOpen, err := c.findWorkloadRollout(c.review.ID, service)
+	if err == nil && !isOpen {
+		var orphanIDs []string
+		if orphanIDs, err = c.listOrphanedRollouts(service, caller.Name); isDryRun && len(orphanIDs) > 0 {
+			return nil, err
+		}
+		for _, orphanID := range orphanIDs {
+			err = cmp.Or(err, c.AbortWorkloadRollout(ctx, "", orphanID))
+		}
+	}
 	if err == nil && !isOpen {
 		c.queued.ID, c.queued.Actor, c.details.IsProposer, c.details.Workload = id, caller.Name, caller.Role != ledger.RoleOperator, service
 		err = c.passGate(ctx)

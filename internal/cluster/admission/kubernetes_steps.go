@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/api/spec"
@@ -21,6 +22,9 @@ func (s *Service) AdmitStep(ctx context.Context, request api.StepRequest) (decis
 	workload, err := manifest.ParseObject(request.Workload)
 	stable, stableErr := manifest.ParseObject(request.StableWorkload)
 	hasInvalidPercent := request.FromPercent < 0 || request.ToPercent < 0 || max(request.FromPercent, request.ToPercent) > 100
+	if min(request.PodCount, request.FromPodCount, request.ToPodCount) < 0 || max(request.PodCount, request.FromPodCount, request.ToPodCount) > math.MaxInt32 {
+		return decision, api.Errorf(api.CodeInvalidInput, "pod_count, from_pod_count and to_pod_count must be between 0 and %d", math.MaxInt32)
+	}
 	if workload == nil || stable == nil || hasInvalidPercent {
 		return decision, cmp.Or[error](err, stableErr, api.Errorf(api.CodeInvalidInput, "the request needs a workload, a stable_workload, and from_percent and to_percent between 0 and 100"))
 	}
@@ -52,14 +56,28 @@ func (s *Service) AdmitStep(ctx context.Context, request api.StepRequest) (decis
 	if err != nil {
 		return decision, err
 	}
-	podCount := countCurrentHosts(&topology.Fleet, reviews[0].FindBinding(workload.GetKey(), isApplied).Service)
-	budget := computeStepBudget(change.GetStages(), &policy.Policy, podCount, spec.Ratio(request.FromPercent)*spec.One/100)
 	// A workload that no recording has needed an approval, and has no stages.
-	if decision.Allowed = podCount == 0 || spec.Ratio(request.ToPercent-request.FromPercent)*spec.One/100 <= budget; !decision.Allowed {
-		decision.Reason = fmt.Sprintf("the step from %d%% to %d%% exceeds the budget of %.3g%% of %d pods that rehearsal %s and the policy have there; "+
-			"use smaller steps, or review the change with a `rollout` that has these", request.FromPercent, request.ToPercent, 100*budget.Float64(), podCount, decision.Rehearsal)
+	if index, isRecorded := topology.FindService(reviews[0].FindBinding(workload.GetKey(), isApplied).Service); isRecorded {
+		if excess := describeStepExcess(request, change.GetStages(), &policy.Policy, countCurrentHosts(&topology.Fleet, index)); excess != "" {
+			decision.Reason = fmt.Sprintf("%s that rehearsal %s and the policy have there; use smaller steps, or review the change with a `rollout` that has these", excess, decision.Rehearsal)
+		}
 	}
+	decision.Allowed = decision.Reason == ""
 	return decision, nil
+}
+
+// describeStepExcess returns "" if both the traffic and the pods that request adds are within the budget.
+func describeStepExcess(request api.StepRequest, stages []spec.Stage, policy *spec.Policy, recordedCount int) string {
+	podCount := max(request.PodCount, recordedCount, 1)
+	budget := computeStepBudget(stages, policy, podCount, spec.Ratio(request.FromPercent)*spec.One/100)
+	if spec.Ratio(request.ToPercent-request.FromPercent)*spec.One/100 > budget {
+		return fmt.Sprintf("the step from %d%% to %d%% exceeds the budget of %.3g%% of %d pods", request.FromPercent, request.ToPercent, 100*budget.Float64(), podCount)
+	}
+	budget = computeStepBudget(stages, policy, podCount, spec.Ratio(request.FromPodCount)*spec.One/spec.Ratio(max(request.PodCount, 1)))
+	if allowedCount := int((budget*spec.Ratio(podCount) + spec.One - 1) / spec.One); request.ToPodCount-request.FromPodCount > allowedCount {
+		return fmt.Sprintf("the step from %d to %d pods exceeds the budget of %d of %d pods", request.FromPodCount, request.ToPodCount, allowedCount, podCount)
+	}
+	return ""
 }
 
 func checkNoFleetWideHalt(view *ledger.View) error {
@@ -71,12 +89,10 @@ func checkNoFleetWideHalt(view *ledger.View) error {
 	return nil
 }
 
-func countCurrentHosts(fleet *snapshot.Fleet, service string) (count int) {
-	if index, found := fleet.FindService(service); found {
-		for _, slot := range fleet.Services[index].Slots {
-			if slot.IsMember(fleet.SampleCount - 1) {
-				count++
-			}
+func countCurrentHosts(fleet *snapshot.Fleet, serviceIndex int) (count int) {
+	for _, slot := range fleet.Services[serviceIndex].Slots {
+		if slot.IsMember(fleet.SampleCount - 1) {
+			count++
 		}
 	}
 	return count

@@ -31,7 +31,11 @@ func ListAdmittedPushes(fleet *snapshot.Fleet, admitted []*Review, next *Review)
 			return SelectModelledEdit(&fleet.Config, review.Change, service).IsEmpty()
 		})
 		reviews = slices.CompactFunc(append(reviews, next), hasSameEdits)
-		for _, review := range reviews[:len(reviews)-1] {
+		reviews = reviews[:len(reviews)-1]
+		for len(reviews) > 0 && next.disprovesEdit(reviews[len(reviews)-1]) {
+			reviews = reviews[:len(reviews)-1]
+		}
+		for _, review := range reviews {
 			push := snapshot.Push{Service: service, Edit: SelectModelledEdit(&fleet.Config, review.Change, service)}
 			if len(review.Change.Accept) > 0 { // Its harm was approved, and does not count against a later change.
 				push.Baseline = push.Edit
@@ -40,6 +44,11 @@ func ListAdmittedPushes(fleet *snapshot.Fleet, admitted []*Review, next *Review)
 		}
 	}
 	return pushes
+}
+
+// disprovesEdit reports whether the cluster can store the edit of r only while it lacks that of admitted, whose write was then refused or reversed.
+func (r *Review) disprovesEdit(admitted *Review) bool {
+	return len(r.bindings) == 1 && len(admitted.bindings) == 1 && r.bindings[0].HasOldValuesOf(&admitted.bindings[0])
 }
 
 // findRelatedServices marks, by index, the services that calls in any direction connect with services. The effects of two callers add up on their callee.

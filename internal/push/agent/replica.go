@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -35,6 +36,8 @@ type ReplicaStatus struct {
 	RestartCount        int
 	// StartError says why the orchestrator cannot create or schedule the replica's next process.
 	StartError string
+	// CPUMillicores is the process's latest usage. BaselineMillicores is the mean of all replicas before the rollout. Each is 0 if it is unknown.
+	CPUMillicores, BaselineMillicores int64
 }
 
 // ReplicaOptions configures hosts that are replicas.
@@ -54,6 +57,8 @@ type replicaTarget struct {
 	replica Replica
 	// checked is the status at the last health check. host.mutex guards it.
 	checked ReplicaStatus
+	// lastSample sums up the readings of CPUMillicores. Only readCPU uses it.
+	lastSample cpuSample
 }
 
 func newReplicaTarget(h *host, replica Replica) (*replicaTarget, error) {
@@ -87,6 +92,14 @@ func (t *replicaTarget) writeValues(values map[string]string) error {
 	return t.standInTarget.writeValues(values)
 }
 
+func (t *replicaTarget) readCPU() (time.Duration, bool) {
+	millicores, now := t.replica.GetStatus().CPUMillicores, readBootClock()
+	if millicores > 0 {
+		t.lastSample = cpuSample{now, t.lastSample.used + (now-cmp.Or(t.lastSample.at, now))/1000*time.Duration(millicores)}
+	}
+	return t.lastSample.used, millicores > 0
+}
+
 // wasHealthy is always true, because a new process inherits no failure from the one that it replaces.
 func (t *replicaTarget) wasHealthy(bool) bool { return true }
 
@@ -118,6 +131,7 @@ func (h *host) getReplicaStatus() (status ReplicaStatus, isReplica bool) {
 // adjustReport makes the orchestrator decide whether a start has failed. Its duration includes scheduling and image pulls, so it is no evidence.
 func (s ReplicaStatus) adjustReport(report *twinv1.HealthReport) {
 	report.WasHealthy, report.Starting, report.StartupMillis, report.PastStartupMillis = true, s.IsStarting, 0, 0
+	report.PastCpuMillicores = s.BaselineMillicores // The agent of a replica starts with its rollout, and so has no past.
 	if s.IsStarting {
 		report.Healthy, report.FailingMillis = false, 0
 	}

@@ -157,7 +157,7 @@ func (s *State) findCommittedNumber(step *Step) (number uint64) {
 // planCandidate returns the write that a forward stage would give to host, or nil. A healthy host that is behind catches up first.
 func (s *State) planCandidate(host *hostState, staging *lock) *Write {
 	view := s.getView(host)
-	if view.holdsRollout(staging.rollout) {
+	if view.holdsRollout(staging.rollout) || staging.rollout.excludesHost(host.Host) {
 		return nil
 	}
 	write := s.planWrite(view, staging)
@@ -171,7 +171,7 @@ func (s *State) planCandidate(host *hostState, staging *lock) *Write {
 func (s *State) isCandidate(host *hostState, staging *lock) bool {
 	view := s.getView(host)
 	if view.isWritable && view.isCurrent && len(view.drift)+len(view.own)+len(view.Kept)+len(view.Failed) == 0 {
-		return !view.holdsRollout(staging.rollout)
+		return !view.holdsRollout(staging.rollout) && !staging.rollout.excludesHost(host.Host)
 	}
 	return s.planCandidate(host, staging) != nil
 }
@@ -192,6 +192,9 @@ func (s *State) scanCandidates(rollout *rolloutState) iter.Seq[*hostState] {
 
 // requiresHost is false for a host that is new or has lost its disk since the first stage. A large fleet always has some, and they catch up.
 func (r *Rollout) requiresHost(host *Host) bool {
+	if host.isReplica() { // A catch-up could not reverse its template.
+		return !r.excludesHost(host)
+	}
 	return r.FirstStagePosition == 0 || host.Incarnation <= r.FirstStagePosition
 }
 
@@ -216,7 +219,7 @@ func (s *State) isDeployed(rollout *rolloutState) bool {
 	for _, target := range rollout.targets {
 		for _, host := range s.getSummary(s.services[target.Service]).connected {
 			view := s.getView(host)
-			isTarget := len(listOwnedPaths(view.selectAfter(&target), rollout.ID)) > 0
+			isTarget := len(listOwnedPaths(view.selectAfter(&target), rollout.ID)) > 0 && !rollout.excludesHost(host.Host)
 			if isTarget && (!view.holdsRollout(rollout) || host.presence == PresenceUnhealthy) {
 				return false
 			}
@@ -230,6 +233,7 @@ func (s *State) isDeployed(rollout *rolloutState) bool {
 // listAwaitedHosts returns the hosts that have just disconnected, and would otherwise get a stage of a forward rollout.
 func (s *State) listAwaitedHosts(rollout *rolloutState) HostSet {
 	hosts := s.listUnrecorded(rollout, func(presence Presence) bool { return presence == PresenceReconnecting })
+	s.addAbsentReplicas(&hosts, rollout)
 	for _, target := range rollout.targets {
 		for _, host := range s.getSummary(s.services[target.Service]).reconnecting {
 			if !host.IsController && rollout.requiresHost(host.Host) && !s.getView(host).holdsRollout(rollout) {

@@ -35,7 +35,7 @@ func joinNames(names []string) string { return strings.Join(names, ", ") }
 // describeEnforcement says what enforces the envelope of rehearsal.
 func describeEnforcement(rehearsal api.Rehearsal) string {
 	if rehearsal.HasManifests {
-		return "twin measures neither the CPU nor the startup time of a Kubernetes workload, so nothing enforces that."
+		return "Nothing enforces that on Kubernetes, except for the CPU of a Deployment that is updated in stages, in a cluster that serves metrics.k8s.io."
 	}
 	return "The live stages reverse the rollout if they measure more, or if hosts fail. They cannot see wrong output."
 }

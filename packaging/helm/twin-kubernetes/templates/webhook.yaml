@@ -75,5 +75,22 @@ webhooks:
     namespaceSelector: {matchLabels: {twin-gate: stage}}
     objectSelector: {matchExpressions: [{key: pod-template-hash, operator: Exists}]}
     rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [CREATE]}]
+  # During an update, the controller sets the sizes of the ReplicaSets. While it is down, Kubernetes does.
+  # A Deployment keeps its pod template if an edit changes only the spelling of that.
+  {{- range list
+    (list "replicasets" (list "CREATE" "UPDATE") "oldObject == null || object.spec.replicas != oldObject.spec.replicas")
+    (list "deployments" (list "UPDATE") "object.spec.template != oldObject.spec.template") }}
+  - name: {{ index . 0 }}.gate.twin.internal
+    admissionReviewVersions: [v1]
+    sideEffects: None
+    timeoutSeconds: 3
+    failurePolicy: Ignore
+    clientConfig: {{ include "twin.clientConfig" (list $ $tls "pods") }}
+    namespaceSelector: {matchLabels: {twin-gate: stage}}
+    matchConditions:
+      - {name: not-the-controller, expression: {{ printf "request.userInfo.username != 'system:serviceaccount:%s:%s'" $.Release.Namespace $name | quote }}}
+      - {name: is-edited, expression: {{ index . 2 | quote }}}
+    rules: [{apiGroups: [apps], apiVersions: [v1], resources: [{{ index . 0 }}], operations: {{ index . 1 | toJson }}}]
+  {{- end }}
 {{- end }}
 {{- end }}

@@ -1,0 +1,95 @@
+package stages
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+	"time"
+
+	appsv1 "k8s.io/api/apps/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/types"
+)
+
+// During an update this controller sets the sizes of the ReplicaSets. The Deployment's controller would create maxSurge pods without a permit,
+// which an autoscaler counts as idle, and it divides each scaling event among the ReplicaSets without regard to readiness.
+
+// BuildReplicaSetPatch returns the JSON patch that keeps the size of a ReplicaSet at currentSize, or nil unless an update sets that size.
+func (m *Manager) BuildReplicaSetPatch(ctx context.Context, namespace string, set *appsv1.ReplicaSet, currentSize int32) ([]byte, error) {
+	running, err := m.readHoldingRecord(ctx, namespace, set)
+	if running == nil {
+		return nil, err
+	}
+	hash := getHash(set)
+	isUpdating := running.NewHash != "" && (hash == running.NewHash || hash == running.OldHash || currentSize > 0)
+	if !isUpdating && computeDigest(getTemplate(set)) != running.TemplateDigest {
+		return nil, nil
+	}
+	return json.Marshal([]map[string]any{{"op": "add", "path": "/spec/replicas", "value": currentSize}})
+}
+
+// computeSizes returns the size of each of sets, by hash. Each replica has a pod of its template, and waitingCount of them get one of the other.
+// Beyond those, a pod stays only while the workload needs it for its count of available pods.
+func (r *record) computeSizes(sets map[string]*appsv1.ReplicaSet, waitingCount int) map[string]int {
+	available, oldAvailableCount := map[string]int{}, 0
+	for hash, set := range sets {
+		if available[hash] = int(min(set.Status.AvailableReplicas, *set.Spec.Replicas)); hash != r.NewHash {
+			oldAvailableCount += available[hash]
+		}
+	}
+	replicaCount := len(r.Updated) + len(r.Others)
+	newSize := max(len(r.Updated), min(available[r.NewHash], replicaCount-oldAvailableCount))
+	if !r.IsReversing {
+		newSize = max(newSize, len(r.Updated)+waitingCount)
+	}
+	oldSize := replicaCount - min(available[r.NewHash], newSize)
+	missingCount := oldSize - available[r.OldHash]
+	if r.IsReversing { // A pod of the old template then needs a permit too.
+		oldSize = max(min(oldSize, oldAvailableCount), len(r.Others)+waitingCount)
+	}
+	sizes := map[string]int{r.NewHash: newSize}
+	// An earlier update may have left pods of further templates. None is added, and the available ones stay until they are replaced.
+	for _, hash := range slices.Sorted(maps.Keys(sets)) {
+		if hash != r.NewHash && hash != r.OldHash {
+			sizes[hash] = max(0, min(available[hash], missingCount))
+			missingCount, oldSize = missingCount-sizes[hash], oldSize-sizes[hash]
+		}
+	}
+	sizes[r.OldHash] = oldSize
+	return sizes
+}
+
+// resizeReplicaSets gives the sets of u.view their sizes, and updates them.
+func (u *update) resizeReplicaSets(ctx context.Context) error {
+	sources := u.record.Others
+	if u.record.IsReversing {
+		sources = u.record.Updated
+	}
+	maps.DeleteFunc(u.waiting, func(index int, requestedAt time.Time) bool {
+		return time.Since(requestedAt) > requestLifetime || !slices.Contains(sources, index)
+	})
+	for hash, size := range u.record.computeSizes(u.view.sets, len(u.waiting)) {
+		if set := u.view.sets[hash]; set != nil && int(*set.Spec.Replicas) != size {
+			patch := encodeReplacement(set, map[string]any{"/spec/replicas": size})
+			patched, err := u.cluster.AppsV1().ReplicaSets(set.Namespace).Patch(ctx, set.Name, types.JSONPatchType, patch, metav1.PatchOptions{})
+			if err != nil {
+				return err
+			}
+			*set = *patched
+		}
+	}
+	return nil
+}
+
+// requeueControllers annotates the ReplicaSets of a Deployment, so that Kubernetes repeats the writes that an update has kept from it.
+func (m *Manager) requeueControllers(ctx context.Context, deployment *appsv1.Deployment) error {
+	sets, err := m.listReplicaSets(ctx, deployment)
+	patch, _ := json.Marshal(map[string]any{"metadata": map[string]any{"annotations": map[string]any{"twin.internal/requeued-at": time.Now()}}}) // Plain data always encodes.
+	for _, set := range sets {
+		if err == nil && (*set.Spec.Replicas > 0 || getHash(set) == findHash(sets, &deployment.Spec.Template)) {
+			_, err = m.cluster.AppsV1().ReplicaSets(set.Namespace).Patch(ctx, set.Name, types.MergePatchType, patch, metav1.PatchOptions{})
+		}
+	}
+	return err
+}

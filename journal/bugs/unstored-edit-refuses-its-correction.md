@@ -1,0 +1,8 @@
+# unstored-edit-refuses-its-correction
+
+- Found by a tester of the webhook (K54). Fixed.
+- Got: A cut of CPU whose write was refused or reversed counted against its own correction.
+- Cause: Every admission counted until the next recording.
+- Fix: An admitted edit of a pod's spec does not count for one that has the same old values in those fields. It still counts for other edits, which can only refuse them.
+- Test: `TestAnEditIsNotRehearsedOnOneThatWasNeverStored`.
+- Cost: None.
