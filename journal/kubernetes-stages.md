@@ -1,6 +1,7 @@
 # Stages for plain Deployments
 
 The webhook decided whether an update may begin. After that, no budget, halt or reversal applied. Only the chosen design was built; the others were rejected on paper.
+[The controller has since taken over the sizes of the ReplicaSets](kubernetes-replica-set-sizes.md).
 
 ## What a host is
 

@@ -5,4 +5,4 @@
 - Cause: The restored field had no manager.
 - Fix: The record has the managers and the last applied configuration from before the admission, and the reversal restores those of the template.
 - Test: `TestStagesUnderDisturbances/outage`, `TestRestoredManagersOwnTheOldTemplate`.
-- Cost: The record grows by those.
+- Cost: The record grows by those, so the controller's namespace has a copy of that configuration during the update.

@@ -50,7 +50,7 @@ func (c *connection) connectReplicas(workload api.WorkloadRollout, indexes []int
 	for _, index := range indexes {
 		name := plan.FormatReplicaName(workload.Service, index)
 		config.Hosts = append(config.Hosts, rollout.Member{Name: name, Service: workload.Service})
-		config.Replicas.ByHost[name] = replica{c.update, index, workload}
+		config.Replicas.ByHost[name] = &replica{update: c.update, index: index, rollout: workload}
 	}
 	running, err := agent.Open(config)
 	if err != nil {

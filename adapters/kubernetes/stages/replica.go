@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
@@ -130,25 +131,35 @@ type replica struct {
 	update  *update
 	index   int
 	rollout api.WorkloadRollout
+	// wasUpdated outlasts a scale-down until the agent stops, which would otherwise report the old value as drift.
+	wasUpdated atomic.Bool
 }
 
-func (r replica) GetValues() map[string]string {
+func (r *replica) GetValues() map[string]string {
+	if state, exists := (*r.update.replicas.Load())[r.index]; exists {
+		r.wasUpdated.Store(state.isUpdated)
+	}
 	value := r.rollout.Values[api.WorkloadRolloutKey]
-	if (*r.update.replicas.Load())[r.index].isUpdated {
+	if r.wasUpdated.Load() {
 		value = strconv.Quote(r.rollout.ID)
 	}
 	return map[string]string{api.WorkloadRolloutKey: value}
 }
 
-func (r replica) WriteValues(values map[string]string, isPermitted func() bool) error {
+func (r *replica) WriteValues(values map[string]string, isPermitted func() bool) error {
 	value, isWritten := values[api.WorkloadRolloutKey]
 	if !isWritten {
 		return nil
 	}
-	return r.update.writeReplica(r.index, value == strconv.Quote(r.rollout.ID), isPermitted)
+	isUpdated := value == strconv.Quote(r.rollout.ID)
+	err := r.update.writeReplica(r.index, isUpdated, isPermitted)
+	if err == nil {
+		r.wasUpdated.Store(isUpdated)
+	}
+	return err
 }
 
-func (r replica) GetStatus() agent.ReplicaStatus {
+func (r *replica) GetStatus() agent.ReplicaStatus {
 	state, exists := (*r.update.replicas.Load())[r.index]
 	state.IsStarting = state.IsStarting || !exists
 	return state.ReplicaStatus

@@ -10,6 +10,8 @@ import (
 	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/kobaltline/twin/api"
 )
 
 func TestSizesKeepTheCapacityAndThePermits(t *testing.T) {
@@ -118,5 +120,15 @@ func TestRestoredManagersOwnTheOldTemplate(t *testing.T) {
 	}
 	if expected := []string{`git{"f:spec":{"f:replicas":{},"f:template":{"f:old":{}}}}`, `set{"f:spec":{"f:template":{"f:env":{}}}}`}; !slices.Equal(actual, expected) {
 		t.Errorf("the managers are %q; expected %q", actual, expected)
+	}
+}
+
+func TestRemovedReplicaKeepsItsValue(t *testing.T) {
+	u := &update{}
+	removed := &replica{update: u, rollout: api.WorkloadRollout{ID: "new"}}
+	for _, states := range []map[int]replicaState{{0: {isUpdated: true}}, {}} {
+		if u.replicas.Store(&states); removed.GetValues()[api.WorkloadRolloutKey] != `"new"` {
+			t.Errorf("with the replicas %v, the values are %v", states, removed.GetValues())
+		}
 	}
 }

@@ -196,10 +196,11 @@ func (u *update) reconcileDeployment(ctx context.Context) error {
 		r.IsReversing, r.FreeHashes = true, nil
 	}
 	if r.IsReversing && hash == r.OldHash {
-		if err := u.restoreOwnership(ctx, deployment); err != nil {
-			return err
+		err := u.restoreOwnership(ctx, deployment)
+		if err != nil && !apierrors.IsConflict(err) { // No reverse stage waits for it.
+			slog.Warn("cannot restore the managers of a pod template", "namespace", r.Namespace, "name", r.Name, "error", err)
 		}
-		r.IsReverted = endStatus != "" && len(r.Updated) == 0
+		r.IsReverted = endStatus != "" && len(r.Updated) == 0 && !apierrors.IsConflict(err)
 	}
 	if err := u.records.saveRecord(ctx, r); err != nil {
 		return err
