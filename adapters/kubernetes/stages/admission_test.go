@@ -27,7 +27,9 @@ func TestRepeatedAdmissionRestartsTheTimeout(t *testing.T) {
 		Namespace: "shop", Name: "cart-old", Labels: map[string]string{"app": "cart", appsv1.DefaultDeploymentUniqueLabelKey: "old"},
 		OwnerReferences: []metav1.OwnerReference{{Controller: new(true)}},
 	}})
-	cluster.PrependReactor("patch", "replicasets", func(clienttesting.Action) (bool, runtime.Object, error) { return true, nil, errors.New(probeAnnotation) })
+	cluster.PrependReactor("patch", "replicasets", func(clienttesting.Action) (bool, runtime.Object, error) {
+		return true, nil, errors.New(probeAnnotation)
+	})
 	cluster.PrependReactor("create", "configmaps", func(action clienttesting.Action) (bool, runtime.Object, error) {
 		action.(clienttesting.CreateAction).GetObject().(*corev1.ConfigMap).ResourceVersion = "1" // The fake sets none.
 		return false, nil, nil
