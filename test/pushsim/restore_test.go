@@ -50,6 +50,17 @@ func TestHostsAreTheTruthAfterARestore(t *testing.T) {
 			f.requireFiles("mode=good")
 			f.requireDriftedHosts("h2 n0 n1")
 		},
+		"resume-after-restore-rewrites-host-without-keys": func(t *testing.T) {
+			f := newFleet(t, "mode=image", 1)
+			f.pushValues("A", "mode=first", atOnce)
+			f.createBackup()
+			testsupport.RequireNoError(t, f.releasePath("web", "mode"))
+			f.replaceHosts([]string{"h0"}, []string{"n0"}, "mode=image")
+			f.restoreAndWait()
+			f.resumeRollout("")
+			f.requireFiles("mode=image")
+			f.requireDriftedHosts("n0")
+		},
 		"host-that-is-new-since-the-restore-joins": func(t *testing.T) {
 			f := newFleet(t, "mode=image", 4)
 			f.pushValues("A", "mode=first", atOnce)
@@ -191,8 +202,6 @@ func TestRestoreOfARandomHistoryChangesNoFile(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f, random := newFleet(t, "mode=image size=image", 4), rand.New(rand.NewPCG(seed, 1))
-			// An agent to which the lost ledger has named no key cannot be told from a new one.
-			f.storeRecording(map[string]plan.RecordedService{"web": {Given: newValues("banner=stated")}})
 			for step := range 12 {
 				if f.changeFleet(random); step == 4 {
 					// No later change touches the key of a rollout that runs at the backup, so its repetition must write nothing.

@@ -95,7 +95,7 @@ func newReport(request Request) *plan.Report {
 	report := *request.Held
 	report.Identity, report.Instance, report.DiskID = request.Identity, request.GetInstance(), request.GetDiskId()
 	report.RequestID, report.Challenge, report.Error = request.GetId(), request.GetChallenge(), cmp.Or(report.Error, request.GetError())
-	report.IsUpgradedDisk = strings.HasPrefix(report.DiskID, twinv1.UpgradedDiskIDPrefix)
+	report.IsUpgradedDisk, report.WasAnswered = strings.HasPrefix(report.DiskID, twinv1.UpgradedDiskIDPrefix), request.GetWasAnswered()
 	report.IsUnavailable, report.IsUnhealthy = request.GetUnavailable(), request.GetUnhealthy()
 	for _, key := range slices.Sorted(maps.Keys(request.GetDottedNames())) {
 		report.DottedNames = append(report.DottedNames, revision.Leaf{Path: revision.Path(key), DottedNames: request.GetDottedNames()[key]})

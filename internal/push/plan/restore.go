@@ -21,10 +21,11 @@ func (s *State) SetRestoreCount(restoreCount int) { s.restoreCount = restoreCoun
 // predatesRestore reports whether the host may have had reports and permits that its record lacks.
 func (s *State) predatesRestore(host *Host) bool { return host.RestoreCount < s.restoreCount }
 
-// recordNewDisk stores that a data directory is younger than the last restore, if report is its first. An agent reports every key
-// that any ledger has ever named to it, so such a report has none.
+// recordNewDisk stores that a data directory is younger than the last restore, if report is its first. An agent of an earlier release
+// shows that only by having no key, because it reports every one that any ledger has named to it.
 func (s *State) recordNewDisk(answer *Answer, report *Report, previous *Host) {
-	if s.predatesRestore(previous) && answer.Host == nil && len(report.Values) == 0 && report.Error == "" && (previous.Incarnation == 0 || hasNewDisk(report, previous)) {
+	isFirst := !report.WasAnswered && len(report.Values) == 0 && report.Error == ""
+	if s.predatesRestore(previous) && answer.Host == nil && isFirst && (previous.Incarnation == 0 || hasNewDisk(report, previous)) {
 		answer.Host = new(*previous)
 		if answer.Host.RestoreCount = s.restoreCount; previous.Incarnation == 0 {
 			answer.Host.Identity = report.Identity
