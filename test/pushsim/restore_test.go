@@ -76,6 +76,11 @@ func TestHostsAreTheTruthAfterARestore(t *testing.T) {
 			f.adoptAndResume()
 			f.requireFiles("mode=lost")
 		},
+	})
+}
+
+func TestAdoptionEndsTheDriftOfARestore(t *testing.T) {
+	runCases(t, map[string]func(*testing.T){
 		"adoption-after-restore-keeps-old-default": func(t *testing.T) {
 			f := newFleet(t, "mode=image", 5)
 			f.pushValues("A", "mode=first", atOnce)
