@@ -319,14 +319,16 @@ func TestRulesOfUnrehearsedValues(t *testing.T) {
 				testsupport.RequireError(t, f.releasePath("web", "repair"), expected)
 			}
 		},
-		"fix-supersedes-while-no-host-is-connected": func(t *testing.T) {
-			f := newFleet(t, "mode=old", 1)
-			f.startValues("A", "mode=bad", slowSerial)
-			f.waitForHolders("mode=bad", 1)
-			f.setHostsConnected(false, "h0")
-			testsupport.RequireNoError(t, f.queueRollout(newChange("B", "mode=fixed", atOnce, ""), plan.Request{Supersedes: []string{"A"}}))
-			f.advanceTime(5)
-			f.requireStatus("B", plan.StatusForward)
+		"offline-canary-refuses-superseding-fix": func(t *testing.T) {
+			for hostCount, fix := range map[int]string{1: "mode=fixed", 3: "mode=old"} {
+				f := newFleet(t, "mode=old", hostCount)
+				f.startValues("A", "mode=bad", slowSerial)
+				f.waitForHolders("mode=bad", 1)
+				f.setHostsConnected(false, "h0")
+				testsupport.RequireNoError(t, f.queueRollout(newChange("B", fix, atOnce, ""), plan.Request{Supersedes: []string{"A"}}))
+				f.advanceTime(5)
+				f.requireStatus("A", plan.StatusAborted)
+			}
 		},
 		"superseding-retry-skips-last-bake": func(t *testing.T) {
 			f := newFleet(t, "mode=old", 2)

@@ -201,21 +201,26 @@ func (c *checker) isBehind(host rehearsedHost, key string, held heldValue, now t
 	return c.isReimage(host.name, held)
 }
 
-// hasPassedWithValue reports whether the change of pushed had passed before stage on another live mix for the same hosts, in which host has value.
-// The gate rehearses one for hosts that have yet to confirm a write.
+// hasPassedWithValue reports whether host has value in one of listLiveSnapshots.
 func (c *checker) hasPassedWithValue(pushed api.Rollout, stage api.RolloutStage, host, key string, value spec.Value) bool {
-	hasEqualHosts := func(a, b snapshot.Push) bool { return slices.Equal(a.Hosts, b.Hosts) }
+	return slices.ContainsFunc(c.listLiveSnapshots(pushed, stage), func(snapshotID string) bool {
+		rehearsed, isRehearsed := c.listRehearsedHosts(pushed, api.RolloutStage{Snapshot: snapshotID})[host]
+		return isRehearsed && rehearsed.values[key] == value
+	})
+}
+
+// listLiveSnapshots returns those on which the change of pushed had passed before stage, with the same recording and on the same hosts.
+// The gate rehearses further ones for hosts that have yet to confirm a write.
+func (c *checker) listLiveSnapshots(pushed api.Rollout, stage api.RolloutStage) (snapshotIDs []string) {
+	own, hasEqualHosts := c.fleets[stage.Snapshot].Snapshot, func(a, b snapshot.Push) bool { return slices.Equal(a.Hosts, b.Hosts) }
 	for _, read := range c.rehearsals {
 		other, fleet := read.document, c.fleets[read.document.Snapshot]
-		if other.Change != pushed.Change || other.Status != api.StatusPass || other.SubmittedAt.After(stage.StartedAt) || fleet == nil ||
-			!slices.EqualFunc(fleet.Snapshot.Mix.Stage, c.fleets[stage.Snapshot].Snapshot.Mix.Stage, hasEqualHosts) {
-			continue
-		}
-		if rehearsed, isRehearsed := c.listRehearsedHosts(pushed, api.RolloutStage{Snapshot: other.Snapshot})[host]; isRehearsed && rehearsed.values[key] == value {
-			return true
+		if other.Change == pushed.Change && other.Status == api.StatusPass && !other.SubmittedAt.After(stage.StartedAt) && fleet != nil &&
+			fleet.Snapshot.EndTime().Equal(own.EndTime()) && slices.EqualFunc(fleet.Snapshot.Mix.Stage, own.Mix.Stage, hasEqualHosts) {
+			snapshotIDs = append(snapshotIDs, other.Snapshot)
 		}
 	}
-	return false
+	return snapshotIDs
 }
 
 func (c *checker) isReimage(host string, held heldValue) bool {

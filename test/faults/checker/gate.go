@@ -87,7 +87,7 @@ func (c *checker) newStageChecker() stageChecker {
 }
 
 // checkRehearsedMix requires that a stage was rehearsed on the newest recording, with its change on its
-// hosts, and with the values of other rollouts on every host that had applied them.
+// hosts, and with the values of other rollouts on every host that had applied them, in one of its live mixes.
 func (c stageChecker) checkRehearsedMix(pushed api.Rollout, stage api.RolloutStage) {
 	fleet := c.fleets[stage.Snapshot].Snapshot
 	isEarlier := func(instant time.Time) bool { return instant.Add(clockTolerance).Before(stage.StartedAt) }
@@ -103,10 +103,12 @@ func (c stageChecker) checkRehearsedMix(pushed api.Rollout, stage api.RolloutSta
 			if !isRehearsed && slices.Contains(stage.Hosts, slot.Name) {
 				c.addViolation(history.CheckGate, "stage %d of rollout %s was rehearsed without its host %s", stage.Index, pushed.ID, slot.Name)
 			}
-			edits := fleet.ListCurrentEdits(service.Name, &slot.Host)
 			for _, apply := range c.hostApplies[slot.Name] {
 				isHeld := isEarlier(apply.Time) && !c.hasLostState(slot.Name, apply.Time, stage.StartedAt)
-				if isHeld && apply.Rollout != pushed.ID && !c.hasValuesSince(edits, c.rollouts[apply.Rollout], service.Name) {
+				hasValues := func(snapshotID string) bool {
+					return c.hasValuesSince(c.fleets[snapshotID].Snapshot.ListCurrentEdits(service.Name, &slot.Host), c.rollouts[apply.Rollout], service.Name)
+				}
+				if isHeld && apply.Rollout != pushed.ID && !hasValues(stage.Snapshot) && !slices.ContainsFunc(c.listLiveSnapshots(pushed, stage), hasValues) {
 					c.addViolation(history.CheckGate, "stage %d of rollout %s was rehearsed without the value of rollout %s on host %s",
 						stage.Index, pushed.ID, apply.Rollout, slot.Name)
 				}
