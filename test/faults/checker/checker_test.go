@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -168,6 +169,19 @@ func TestHostMayCatchUpWithARolloutThatEndedWithoutIt(t *testing.T) {
 		if report := f.checkHistory(); len(report.Violations) > 0 || report.Counts["hosts that were behind an ended rollout"] != 1 {
 			t.Errorf("report = %+v; expected one host that was behind and no violation", report)
 		}
+	}
+}
+
+func TestOnlyARetryMayGetAnEarlierStateOfARollout(t *testing.T) {
+	for _, isRetry := range []bool{false, true} {
+		f := newFixture(t)
+		earlier := f.rollout
+		earlier.Stages, earlier.Status = nil, api.RolloutRunning
+		first := f.addExchange(5, "POST /v1/rollouts/rollout/resume", api.ResumeRequest{}, earlier)
+		if late := f.addExchange(50, "POST /v1/rollouts/rollout/resume", api.ResumeRequest{}, earlier); isRetry {
+			late.RequestID = first.RequestID
+		}
+		testsupport.AssertEqual(t, fmt.Sprint("no violation with isRetry=", isRetry), len(f.checkHistory().Violations) == 0, isRetry)
 	}
 }
 

@@ -34,9 +34,32 @@ type rolloutIndex struct {
 	halts        []*haltRecord
 }
 
+// listRolloutReads returns the replies with a rollout. The retry of a command may get the answer to its first attempt,
+// so its read begins with that attempt, and precedes the others in the result.
+func (c *checker) listRolloutReads() []reply[api.Rollout] {
+	firstCallTimes := map[[2]string]time.Time{}
+	for exchange := range c.listExchanges("POST /v1/rollouts", "POST /v1/rollouts/*/*") {
+		key := [2]string{exchange.Path, exchange.RequestID}
+		if first, isRetry := firstCallTimes[key]; exchange.RequestID != "" && (!isRetry || exchange.CallTime.Before(first)) {
+			firstCallTimes[key] = exchange.CallTime
+		}
+	}
+	var retries, others []reply[api.Rollout]
+	for _, read := range listReplies[api.Rollout](c, "POST /v1/rollouts", "GET /v1/rollouts/*", "POST /v1/rollouts/*/*") {
+		if first, isCommand := firstCallTimes[[2]string{read.Path, read.RequestID}]; isCommand && first.Before(read.CallTime) {
+			read.Exchange = new(*read.Exchange)
+			read.CallTime = first
+			retries = append(retries, read)
+		} else {
+			others = append(others, read)
+		}
+	}
+	return slices.Concat(retries, others)
+}
+
 func (c *checker) indexRollouts() {
 	c.rolloutIndex = rolloutIndex{
-		rolloutReads: listReplies[api.Rollout](c, "POST /v1/rollouts", "GET /v1/rollouts/*", "POST /v1/rollouts/*/*"),
+		rolloutReads: c.listRolloutReads(),
 		rollouts:     map[string]api.Rollout{}, agentsByHost: map[string]string{},
 		applies: map[string][]agentEvent{}, haltEvents: map[string][]agentEvent{},
 		completionTimes: map[string]time.Time{}, fileVersions: map[string][]history.ConfigFile{}, halts: c.listHalts(),
