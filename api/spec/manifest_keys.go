@@ -27,6 +27,9 @@ const (
 	WorkloadUnreviewed = "unreviewed"
 )
 
+// UnreviewedService has the edit with WorkloadUnreviewed. It has no hosts, and no Kubernetes object can have its name.
+const UnreviewedService = "unreviewed_files"
+
 // InertMetadataPrefix starts the key of a pod's label or annotation that no process or selector reads. Such a key is inert.
 const InertMetadataPrefix = "pod.inert_metadata."
 

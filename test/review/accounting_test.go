@@ -170,6 +170,8 @@ func TestEveryChangedFileIsAccountedFor(t *testing.T) {
 			"charts/middle/Chart.yaml": "{apiVersion: v2, name: middle, version: 1.0.0, " + fmt.Sprintf(dependencies, "web") + "}"}), chartCut, changedWeb},
 		"extended overlay": {mergeFiles(baseFiles, files{"eu/kustomization.yaml": formatOverlay(6), "preview/kustomization.yaml": "{resources: [../eu], replicas: [{name: web, count: 1}]}"}),
 			files{"eu/kustomization.yaml": formatOverlay(2)}, "approval: eu"},
+		"extended plain manifest": {files{"eu/web.yaml": formatWeb("6", ""), "preview/kustomization.yaml": "{resources: [../eu/web.yaml], replicas: [{name: web, count: 1}]}"},
+			files{"eu/web.yaml": formatWeb("2", "")}, "approval: eu/web.yaml"},
 		"intermediate overlay": {mergeFiles(baseFiles, files{"eu/kustomization.yaml": formatOverlay(6), "paris/kustomization.yaml": "resources: [../eu]"}),
 			files{"eu/kustomization.yaml": formatOverlay(2)}, changedWeb},
 		"field of an upgrade": {newChart("charts/web", "{{ if .Release.IsInstall }}1{{ else }}{{ .Values.count }}{{ end }}"), chartCut, "approval: charts/web"},

@@ -52,16 +52,21 @@ func (r Rules) listUnapprovedChanges(p *Proposal, starter Caller) []string {
 // Someone who owns none of the changed services never can, and waits for none of those.
 func (r Rules) ListAwaitedServices(p *Proposal, starter Caller) []string {
 	awaited := ListRiskedServices(r.ListUnapprovedRisks(p))
-	if r.OwnsAnyService(starter, p.ChangedServices) {
+	if r.mayStart(p, starter) {
 		awaited = append(awaited, r.listUnapprovedChanges(p, starter)...)
 	}
 	slices.Sort(awaited)
 	return slices.Compact(awaited)
 }
 
-// CheckStarter refuses unless caller owns a changed service, or there are no teams.
+// mayStart reports whether caller owns a changed service. A change of only unreviewed files has none, so its approval alone decides.
+func (r Rules) mayStart(p *Proposal, caller Caller) bool {
+	return r.OwnsAnyService(caller, p.ChangedServices) || slices.Equal(p.ChangedServices, []string{spec.UnreviewedService})
+}
+
+// CheckStarter refuses unless mayStart holds, or there are no teams.
 func (r Rules) CheckStarter(p *Proposal, caller Caller) error {
-	if r.HasTeams() && !r.OwnsAnyService(caller, p.ChangedServices) {
+	if r.HasTeams() && !r.mayStart(p, caller) {
 		return r.newRefusal(caller, "start this change", p.ChangedServices)
 	}
 	return nil

@@ -19,9 +19,6 @@ type Omission struct {
 	Name, Reason string
 }
 
-// omissionService has the edit that stands for omissions. No Kubernetes object can have its name.
-const omissionService = "unreviewed_files"
-
 // BuildOmissionChange returns a change that needs an approval which names omissions, or nil if there are none. digest identifies the
 // reviewed revisions, so that the approval covers no others.
 func BuildOmissionChange(omissions []Omission, digest string) (*spec.Change, error) {
@@ -34,7 +31,7 @@ func BuildOmissionChange(omissions []Omission, digest string) (*spec.Change, err
 	}
 	slices.Sort(names)
 	value := spec.WorkloadUnreviewed + " " + digest + ": " + strings.Join(abbreviateNames(slices.Compact(names)), ", ")
-	return buildChange(map[string]spec.Edit{omissionService: {Set: spec.Settings{spec.WorkloadChangeKey: spec.Value(value)}}}, nil)
+	return buildChange(map[string]spec.Edit{spec.UnreviewedService: {Set: spec.Settings{spec.WorkloadChangeKey: spec.Value(value)}}}, nil)
 }
 
 func abbreviateNames(names []string) []string {

@@ -21,7 +21,7 @@ type tree struct {
 	root, directory string
 	config          config
 	sources         []source
-	// includedSources are the charts and kustomizations that others include, and components those of that kind.
+	// includedSources are the charts, kustomizations and documents that others include, and components those of that kind.
 	includedSources []source
 	components      []string
 	// inputs holds what each of those reads, by its path. It is complete before a renderer alters the checkout.
@@ -128,7 +128,7 @@ func separateIncludedSources(base, head *tree) {
 		t.sources = slices.DeleteFunc(t.sources, func(found source) bool {
 			isIncluded := !t.isStated(found.Path) && (len(base.includers[found.Path]) > 0 ||
 				slices.ContainsFunc(head.includers[found.Path], func(includer string) bool { return t.inputs[includer] != nil }))
-			if isIncluded && !t.hasFile(found.Path) {
+			if isIncluded {
 				t.includedSources = append(t.includedSources, found)
 			}
 			return isIncluded
