@@ -1,12 +1,10 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -121,7 +119,7 @@ func reviewRevisions(command *cobra.Command, judge reviewer, base, head string, 
 // Every other file is an omission.
 func diffReviewedFiles(ctx context.Context, judge reviewer, files []render.File, review *api.Review) (changes []*spec.Change, omissions []manifest.Omission, err error) {
 	for _, file := range files {
-		service := cmp.Or(file.Service, strings.TrimSuffix(filepath.Base(file.Path), filepath.Ext(file.Path)))
+		service := file.GetServiceName()
 		isKnown := file.Service != ""
 		if !isKnown {
 			if isKnown, err = judge.hasService(ctx, service); err != nil {

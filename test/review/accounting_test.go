@@ -182,6 +182,47 @@ func TestEveryChangedFileIsAccountedFor(t *testing.T) {
 	})
 }
 
+func TestInertEditsAreJudgedByContent(t *testing.T) {
+	const release, command = `resource "helm_release" "web" { values = [var.size] }`, "helm upgrade web --set count=$COUNT"
+	checkCommits(t, map[string]commitCase{
+		"manifest with a tool's name": {files{"swagger.yaml": formatWeb("6", "")}, files{"swagger.yaml": formatWeb("1", "")}, changedWeb},
+		"broken one":                  {files{"mkdocs.yaml": formatWeb("6", "")}, files{"mkdocs.yaml": formatWeb("[", "")}, "error: mkdocs.yaml does not render"},
+		"tools' own files": {nil, files{"catalog-info.yaml": "apiVersion: backstage.io/v1alpha1\nkind: Component\nmetadata: {name: a}",
+			"openapi.yaml": "{openapi: 3.0.0, properties: {apiVersion: {}, metadata: {}}}"}, ""},
+		"reordered mapping": {files{"web.yaml": "routes: {a: 1, b: 2}"}, files{"web.yaml": "routes: {b: 2, a: 1}"}, "file: web.yaml"},
+		"indented JSON":     {files{"web.json": `{"b":1,"a":2}`}, files{"web.json": "{\n\t\"b\": 1,\n\t\"a\": 2\n}"}, ""},
+		"moved file":        {files{"config/web.yaml": "a: 1"}, files{"config/web.yaml": "", "apps/web.yml": "a: 2"}, "file: apps/web.yml"},
+		"variable of Terraform": {files{"main.tf": release, "size.tf": "default = 6", "dns/main.tf": "ttl = 6"},
+			files{"size.tf": "default = 1", "dns/main.tf": "ttl = 1"}, "approval: size.tf"},
+		"argument of a module": {files{"web/main.tf": release, "eu/main.tf": "source = \"../web\"\nsize = 6"}, files{"eu/main.tf": "source = \"../web\"\nsize = 1"}, "approval: eu/main.tf"},
+		"sourced variable": {files{"up.sh": ". ./env.sh\n" + command, "env.sh": "COUNT=6", "test.sh": "COUNT=6"},
+			files{"env.sh": "COUNT=1", "test.sh": "COUNT=1"}, "approval: env.sh"},
+		"unused variable":      {files{"up.sh": ". ./env.sh\n" + command, "env.sh": "COLOR=6"}, files{"env.sh": "COLOR=1"}, ""},
+		"indirect variable":    {files{"up.sh": "n=6\nCOUNT=$n\n" + command}, files{"up.sh": "n=1\nCOUNT=$n\n" + command}, "approval: up.sh"},
+		"argument of a script": {files{"up.sh": "COUNT=$1\n" + command, "Makefile": "up:\n\t./up.sh 6"}, files{"Makefile": "up:\n\t./up.sh 1"}, "approval: Makefile"},
+	})
+}
+
+func TestEditThatTheRenderingHidesNeedsAnApproval(t *testing.T) {
+	formatSet := func(fields string) files {
+		return files{"argo.yaml": formatObject("argoproj.io/v1alpha1", "ApplicationSet", "all", "spec: {template: {metadata: {name: '{{name}}'}, spec: {"+fields+"}}}")}
+	}
+	formatChart := func(condition string) files {
+		return newChart("charts/web", "{{ if "+condition+" }}{{ .Values.count }}{{ else }}6{{ end }}")
+	}
+	byNamespace := mergeFiles(formatChart(`eq .Release.Namespace "shop"`), formatSet("source: {path: charts/web}, destination: {namespace: shop}"))
+	checkCommits(t, map[string]commitCase{
+		"templated path":   {mergeFiles(formatChart(".Values.a"), formatSet("source: {path: '{{path}}', helm: {valuesObject: {a: true}}}")), chartCut, "approval: charts/web"},
+		"other directory":  {mergeFiles(chartFiles, formatSet("source: {path: 'tools/{{name}}', helm: {valuesObject: {a: true}}}")), chartCut, changedWeb},
+		"no values":        {mergeFiles(chartFiles, formatSet("source: {path: '{{path}}'}, destination: {namespace: shop}")), chartCut, changedWeb},
+		"namespace":        {byNamespace, chartCut, "approval: charts/web"},
+		"stated namespace": {mergeFiles(byNamespace, files{"twin-review.yaml": "sources: [{path: charts/web, namespace: shop}]"}), chartCut, changedWeb},
+		"release":          {mergeFiles(formatChart(`eq .Release.Name "eu"`), formatSet("source: {path: charts/web, helm: {releaseName: eu}}")), chartCut, "approval: charts/web"},
+		"overlay below a base's name": {files{"shared/eu/kustomization.yaml": "resources: [web.yaml]", "shared/eu/web.yaml": formatWeb("6", ""),
+			"shared/preview/kustomization.yaml": "{resources: [../eu], replicas: [{name: web, count: 1}]}"}, files{"shared/eu/web.yaml": formatWeb("2", "")}, "approval: shared/eu"},
+	})
+}
+
 func TestRevisionsAreComparedSourceBySource(t *testing.T) {
 	environments := mergeFiles(baseFiles, files{"eu/kustomization.yaml": formatOverlay(6), "staging/kustomization.yaml": formatOverlay(2)})
 	const including, empty = "resources: [../base]", "{namespace: a, resources: []}"

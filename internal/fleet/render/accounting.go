@@ -1,8 +1,11 @@
 package render
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -10,6 +13,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"go.yaml.in/yaml/v4"
 
 	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/manifest"
@@ -109,9 +114,11 @@ func (c *Comparison) addFile(r *revisions, changed changedFile) {
 	}
 }
 
-// hasEqualValues reports whether two versions of a document differ only in comments or layout. A comment with a template's action is neither.
+// hasEqualValues reports whether two versions of a document differ only in comments or layout. A comment with a template's action is neither,
+// nor is the order of names.
 func hasEqualValues(file File) bool {
 	var versions [2][]any
+	var names [2][]string
 	for index, path := range []string{file.OldPath, file.NewPath} {
 		if path == os.DevNull || !hasDocumentExtension(path) {
 			return false
@@ -120,11 +127,56 @@ func hasEqualValues(file File) bool {
 		if err == nil {
 			versions[index], err = spec.ParseValues(path, data)
 		}
+		if err == nil {
+			names[index], err = listNames(data)
+		}
 		if err != nil || templateActionPattern.Match(data) {
 			return false
 		}
 	}
-	return reflect.DeepEqual(versions[0], versions[1])
+	return reflect.DeepEqual(versions[0], versions[1]) && slices.Equal(names[0], names[1])
+}
+
+// listNames returns the tag and text of each name of the mappings in data, in their order. Aliases are expanded, so spec.ParseValues must accept data.
+func listNames(data []byte) (names []string, err error) {
+	var visitNode func(node *yaml.Node)
+	visitNode = func(node *yaml.Node) {
+		if node.Alias != nil {
+			visitNode(node.Alias)
+		}
+		for index, child := range node.Content {
+			if node.Kind == yaml.MappingNode && index%2 == 0 {
+				names = append(names, child.ShortTag()+" "+child.Value)
+			}
+			visitNode(child)
+		}
+	}
+	for decoder := yaml.NewDecoder(bytes.NewReader(data)); ; {
+		var document yaml.Node
+		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
+			return names, nil
+		} else if err != nil {
+			return nil, err
+		}
+		visitNode(&document)
+	}
+}
+
+// mergeMovedFiles replaces the removal and the addition of a service's file in Files by one edit.
+func (c *Comparison) mergeMovedFiles() {
+	removals := map[string]int{}
+	for index, file := range c.Files {
+		if file.NewPath == os.DevNull {
+			removals[file.GetServiceName()] = index
+		}
+	}
+	for index, file := range c.Files {
+		if position, isMoved := removals[file.GetServiceName()]; isMoved && file.OldPath == os.DevNull && file.NewPath != os.DevNull {
+			c.Files[index].OldPath, c.Files[position] = c.Files[position].OldPath, File{}
+			delete(removals, file.GetServiceName())
+		}
+	}
+	c.Files = slices.DeleteFunc(c.Files, func(file File) bool { return file.Path == "" })
 }
 
 var templateActionPattern = regexp.MustCompile(`\{[{%]|#@`)
@@ -142,6 +194,10 @@ func (c *Comparison) checkDeployment(r *revisions, before, after *renderedSource
 			!isChart && slices.ContainsFunc(editedFields, current.altersObject) {
 			c.addOmission(path, "which %s deploys with values or patches that twin does not apply; move them to a source's `values` in %s, or to a kustomization",
 				current.name, ConfigFileName)
+			return
+		}
+		if isChart && !slices.ContainsFunc(t.sources, func(from source) bool { return from.Path == path && current.hasReleaseOf(t, from) }) {
+			c.addOmission(path, "whose templates depend on the release or namespace that %s gives it; state its `release` and `namespace` in %s", current.name, ConfigFileName)
 			return
 		}
 		if current.hasVariables && slices.ContainsFunc(editedFields, func(edited field) bool { return strings.Contains(edited.value, "${") }) {
@@ -206,7 +262,7 @@ func (c *Comparison) checkDeployerInputs(r *revisions) {
 	}
 }
 
-var basePattern = regexp.MustCompile(`(?i)(^|[/_.-])(bases?|common|shared)($|[/_.-])`)
+var basePattern = regexp.MustCompile(`(?i)(^|/)_?(bases?|common|shared)$`)
 
 // mayBeDeployed reports whether a source that another includes may also be applied on its own, as production is beside a preview that extends it.
 func (r *revisions) mayBeDeployed(included source) bool {

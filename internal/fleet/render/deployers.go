@@ -1,6 +1,7 @@
 package render
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -24,6 +25,10 @@ type deployer struct {
 	inputs []string
 	// values holds its own values for a chart, by their paths.
 	values map[string]string
+	// release and namespace are those that it gives a chart. They may be templates.
+	release, namespace string
+	// isGenerated is true if path is one of the directories that a template may stand for.
+	isGenerated bool
 }
 
 // deployerSource has the fields of an Application's source, and of the spec of a Kustomization or a HelmRelease.
@@ -40,11 +45,22 @@ type deployerSpec struct {
 	deployerSource
 	Source   deployerSource
 	Sources  []deployerSource
-	Template *struct{ Spec deployerSpec }
+	Template *struct {
+		Metadata struct{ Name string }
+		Spec     deployerSpec
+	}
+	Destination                                 struct{ Namespace string }
+	ReleaseName, TargetNamespace, TemplatePatch string
 }
 
 var (
 	deployerGroupPattern = regexp.MustCompile(`"apiVersion":"(argoproj\.io|(kustomize|helm)\.toolkit\.fluxcd\.io)/`)
+	actionPattern        = regexp.MustCompile(`(?s)\{\{.*?\}\}`)
+	patchedSourcePattern = regexp.MustCompile(`\bsources?\b`)
+	// releaseFieldPattern's group is the field of the release that an action reads.
+	releaseFieldPattern = regexp.MustCompile(`\.Release\.(Name|Namespace)\b`)
+	// decisionPattern matches an action that compares a value, uses it as a key, or assigns it. The test for a chart's own name, as in `helm create`, is none.
+	decisionPattern = regexp.MustCompile(`\b(eq|ne|index|get|dig|pluck|has(Key|Prefix|Suffix)?|regexMatch|Files)\b|\bcontains\s+["|.]|:=\s*\$?\.Release\.`)
 	// overrideNames are the members of an Application's `helm` and `kustomize` that alter objects, except values.
 	overrideNames = []string{"fileParameters", "patches", "components", "images", "replicas", "namePrefix", "nameSuffix"}
 )
@@ -57,18 +73,54 @@ func (t *tree) listDeployers(objects string) (deployers []deployer) {
 		}
 		var object struct{ Spec deployerSpec }
 		_ = json.Unmarshal([]byte(line), &object) // A field of another type is skipped.
-		if object.Spec.Template != nil {
-			object.Spec = object.Spec.Template.Spec
+		identity, fields := readIdentity(line), object.Spec
+		release, namespace := identity.Metadata.Name, identity.Metadata.Namespace
+		if fields.Template != nil {
+			release, fields = fields.Template.Metadata.Name, fields.Template.Spec
+		} else if fields.TargetNamespace != "" {
+			release = fields.TargetNamespace + "-" + release
 		}
-		identity := readIdentity(line)
-		for _, from := range append(object.Spec.Sources, object.Spec.Source, object.Spec.deployerSource) {
-			if found, isLocal := t.readDeployer(from); isLocal {
-				found.name = identity.Kind + " " + identity.Metadata.Name
-				deployers = append(deployers, found)
+		for _, from := range append(fields.Sources, fields.Source, fields.deployerSource) {
+			releaseName, _ := from.Helm["releaseName"].(string)
+			template := from.Path
+			for _, from.Path = range t.expandPathTemplate(template) {
+				found, isLocal := t.readDeployer(from)
+				found.name, found.isGenerated = identity.Kind+" "+identity.Metadata.Name, from.Path != template
+				found.release = cmp.Or(releaseName, fields.ReleaseName, release)
+				found.namespace = cmp.Or(fields.Destination.Namespace, fields.TargetNamespace, namespace)
+				if patchedSourcePattern.MatchString(object.Spec.TemplatePatch) {
+					found.alteredKinds = []string{""}
+				}
+				if isLocal {
+					deployers = append(deployers, found)
+				}
 			}
 		}
 	}
 	return deployers
+}
+
+// expandPathTemplate returns template, and the directories of sources that it matches if each of its actions stands for any text.
+// All are relative to the repository.
+func (t *tree) expandPathTemplate(template string) []string {
+	paths, literals := []string{template}, actionPattern.Split(filepath.Clean(template), -1)
+	if len(literals) == 1 {
+		return paths
+	}
+	for index, literal := range literals {
+		literals[index] = regexp.QuoteMeta(literal)
+	}
+	pattern := regexp.MustCompile("^" + strings.Join(literals, ".*") + "$")
+	for path := range t.inputs {
+		if hasDocumentExtension(path) {
+			path = filepath.Dir(path)
+		}
+		if path, _ = filepath.Rel(t.root, t.locate(path)); pattern.MatchString(path) { // Both are absolute.
+			paths = append(paths, path)
+		}
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths)
 }
 
 func (t *tree) readDeployer(from deployerSource) (found deployer, isLocal bool) {
@@ -152,6 +204,24 @@ func (d *deployer) isMatchedBy(t *tree, chart source) bool {
 	}
 	return len(d.alteredKinds) == 0 &&
 		!slices.ContainsFunc(d.inputs, func(path string) bool { return t.hasPath(path) && !slices.Contains(paths, path) })
+}
+
+// hasReleaseOf is false if a template decides by the release's name or namespace, and the source renders its chart with another than the deployer's.
+// A stated one is accepted for a template.
+func (d *deployer) hasReleaseOf(t *tree, chart source) bool {
+	isEqual := map[string]bool{
+		"Name":      d.release == t.getReleaseName(chart) || chart.Release != "" && actionPattern.MatchString(d.release),
+		"Namespace": d.namespace == "" || d.namespace == cmp.Or(chart.Namespace, unstatedNamespace) || chart.Namespace != "" && actionPattern.MatchString(d.namespace),
+	}
+	for input := range t.inputs[chart.Path].isRead {
+		for _, action := range actionPattern.FindAllString(t.readText(input), -1) {
+			if slices.ContainsFunc(releaseFieldPattern.FindAllStringSubmatch(action, -1), func(match []string) bool { return !isEqual[match[1]] }) &&
+				decisionPattern.MatchString(action) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (d *deployer) addPatches(patches []any) {

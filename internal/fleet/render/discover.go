@@ -34,6 +34,8 @@ type tree struct {
 	missingDependencies map[string][]dependency
 	// dependencyBuilds holds the *dependencyBuild of each chart, by its path.
 	dependencyBuilds sync.Map
+	// deployingLines caches listDeployingLines for all scripts, by path.
+	deployingLines map[string][]string
 }
 
 func (t *tree) locate(path string) string { return filepath.Join(t.directory, path) }
@@ -155,7 +157,7 @@ func (t *tree) addSources(start source) error {
 			return fs.SkipDir
 		case isSkipped:
 		case t.hasFile(found.Path):
-			if isStart || hasDocumentExtension(found.Path) && found.Path != ConfigFileName && !toolFilePattern.MatchString(found.Path) &&
+			if isStart || hasDocumentExtension(found.Path) && found.Path != ConfigFileName && !t.isToolFile(found.Path) &&
 				t.findKustomization(filepath.Dir(found.Path)) == "" {
 				t.addSource(found, true)
 			}

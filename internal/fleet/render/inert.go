@@ -21,54 +21,32 @@ var (
 	// programPattern matches source code, scripts and pipelines.
 	programPattern = regexp.MustCompile(`\.(go|py|rb|rs|java|kts?|scala|cs|csproj|sln|c|cc|cpp|h|php|[cm]?[jt]sx?|vue|proto|html|s?css|sql|gradle|(ba|z)?sh|ps1|mk|tf)$|` +
 		`(^|/)((Docker|Container)file[\w.-]*|Makefile|[Jj]ustfile|Jenkinsfile|Taskfile\.ya?ml|\.gitlab-ci\.yml|\.travis\.yml|cloudbuild\.yaml)$|(^|/)\.(github|circleci)/`)
-	// definitionPattern matches a program that defines objects, and commandPattern a command that deploys them.
-	definitionPattern = regexp.MustCompile(`\b(helm_release|kubectl_manifest|cdk8s|pulumi)|resource "kubernetes_|apiVersion"?:`)
-	commandPattern    = regexp.MustCompile(`\b(helm\b.{0,80}\b(upgrade|install|template)|kubectl\b.{0,80}\b(apply|create|replace|patch|set|scale|delete)|` +
-		`kustomize\W+edit|argocd\W+app|helmfile|skaffold\W+(run|deploy))\b|\s--(set(-\w+)?|values)\b`)
-	commentPattern = regexp.MustCompile(`^\s*($|#|//)`)
-	// variablePattern's group is the name of a variable that a command reads, and assignmentPattern's that of one which a line sets.
-	variablePattern   = regexp.MustCompile(`\$[{(\s]*(?:\w+\.)*(\w+)`)
-	assignmentPattern = regexp.MustCompile(`^\W*(?:(?:export|local|readonly|declare)\s+)?(\w+)\s*[:?+]?[:=]`)
+	// versionLinePattern matches the apiVersion of a YAML document, also of one that does not parse.
+	versionLinePattern = regexp.MustCompile(`(?m)^apiVersion:.*`)
+	backstagePattern   = regexp.MustCompile(`^\W*apiVersion\W+[\w.]*backstage\.io/`)
 )
 
 // isInert reports whether path is prose, a tool's settings, or a program that does not deploy.
 func (t *tree) isInert(path string) bool {
-	if prosePattern.MatchString(path) || toolFilePattern.MatchString(path) {
+	if prosePattern.MatchString(path) || t.isToolFile(path) {
 		return true
 	}
 	return programPattern.MatchString(path) && len(t.listDeployingLines(path)) == 0
 }
 
-// listDeployingLines returns all the code of a program that defines objects. Of any other, it returns the commands that deploy,
-// and the lines that set their variables.
-func (t *tree) listDeployingLines(path string) []string {
+// isToolFile reports whether path has the name of a tool's settings, and no Kubernetes object. Backstage's entities only have the form of one.
+func (t *tree) isToolFile(path string) bool {
+	if isMatch := toolFilePattern.MatchString(path); !isMatch || !hasDocumentExtension(path) {
+		return isMatch
+	}
 	text := t.readText(path)
-	lines := slices.DeleteFunc(strings.Split(strings.NewReplacer("\\\n", " ", "\\\r\n", " ").Replace(text), "\n"), commentPattern.MatchString)
-	if definitionPattern.MatchString(text) || t.isInGenerator(path) {
-		return lines
+	if !strings.Contains(text, "apiVersion") {
+		return true
 	}
-	isCommand, isVariable := map[string]bool{}, map[string]bool{}
-	for _, line := range lines {
-		if isCommand[line] = commandPattern.MatchString(line); isCommand[line] {
-			for _, match := range variablePattern.FindAllStringSubmatch(line, -1) {
-				isVariable[match[1]] = true
-			}
-		}
-	}
-	return slices.DeleteFunc(lines, func(line string) bool {
-		match := assignmentPattern.FindStringSubmatch(line)
-		return !isCommand[line] && (match == nil || !isVariable[match[1]])
+	objects, _ := convertObjects([]byte(text), "", "") // versionLinePattern finds the objects of an invalid file.
+	return !slices.ContainsFunc(slices.AppendSeq(versionLinePattern.FindAllString(text, -1), strings.Lines(objects)), func(line string) bool {
+		return !backstagePattern.MatchString(line)
 	})
-}
-
-// isInGenerator reports whether path is part of a project of Pulumi or cdk8s.
-func (t *tree) isInGenerator(path string) bool {
-	for filepath.IsLocal(path) && path != "." {
-		if path = filepath.Dir(path); t.hasFile(filepath.Join(path, "Pulumi.yaml")) || t.hasFile(filepath.Join(path, "cdk8s.yaml")) {
-			return true
-		}
-	}
-	return false
 }
 
 // isInertEdit reports whether a file is inert, or a program that deploys as before.

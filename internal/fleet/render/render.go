@@ -46,6 +46,11 @@ type File struct {
 	Service string
 }
 
+// GetServiceName returns the stated service, or else the file's name without its extension.
+func (f File) GetServiceName() string {
+	return cmp.Or(f.Service, strings.TrimSuffix(filepath.Base(f.Path), filepath.Ext(f.Path)))
+}
+
 // revisions is the state of one comparison. Both trees have the head's config.
 type revisions struct {
 	base, head *tree
@@ -90,6 +95,7 @@ func CompareRevisions(ctx context.Context, directory, base, head, temporaryDirec
 	for _, file := range r.changedFiles {
 		c.addFile(r, file)
 	}
+	c.mergeMovedFiles()
 	return c, nil
 }
 
@@ -261,7 +267,7 @@ func (r *revisions) listRenderings(t, other *tree) (renderings []manifest.Render
 		if result.err != nil || rendering.Objects == "" {
 			continue
 		}
-		if position := slices.IndexFunc(r.deployers[t], func(current deployer) bool { return current.applies(t, result.Path) }); position >= 0 {
+		if position := slices.IndexFunc(r.deployers[t], func(current deployer) bool { return !current.isGenerated && current.applies(t, result.Path) }); position >= 0 {
 			rendering.Unit = r.deployers[t][position].name
 		} else if !t.hasFile(result.Path) && findResult(r.results[other], result.source) != nil {
 			rendering.Unit = result.Path

@@ -98,11 +98,15 @@ func (t *tree) renderChart(ctx context.Context, chart source, flags ...string) (
 	return convertObjects(data, chart.Namespace, "")
 }
 
-func (t *tree) runHelm(ctx context.Context, chart source, flags []string) ([]byte, error) {
+func (t *tree) getReleaseName(chart source) string {
 	name := filepath.Base(chart.Path)
 	if chart.Path == "." { // The name of a clone is arbitrary.
 		name, _ = t.readMapping("Chart.yaml")["name"].(string)
 	}
+	return cmp.Or(chart.Release, strings.ToLower(strings.ReplaceAll(name, "_", "-")))
+}
+
+func (t *tree) runHelm(ctx context.Context, chart source, flags []string) ([]byte, error) {
 	arguments := append([]string{"template", "--skip-tests", "--include-crds", "--namespace=" + cmp.Or(chart.Namespace, unstatedNamespace)}, flags...)
 	if t.config.KubeVersion != "" {
 		arguments = append(arguments, "--kube-version="+t.config.KubeVersion)
@@ -110,7 +114,7 @@ func (t *tree) runHelm(ctx context.Context, chart source, flags []string) ([]byt
 	for _, path := range chart.Values {
 		arguments = append(arguments, "--values="+t.locate(path))
 	}
-	arguments = append(arguments, "--", cmp.Or(chart.Release, strings.ToLower(strings.ReplaceAll(name, "_", "-"))), ".")
+	arguments = append(arguments, "--", t.getReleaseName(chart), ".")
 	if err := t.buildDependencies(ctx, chart.Path); err != nil {
 		return nil, err
 	}

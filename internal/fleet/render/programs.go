@@ -1,0 +1,149 @@
+package render
+
+import (
+	"maps"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// This file finds the lines of programs that decide what is deployed.
+
+var (
+	// definitionPattern matches a program that defines objects, and commandPattern a command that deploys them.
+	definitionPattern = regexp.MustCompile(`\b(helm_release|kubectl_manifest|cdk8s|pulumi)|resource "kubernetes_|apiVersion"?:`)
+	commandPattern    = regexp.MustCompile(`\b(helm\b.{0,80}\b(upgrade|install|template)|kubectl\b.{0,80}\b(apply|create|replace|patch|set|scale|delete)|` +
+		`kustomize\W+edit|argocd\W+app|helmfile|skaffold\W+(run|deploy))\b|\s--(set(-\w+)?|values)\b`)
+	commentPattern = regexp.MustCompile(`^\s*($|#|//)`)
+	// variablePattern's group is the name of a variable that a command reads, and assignmentPattern's that of one which a line sets.
+	variablePattern   = regexp.MustCompile(`\$[{(\s]*(?:\w+\.)*(\w+)`)
+	assignmentPattern = regexp.MustCompile(`^\W*(?:(?:export|local|readonly|declare)\s+)?(\w+)\s*[:?+]?[:=]`)
+	// scriptPattern matches the programs that share variables with the files that they name.
+	scriptPattern = regexp.MustCompile(`\.((ba|z)?sh|ps1|mk|tf)$|(^|/)(Makefile|[Jj]ustfile|Jenkinsfile|Taskfile\.ya?ml|\.gitlab-ci\.yml|\.travis\.yml|cloudbuild\.yaml)$|` +
+		`(^|/)\.(github|circleci)/.*\.ya?ml$`)
+	scriptNamePattern = regexp.MustCompile(`[\w.-]+\.((ba|z)?sh|ps1|mk)\b`)
+	includePattern    = regexp.MustCompile(`(^|[\s;])(source|\.|-?include)\s`)
+	// modulePattern's group is the directory of a local module of Terraform.
+	modulePattern = regexp.MustCompile(`\bsource\s*=\s*"(\.\.?/[^"]*)"`)
+)
+
+// programFile holds the lines of a file, without comments.
+type programFile struct {
+	path  string
+	lines []string
+	// definesObjects is true if each line may alter an object.
+	definesObjects, hasCommand bool
+}
+
+func (t *tree) readProgramFile(path string) *programFile {
+	text := t.readText(path)
+	lines := slices.DeleteFunc(strings.Split(strings.NewReplacer("\\\n", " ", "\\\r\n", " ").Replace(text), "\n"), commentPattern.MatchString)
+	return &programFile{path, lines, definitionPattern.MatchString(text) || t.isInGenerator(path), slices.ContainsFunc(lines, commandPattern.MatchString)}
+}
+
+// listLinkKeys returns the name of a script and of those that it names, or for Terraform, the directories of the file and of its modules.
+func (f *programFile) listLinkKeys() []string {
+	text := strings.Join(f.lines, "\n")
+	keys := scriptNamePattern.FindAllString(filepath.Base(f.path)+"\n"+text, -1)
+	if directory := filepath.Dir(f.path); filepath.Ext(f.path) == ".tf" {
+		keys = append(keys, directory+"/")
+		for _, match := range modulePattern.FindAllStringSubmatch(text, -1) {
+			keys = append(keys, filepath.Join(directory, match[1])+"/")
+		}
+	}
+	return keys
+}
+
+// listPrograms groups the scripts that are not ignored. Those that share a link key, directly or through others, are one program.
+func (t *tree) listPrograms() (programs [][]*programFile) {
+	var files []*programFile
+	filesByKey := map[string][]*programFile{}
+	for _, path := range t.listFiles(".") {
+		if scriptPattern.MatchString(path) && !t.config.isIgnored(path) {
+			file := t.readProgramFile(path)
+			files = append(files, file)
+			for _, key := range file.listLinkKeys() {
+				filesByKey[key] = append(filesByKey[key], file)
+			}
+		}
+	}
+	isVisited := map[*programFile]bool{}
+	for _, start := range files {
+		var program []*programFile
+		for queue := []*programFile{start}; len(queue) > 0; queue = queue[1:] {
+			if file := queue[0]; !isVisited[file] {
+				isVisited[file], program = true, append(program, file)
+				for _, key := range file.listLinkKeys() {
+					queue = append(queue, filesByKey[key]...)
+					delete(filesByKey, key)
+				}
+			}
+		}
+		programs = append(programs, program)
+	}
+	return programs
+}
+
+// listDeployingLines returns the result of selectDeployingLines for a file of a program.
+func (t *tree) listDeployingLines(path string) []string {
+	if t.deployingLines == nil && scriptPattern.MatchString(path) {
+		t.deployingLines = map[string][]string{}
+		for _, program := range t.listPrograms() {
+			maps.Copy(t.deployingLines, selectDeployingLines(program))
+		}
+	}
+	if lines, isCached := t.deployingLines[path]; isCached {
+		return lines
+	}
+	return selectDeployingLines([]*programFile{t.readProgramFile(path)})[path]
+}
+
+// selectDeployingLines returns, by path, all the code of the files that define objects, and of Terraform's files in a program that deploys.
+// Of any other file, it returns the lines that deploy, include a script or run one that deploys, and those that set their variables, at any depth.
+func selectDeployingLines(program []*programFile) map[string][]string {
+	isDeployingName := map[string]bool{}
+	for _, file := range program {
+		if file.definesObjects || file.hasCommand {
+			isDeployingName[filepath.Base(file.path)] = true
+		}
+	}
+	if len(isDeployingName) == 0 {
+		return nil
+	}
+	var queue []string
+	assignments := map[string][]string{}
+	for _, file := range program {
+		for _, line := range file.lines {
+			if file.definesObjects || filepath.Ext(file.path) == ".tf" || commandPattern.MatchString(line) ||
+				slices.ContainsFunc(scriptNamePattern.FindAllString(line, -1), func(name string) bool { return isDeployingName[name] || includePattern.MatchString(line) }) {
+				queue = append(queue, line)
+			} else if match := assignmentPattern.FindStringSubmatch(line); match != nil {
+				assignments[match[1]] = append(assignments[match[1]], line)
+			}
+		}
+	}
+	isSelected := map[string]bool{}
+	for ; len(queue) > 0; queue = queue[1:] {
+		isSelected[queue[0]] = true
+		for _, match := range variablePattern.FindAllStringSubmatch(queue[0], -1) {
+			queue = append(queue, assignments[match[1]]...)
+			delete(assignments, match[1])
+		}
+	}
+	linesByPath := map[string][]string{}
+	for _, file := range program {
+		linesByPath[file.path] = slices.DeleteFunc(file.lines, func(line string) bool { return !isSelected[line] })
+	}
+	return linesByPath
+}
+
+// isInGenerator reports whether path is part of a project of Pulumi or cdk8s.
+func (t *tree) isInGenerator(path string) bool {
+	for filepath.IsLocal(path) && path != "." {
+		if path = filepath.Dir(path); t.hasFile(filepath.Join(path, "Pulumi.yaml")) || t.hasFile(filepath.Join(path, "cdk8s.yaml")) {
+			return true
+		}
+	}
+	return false
+}
