@@ -218,8 +218,8 @@ func TestEditThatTheRenderingHidesNeedsAnApproval(t *testing.T) {
 		"namespace":        {byNamespace, chartCut, "approval: charts/web"},
 		"stated namespace": {mergeFiles(byNamespace, files{"twin-review.yaml": "sources: [{path: charts/web, namespace: shop}]"}), chartCut, changedWeb},
 		"release":          {mergeFiles(formatChart(`eq .Release.Name "eu"`), formatSet("source: {path: charts/web, helm: {releaseName: eu}}")), chartCut, "approval: charts/web"},
-		"overlay below a base's name": {files{"shared/eu/kustomization.yaml": "resources: [web.yaml]", "shared/eu/web.yaml": formatWeb("6", ""),
-			"shared/preview/kustomization.yaml": "{resources: [../eu], replicas: [{name: web, count: 1}]}"}, files{"shared/eu/web.yaml": formatWeb("2", "")}, "approval: shared/eu"},
+		"overlay below a base's name": {files{"base/eu/kustomization.yaml": "resources: [web.yaml]", "base/eu/web.yaml": formatWeb("6", ""),
+			"base/preview/kustomization.yaml": "{resources: [../eu], replicas: [{name: web, count: 1}]}"}, files{"base/eu/web.yaml": formatWeb("2", "")}, "approval: base/eu"},
 	})
 }
 

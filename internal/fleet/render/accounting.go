@@ -262,12 +262,18 @@ func (c *Comparison) checkDeployerInputs(r *revisions) {
 	}
 }
 
-var basePattern = regexp.MustCompile(`(?i)(^|/)_?(bases?|common|shared)$`)
+// basePattern matches the path up to the last directory of bases in it.
+var basePattern = regexp.MustCompile(`(?i)^(.*/)?_?(bases?(/|$)|(common|shared)$)`)
 
 // mayBeDeployed reports whether a source that another includes may also be applied on its own, as production is beside a preview that extends it.
+// A directory of bases counts only if an includer is outside it.
 func (r *revisions) mayBeDeployed(included source) bool {
+	directory := basePattern.FindString(included.Path)
+	isBase := directory != "" && slices.ContainsFunc(r.head.includers[included.Path], func(includer string) bool {
+		return !isWithin(r.head.locate(includer), r.head.locate(directory))
+	})
 	return slices.ContainsFunc(r.deployers[r.head], func(current deployer) bool { return current.path == included.Path }) ||
-		!r.head.isChart(included.Path) && !basePattern.MatchString(included.Path)
+		!r.head.isChart(included.Path) && !isBase
 }
 
 // checkIncludedSource adds an omission if a field of an included source differs, and no source that includes it shows that.
