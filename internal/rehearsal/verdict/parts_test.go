@@ -142,3 +142,25 @@ func TestEveryServiceOfAnEditOfThirtyGetsItsOwnFaults(t *testing.T) {
 	result := rehearseChange(t, fleet, parseChange(fleet, "services: "+names+", multiply: {cpu_cost: 2}"), "changed-load-ramp")
 	testsupport.AssertEqual(t, "failed scenarios", result.failed, []string{"changed-load-ramp"})
 }
+
+func TestOtherEditsDoNotHideTheJointHarmOfACallerAndItsCallee(t *testing.T) {
+	services, names := listServices("app", 5, 6, 0.12)
+	fleet := newStatedFleet(t, snapshottest.Fleet{
+		Services: append(services, snapshottest.Service{Name: "db", HostCount: 9, CPU: 0.08}, snapshottest.Service{Name: "front", HostCount: 9, CPU: 0.02}),
+		Calls:    []snapshottest.Call{{Caller: "front", Callee: "db", Share: 1}},
+	})
+	for _, other := range []string{"image: v2, restart_waits_for_ready: true", "cpu_cost: 0.8"} {
+		change := parseChange(fleet, "edits: [{services: [db], multiply: {cpu_cost: 1.15}}, {services: [front], set: {call_factor: 3}}, {services: "+names+", set: {"+other+"}}]")
+		testsupport.AssertEqual(t, "failed scenarios beside "+other, rehearseChange(t, fleet, change, "changed-load-ramp").failed, []string{"changed-load-ramp"})
+	}
+}
+
+func TestOtherVersionsDoNotHideTheHarmOfAPlatformKey(t *testing.T) {
+	services, names := listServices("app", 5, 3, 0.05)
+	fleet := newStatedFleet(t, snapshottest.Fleet{Services: append(services, snapshottest.Service{Name: "db", HostCount: 9, CPU: 0.2})})
+	autoscaler := spec.Settings{"autoscaler.enabled": "true", "autoscaler.min_hosts": "9", "autoscaler.max_hosts": "18", "autoscaler.target_cpu": "0.7"}
+	fleet = deriveFleet(fleet, snapshot.Mix{Pushes: []snapshot.Push{{Service: "db", Edit: spec.Edit{Set: autoscaler}, Baseline: spec.Edit{Set: autoscaler}}}})
+	change := parseChange(fleet, "edits: [{services: all, set: {platform.provision_time: 3h}}, {services: "+names+", set: {image: v2, restart_waits_for_ready: true}}]")
+	result := rehearseChange(t, fleet, change, "changed-load-ramp")
+	testsupport.AssertEqual(t, "failure and note", [2]bool{len(result.failed) == 1, result.hasNote(verdict.NoteFaultsOfPart)}, [2]bool{true, true})
+}

@@ -213,3 +213,16 @@ func TestEarlierStepsAreNotChargedWithRestoredTraffic(t *testing.T) {
 	result := rehearseChange(t, pushed, parseChange(pushed, "services: [web], set: {cpu_cost: 0.69}"), "surge-entry-points", "changed-surge")
 	testsupport.AssertEqual(t, "failures", len(result.failed), 0)
 }
+
+func TestAnEarlierReductionOfCallsHidesNoStepOfTheCallee(t *testing.T) {
+	fleet := newCallerFleet(t, idleService, snapshottest.Service{HostCount: 12, CPU: 0.65 / 0.8}, "")
+	pushed := derivePushes(fleet, newPush("db", "cpu_cost", "1.15"), newPush("web", "call_factor", "0.8"))
+	for edits, isBlocked := range map[string]bool{
+		"{services: [db], set: {cpu_cost: 1.151}}":                                           true,
+		"{services: [db], set: {cpu_cost: 1.151}}, {services: [web], set: {cpu_cost: 0.99}}": true,
+		"{services: [db], set: {cpu_cost: 1.149}}":                                           false,
+	} {
+		result := rehearseChange(t, pushed, parseChange(pushed, "edits: ["+edits+"]"), "surge-fleet")
+		testsupport.AssertEqual(t, "failure and note of "+edits, [2]bool{len(result.failed) > 0, result.hasNote(verdict.NoteEarlierSteps)}, [2]bool{isBlocked, isBlocked})
+	}
+}
