@@ -20,10 +20,11 @@ const meanPushChunkBytes = 64 << 10
 
 // StoredMix is the part of a manifest that describes the mix. A chunk holds pushes in JSON, one per line.
 type StoredMix struct {
-	PushChunks    []string                                       `json:"push_chunks,omitempty"`
-	StageChunks   []string                                       `json:"stage_chunks,omitempty"`
-	Controllers   map[spec.ControllerName]spec.ControllerProcess `json:"controllers,omitempty"`
-	LacksApproval bool                                           `json:"lacks_approval,omitempty"`
+	PushChunks          []string                                       `json:"push_chunks,omitempty"`
+	StageChunks         []string                                       `json:"stage_chunks,omitempty"`
+	Controllers         map[spec.ControllerName]spec.ControllerProcess `json:"controllers,omitempty"`
+	AcceptedControllers map[spec.ControllerName]spec.ControllerProcess `json:"accepted_controllers,omitempty"`
+	LacksApproval       bool                                           `json:"lacks_approval,omitempty"`
 }
 
 // DeriveMix returns the snapshot of the same recording and fleet.yaml whose mix is exactly mix, without its secret
@@ -37,7 +38,7 @@ func (s *Snapshot) DeriveMix(mix Mix) (*Snapshot, error) {
 	derived.Manifest.Mix.Controllers = mix.Controllers
 	derived.applyUpgrades()
 	mix.Pushes, mix.Stage = derived.normalizePushes(mix.Pushes), derived.normalizePushes(mix.Stage)
-	mix.Controllers = s.Config.RedactControllers(mix.Controllers)
+	mix.Controllers, mix.AcceptedControllers = s.Config.RedactControllers(mix.Controllers), s.Config.RedactControllers(mix.AcceptedControllers)
 	derived.setMix(mix)
 	if err := derived.storeManifest(manifest); err != nil || len(mix.Pushes)+len(mix.Stage)+len(mix.Controllers) == 0 && !mix.LacksApproval {
 		return derived, err
@@ -48,7 +49,7 @@ func (s *Snapshot) DeriveMix(mix Mix) (*Snapshot, error) {
 	if err := cmp.Or(pushErr, stageErr); err != nil {
 		return nil, fmt.Errorf("encode pushes: %w", err)
 	}
-	manifest.BaseID, manifest.Mix = derived.ID, StoredMix{pushChunks, stageChunks, maps.Clone(mix.Controllers), mix.LacksApproval}
+	manifest.BaseID, manifest.Mix = derived.ID, StoredMix{pushChunks, stageChunks, maps.Clone(mix.Controllers), maps.Clone(mix.AcceptedControllers), mix.LacksApproval}
 	return derived, derived.storeManifest(manifest)
 }
 
@@ -128,7 +129,7 @@ func fetchPushes(ctx context.Context, digests []string, fetch FetchChunk) ([]Pus
 func (f *Fleet) loadMix(ctx context.Context, stored StoredMix, fetch FetchChunk) error {
 	pushes, pushErr := fetchPushes(ctx, stored.PushChunks, fetch)
 	stage, stageErr := fetchPushes(ctx, stored.StageChunks, fetch)
-	f.setMix(Mix{pushes, stage, stored.Controllers, stored.LacksApproval})
+	f.setMix(Mix{pushes, stage, stored.Controllers, stored.AcceptedControllers, stored.LacksApproval})
 	return cmp.Or(pushErr, stageErr)
 }
 

@@ -147,7 +147,7 @@ func (m *Manifest) ChunkDigests() []string {
 		digests = append(digests, m.MachinesChunk)
 	}
 	digests = slices.Concat(digests, m.Mix.PushChunks, m.Mix.StageChunks)
-	for _, process := range m.Mix.Controllers {
+	for _, process := range slices.AppendSeq(slices.Collect(maps.Values(m.Mix.Controllers)), maps.Values(m.Mix.AcceptedControllers)) {
 		if !process.IsStock() {
 			digests = append(digests, process.Digest)
 		}

@@ -15,6 +15,8 @@ type Mix struct {
 	Stage []Push `json:"stage,omitempty"`
 	// Controllers replaces those of fleet.yaml. Each has a Digest.
 	Controllers map[spec.ControllerName]spec.ControllerProcess `json:"controllers,omitempty"`
+	// AcceptedControllers replaces those of fleet.yaml in the baseline. Each name is also in Controllers.
+	AcceptedControllers map[spec.ControllerName]spec.ControllerProcess `json:"accepted_controllers,omitempty"`
 	// LacksApproval marks the mix of a revert, or of a rollout that nobody approved. Harm that would need an approval fails there.
 	LacksApproval bool `json:"lacks_approval,omitempty"`
 }

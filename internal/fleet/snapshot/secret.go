@@ -69,7 +69,7 @@ func hasPrefix(reader *bufio.Reader, prefix string) (bool, error) {
 }
 
 func (s *storedSettings) findSecretKey(newest *spec.FleetConfig) string {
-	for _, controllers := range []map[spec.ControllerName]spec.ControllerProcess{s.Controllers, s.Mix.Controllers} {
+	for _, controllers := range []map[spec.ControllerName]spec.ControllerProcess{s.Controllers, s.Mix.Controllers, s.Mix.AcceptedControllers} {
 		for name, redacted := range newest.RedactControllers(controllers) {
 			for key, value := range controllers[name].Settings {
 				if redacted.Settings[key] != value {

@@ -142,6 +142,7 @@ func ListFixedServices(verdicts map[string]ledger.Verdict, targets []plan.Target
 
 // ListAcceptedServices returns the sorted services of targets whose baseline accept moves: those that it names, and those whose modelled
 // edits may cause the accepted harm: to the whole fleet, to a direct or indirect caller or callee, or as the only such edits.
+// The edits of the platform may cause harm to any service.
 func ListAcceptedServices(fleet *snapshot.Fleet, accept []spec.Acceptance, targets []plan.Target) (services []string) {
 	if len(accept) == 0 {
 		return nil
@@ -166,7 +167,7 @@ func ListAcceptedServices(fleet *snapshot.Fleet, accept []spec.Acceptance, targe
 	}
 	isCaller, isCallee := findReachable(isNamed, callers), findReachable(isNamed, callees)
 	for _, service := range modelled {
-		if len(modelled) == 1 || isNamed[""] || isCaller[service] || isCallee[service] {
+		if len(modelled) == 1 || isNamed[""] || service == "" || isCaller[service] || isCallee[service] {
 			services = append(services, service)
 		}
 	}

@@ -86,3 +86,22 @@ func TestAcceptMovesTheBaselineOfAnIndirectCause(t *testing.T) {
 		testsupport.AssertEqual(t, test.edited+" with an accept for "+test.accepted, strings.Join(services, " "), test.expected)
 	}
 }
+
+func TestAnAcceptMovesTheBaselineOfAController(t *testing.T) {
+	f := newSmallFleet(t)
+	upgradeController := func(gain string, request plan.Request) string {
+		return f.commitRollout(f.startChange(parseChange("services: all, controllers: {autoscaler: {executable: ./autoscaler, settings: {autoscaler.gain: "+gain+"}}}"), request))
+	}
+	getBaselineGain := func() spec.Value {
+		return f.pinCommitted().GetBaselineController(spec.Autoscaler).Settings["autoscaler.gain"]
+	}
+	upgradeController("2", plan.Request{})
+	testsupport.AssertEqual(t, "baseline without an accept", getBaselineGain(), "")
+	accepted := upgradeController("3", plan.Request{AcceptedServices: []string{""}})
+	testsupport.AssertEqual(t, "baseline after the accept", getBaselineGain(), "3")
+	later := upgradeController("4", plan.Request{})
+	testsupport.AssertEqual(t, "baseline after a later upgrade", getBaselineGain(), "3")
+	f.revertRollout(later)
+	f.revertRollout(accepted)
+	testsupport.AssertEqual(t, "baseline after the reverts", getBaselineGain(), "")
+}

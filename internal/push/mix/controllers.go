@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/kobaltline/twin/api/spec"
@@ -44,6 +45,28 @@ func (s *service) resolveControllers() (controllers map[spec.ControllerName]spec
 		}
 	}
 	return controllers, nil
+}
+
+// resolveAcceptedControllers returns the controllers that an `accept` has made the baseline of the platform s. committed is the
+// result of resolveControllers. A committed controller that fleet.yaml states is its own baseline.
+func (s *service) resolveAcceptedControllers(committed map[spec.ControllerName]spec.ControllerProcess) (map[spec.ControllerName]spec.ControllerProcess, error) {
+	baseline := s.Record.SelectReferences().Baseline
+	if baseline == nil {
+		return nil, nil
+	}
+	accepted, values := map[spec.ControllerName]spec.ControllerProcess{}, baseline.Revision.SelectConfig(revision.Scope{}).ListValues()
+	for _, name := range slices.Sorted(maps.Keys(committed)) {
+		text := values.FormatJSON(GetControllerPath(name))
+		if text == "" || s.fleet.Config.HasController(name, committed[name]) {
+			continue
+		}
+		process, err := decodeController(name, text)
+		if err != nil {
+			return nil, err
+		}
+		accepted[name] = process
+	}
+	return accepted, nil
 }
 
 // listControllersInForce returns the process of each controller on a recording. platform may lack a record.

@@ -65,6 +65,22 @@ func TestTheBaselineHasTheControllersBeforeEveryUpgrade(t *testing.T) {
 		map[spec.ControllerName]spec.ControllerProcess{spec.Autoscaler: {}})
 }
 
+func TestTheBaselineHasAnAcceptedController(t *testing.T) {
+	recorded := newChainFleet(t)
+	newControllers := func(executable string) map[spec.ControllerName]spec.ControllerProcess {
+		digest := snapshot.ComputeDigest([]byte(executable))
+		recorded.Snapshot.AddChunks(map[string][]byte{digest: []byte(executable)})
+		return map[spec.ControllerName]spec.ControllerProcess{spec.Autoscaler: {Executable: executable, Digest: digest}}
+	}
+	accepted := newControllers("accepted")
+	for current, expected := range map[string]map[spec.ControllerName]spec.ControllerProcess{"accepted": nil, "later": accepted} {
+		fleet := deriveFleet(recorded, snapshot.Mix{Controllers: newControllers(current), AcceptedControllers: accepted})
+		change, source := parseChange(fleet, "services: [db], multiply: {cpu_cost: 1.01}"), &spec.Scenario{Name: "steady"}
+		evaluation := testsupport.RequireValue(verdict.NewEvaluation(fleet.Prepared, scenario.NewResolver(&fleet.Snapshot.Fleet), change, source))
+		testsupport.AssertEqual(t, "restored controllers under "+current, evaluation.NewRequest(verdict.PairKey{Kind: verdict.PairBaseline}).Run.Change.Controllers, expected)
+	}
+}
+
 // Its restarts would excuse errors of db that the edit of its controller causes.
 func TestTheInertPushRestartsOnlyTheHostsThatTheChangeRestarts(t *testing.T) {
 	fleet := newStatedFleet(t, snapshottest.Fleet{
