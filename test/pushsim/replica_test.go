@@ -13,8 +13,12 @@ func TestReplicaIsAHostOfItsOwnRolloutOnly(t *testing.T) {
 	f.addWebHost(replica, "")
 	f.advanceTime(4 * pollInterval)
 	f.startValues("A", "mode=new", atOnce)
-	f.waitUntil("the stage has started", func() bool { return len(f.getState().ListStages()) > 0 })
-	for _, write := range f.getState().ListStages()[0].Writes {
-		testsupport.AssertEqual(t, "the stage has the replica", write.Host == replica, false)
-	}
+	f.waitUntil("the rollout has ended", func() bool {
+		for _, stage := range f.getState().ListStages() {
+			for _, write := range stage.Writes {
+				testsupport.AssertEqual(t, "a stage of the rollout has the replica", stage.Rollout == "A" && write.Host == replica, false)
+			}
+		}
+		return len(f.getState().ListRollouts()) == 0
+	})
 }
