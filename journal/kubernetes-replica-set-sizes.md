@@ -22,6 +22,7 @@ Both ran against Kubernetes 1.34's own controllers, with a stand-in for the kube
 | Three more, with the controller killed at a quarter of those events | Not run | All complete |
 | Two more, scaled to 0 for 12 s | Not run | Both complete |
 | Two crashing updates with such scaling and kills | Not run | Both reversed |
+| 300 pods with `maxSurge: 1`, scaled to 120 in the fourth stage | Not run | Complete after 38 s |
 
 In none of the random trials, of either design, did the ready pods fall below the smaller of the sizes before and after an event.
 

@@ -3,6 +3,7 @@ package stages
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -71,7 +72,8 @@ func (u *update) resizeReplicaSets(ctx context.Context) error {
 	})
 	for hash, size := range u.record.computeSizes(u.view.sets, len(u.waiting)) {
 		if set := u.view.sets[hash]; set != nil && int(*set.Spec.Replicas) != size {
-			patch := encodeReplacement(set, map[string]any{"/spec/replicas": size})
+			// The resource version would conflict with each report of the ReplicaSet's status.
+			patch := fmt.Appendf(nil, `[{"op": "test", "path": "/metadata/generation", "value": %d}, {"op": "add", "path": "/spec/replicas", "value": %d}]`, set.Generation, size)
 			patched, err := u.cluster.AppsV1().ReplicaSets(set.Namespace).Patch(ctx, set.Name, types.JSONPatchType, patch, metav1.PatchOptions{})
 			if err != nil {
 				return err
