@@ -13,3 +13,4 @@
 - Limit: The refusal needs a staged host whose agent replaced the unquoted spelling. If all of those have since been reimaged without it, none remembers it.
 - Test: `TestTemplateKeepsItsQuotesOrIsRefused`, `TestTemplateCannotReturnInOtherQuotes`, and `TestHostThatSkipsTheRemovalOfAPlaceholderKeepsTheQuotesOfTheOthers` in `test/gate`,
   which replaces the expected failure.
+- Expected failure of what remains: `TestPlaceholderHasTheSameQuotesOnAHostWithAnOlderImage` of `test/gate`.

@@ -7,3 +7,4 @@
 - Fix: both renames are exchanges, after which the displaced file is compared. The inode is compared under its lease. An edit undoes the step.
 - Not covered: two edits on both sides of one exchange, and file systems without `RENAME_EXCHANGE`. Other programs take no lock.
 - Tests: `TestWriteKeepsAnEditThatFollowedTheRead`, `TestEditDuringAWriteIsKept`.
+- Expected failure of what remains: `TestEditOfTheCopyIsKeptWithoutRenameExchange` of `internal/push/configfile`.

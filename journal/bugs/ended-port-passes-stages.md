@@ -8,3 +8,4 @@ Found by an independent tester (a model), with a real Prometheus. A value ended 
   New series now need a twentieth of the ended requests, and remaining ones with over half of the baseline's suffice.
 - Remains: a query that adds a host's ports into one series hides their end.
 - Test: `TestHostWhoseBusiestSeriesHasEndedIsMissing`
+- Expected failure of what remains: `TestSumOfPortsWhoseBusiestHasEndedIsNoEvidence` of `internal/push/signals`.

@@ -6,3 +6,4 @@
 - Fix: The ledger keeps that mark until the value changes.
 - Limit: If the agent loses its disk before its first report, nothing tells the value from an image's.
 - Test: `TestLostWriteOutlastsTheAgentsDiskButNoEdit`
+- Expected failure of what remains: `TestLostWriteOutlastsAnErasureBeforeTheFirstReportAfterARestore` of `test/pushsim`.

@@ -16,3 +16,4 @@
 - Limit: The order is not compared, so a host's own reordering is no drift. A revert restores a removed name where the agent saw it, and appends it on a host that never had it.
 - Test: `TestItemsOfAListKeepTheOrderOfTheirMembers`, `TestWriteKeepsTheOrderOfExistingNames`, `TestWriteGivesNewNamesThePositionsOfTheNewVersion`, and `TestEveryHostGetsTheOrderOfTheNewFile` in `test/gate`.
   The last two replace the expected failure, and four refusals of the diff's tests, whose edits now give hosts the right order.
+- Expected failure of what remains: `TestRevertRestoresThePositionOfANameThatAnImageLacks` of `test/pushsim`.

@@ -6,3 +6,4 @@
 - Fix: The time of the edit, which the host's record keeps, ends it. Undoing an edit by hand clears that time.
 - Limit: The record has only the last edit of a key.
 - Tests: `TestRecordingReflectsASupersededValueOnlyUntilItsEdit`, `TestTimeOfAnEditOutlastsARolloutButNoCorrection`
+- Since the push core, a host's timeline keeps every edit, and the limit does not reproduce: `TestRecordingReflectsAnAbortedValueUntilTheFirstOfTwoEdits` of `internal/push/mix`.

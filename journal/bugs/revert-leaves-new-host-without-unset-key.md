@@ -6,3 +6,4 @@
 - Fix: It belongs to an unfinished rollout if the image also has all of that rollout's other values. The revert then writes the old value, or leaves drift if that is unknown.
 - Limit: For a rollout that only unsets keys, nothing tells its image from one that never had them.
 - Test: `TestRevertRestoresAKeyThatAnImageLacksBecauseOfAnUnfinishedRollout`
+- Expected failure of what remains: `TestRevertOfARunningRemovalReachesAnImageThatHasIt` of `test/pushsim`.

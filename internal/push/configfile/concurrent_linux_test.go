@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func openForWriting(t *testing.T, path string, flags int) *os.File {
@@ -104,13 +105,13 @@ func TestFileThatTheServiceKeepsOpenIsWritten(t *testing.T) {
 	}
 }
 
-// denyHardLinks makes linkat fail on the calling goroutine's thread, as on a file system without hard links.
-func denyHardLinks(t *testing.T) {
+// denySystemCall makes the system call number fail with result on the calling goroutine's thread, as on a file system that lacks it.
+func denySystemCall(t *testing.T, number uint32, result unix.Errno) {
 	runtime.LockOSThread() // The thread ends with the goroutine.
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
-		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_LINKAT, Jf: 1},
-		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EPERM)},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: number, Jf: 1},
+		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(result)},
 		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
 	}
 	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
@@ -123,9 +124,34 @@ func denyHardLinks(t *testing.T) {
 func TestFileKeepsItsInodeWithoutHardLinks(t *testing.T) {
 	path := createFile(t, "a.yaml", "a: 1\n")
 	testsupport.RequireNoError(t, os.Link(path, path+".mounted"))
-	denyHardLinks(t)
+	denySystemCall(t, unix.SYS_LINKAT, unix.EPERM)
 	for _, value := range []string{"2", "3"} {
 		testsupport.RequireNoError(t, writeValue(path, "a", value))
 		requireContent(t, path+".mounted", "a: "+value+"\n")
 	}
+}
+
+func TestEditOfTheCopyIsKeptWithoutRenameExchange(t *testing.T) {
+	hasFilter := false
+	if !t.Run("filter", func(t *testing.T) { denySystemCall(t, unix.SYS_RENAMEAT2, unix.EINVAL); hasFilter = true }) || !hasFilter {
+		t.Skip("this test needs a seccomp filter")
+	}
+	defer func(previous time.Duration) { leaseTimeout = previous }(leaseTimeout)
+	leaseTimeout = time.Hour
+	path, done := createFile(t, "a.yaml", "a: 1\n"), make(chan struct{})
+	inode, blocker := testsupport.RequireValue(os.Stat(path)), openForWriting(t, path, os.O_APPEND)
+	go func() {
+		defer close(done)
+		t.Run("write", func(t *testing.T) {
+			denySystemCall(t, unix.SYS_RENAMEAT2, unix.EINVAL)
+			testsupport.RequireNoError(t, writeValue(path, "a", "2"))
+		})
+	}()
+	testsupport.WaitUntil(t, "the copy has the name", func() bool { return !hasInode(path, inode) })
+	editor := openForWriting(t, path, os.O_APPEND)
+	testsupport.RequireNoError(t, blocker.Close())
+	testsupport.WaitUntil(t, "the inode has the name", func() bool { return hasInode(path, inode) })
+	writeAndClose(t, editor, "b: 1\n")
+	<-done
+	knownbug.Expect(t, "concurrent-edit-is-overwritten", string(testsupport.RequireValue(os.ReadFile(path))) == "a: 2\n", "the other program's edit is lost")
 }

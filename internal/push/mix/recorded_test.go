@@ -133,3 +133,19 @@ func TestRecordingReflectsAnAdoptedValueFromItsEdit(t *testing.T) {
 		testsupport.AssertEqual(t, fmt.Sprint("samples if pushed is ", isPushed), listSamplesWithCost(f.pinCommitted(), f.getHost("api-0000")), [2]int{10, 80})
 	}
 }
+
+func TestRecordingReflectsAnAbortedValueUntilTheFirstOfTwoEdits(t *testing.T) {
+	f := newSmallFleet(t)
+	f.setSample(5)
+	id := f.startOnFiles("services: [api], set: {memory_cost: 2}", "")
+	f.setSample(20)
+	f.reportValues("api", "memory_cost: 2", 0)
+	f.abortRollout(id)
+	f.setSample(30)
+	f.reportValues("api", "memory_cost: 1", 0)
+	f.setSample(40)
+	f.reportValues("api", "memory_cost: 5", 0)
+	f.setSample(50)
+	f.commitChange("services: [api], set: {memory_cost: 3}")
+	testsupport.AssertEqual(t, "samples with the aborted value", listSamplesWithCost(f.pinCommitted(), f.getHost("api-0000")), [2]int{20, 30})
+}

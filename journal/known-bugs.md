@@ -1,0 +1,169 @@
+# The known bugs of 0.5.0, and their states in 0.6.0
+
+The list was collected at 60fe4f96 from the journal, the manual's limits and testers' leads. A model compiled the states from the developers' reports, the commits and [bugs/](bugs); it did not rerun their tests.
+A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the entry's name unless another follows.
+
+| State | Meaning |
+|---|---|
+| Fixed | The named test covers it. Not each of these tests was seen to fail on the old code. |
+| Partly fixed | The row says what remains. |
+| Failed attempt | Open. A fix was tried, for 0.5.0 or earlier unless the row says otherwise. |
+| No fix | The journal argues that none is possible. |
+| Not reproduced | The row says what was tried. |
+| Not reached | Open, and no fix was tried for 0.6.0. |
+
+| | Bug | State | Test, or what remains |
+|---|---|---|---|
+| K1 | An agent's data is erased before it reports a first write; a move then loses the host's own value (`erased-agent-data-restores-pushed-value`) | Fixed | `TestMovedHostLosesNoValueAfterAnErasureBeforeTheReportOfAWrite`. The file stays, and drift names the own value. |
+| K2 | After 256 pushed values, new hosts lose keys without a default (`many-pushes-lose-host-specific-values`) | Fixed | `TestANewHostKeepsItsOwnValueAfterManyPushesOfAnotherKeyWithoutADefault` |
+| K3 | Another program's edit is lost without `RENAME_EXCHANGE`, or with two edits around one exchange (`concurrent-edit-is-overwritten`) | Not reached | XF for the first |
+| K4 | A power loss tears a config file that is a mount point (`known-7`) | No fix | No rename can replace it. |
+| K5 | Old disks on a majority lose the last commands without an alarm (`known-34-all-disks-rolled-back`) | No fix | No process has seen the lost position. |
+| K6 | The upgrade from 0.4.0 gives a host with a just replaced disk the default (7 of 1,500 histories), refused one revert, and keeps only 1,000 rollouts revertible | Not reached | |
+| K7 | Stages are rehearsed without a cut-off host's unreported write (`abort-omits-unreported-write`) | Fixed | `TestRulesOfUnconfirmedWrites`, `TestLiveMixesHaveTheValuesOfTheFiles` |
+| K8 | Harm that the screening pairs lack passes (`rare-harm-passes`) | Failed attempt | XF |
+| K9 | Cones pass a wide change's harm at unshared fault times (`wide-cones-lose-approvals`) | Fixed | `TestAWideChangeWithHarmAtOnlyTheUnsharedFaultTimesIsBlocked`. Narrow cones still clear an interval below 1. |
+| K10 | A harmful change passed the benchmark as ten steps (`accuracy-steps-round-twice`) | Fixed | `TestStepsOfAWholeNumberIncludeEveryTransition` |
+| K11 | Small steps are charged with lasting harm only, not with that of their pushes | Not reached | |
+| K12 | Without a measured CPU, the costs of versions do not add up (`unmeasured-opaque-steps-add-up`) | Failed attempt | XF |
+| K13 | The model underestimates collapses by bursts (`model-misses-collapse-by-burst`) | Failed attempt | XF |
+| K14 | Other starts ignore an aborted rollout's measured CPU cost (`superseding-fix-is-stuck-by-measured-cost`) | Not reached | |
+| K15 | An aborted rollout's revert can give a host that is behind an unrehearsed config (`catch-up-creates-unrehearsed-configs`) | Not reproduced | Only by reading: the push core seems to exclude it. |
+| K16 | A reverse stage during another rollout's rehearsal leaves outdated verdicts valid (`step-starts-on-outdated-mix`) | Fixed | `TestRulesOfInterventionsDuringARehearsal` |
+| K17 | A second recording or intervention does not void a step's pass (same file) | Partly fixed | Same test. It remains for an incident's steps, and for a recording with the same `fleet.yaml`. |
+| K18 | A new host gets the committed config without a rehearsal under a later policy | Not reached | |
+| K19 | Entry points beyond the tenth get no surge (`surge-omits-small-entry-points`) | Fixed | `TestEntryPointsBeyondTheTenthGetTheirSurge`. At most ten of them double at once. |
+| K20 | A controller can depend on the date unnoticed (`controller-may-depend-on-date`) | Not reached | |
+| K21 | After two edits, a recording counts as reflecting an undone value (`recording-assumes-replaced-aborted-value`) | Not reproduced | `TestRecordingReflectsAnAbortedValueUntilTheFirstOfTwoEdits` passes. |
+| K22 | Kubernetes stages measure neither CPU nor startup time (`envelope-of-pods-not-enforced`) | Partly fixed | CPU, with `metrics.k8s.io`: `TestStagesUnderDisturbances`. Startup time remains. |
+| K23 | Only a Deployment's pod template is staged and reversed, and a complete update cannot be reverted | Not reached | |
+| K24 | A harmful object passes with a compensating one that is never applied (`edit-passes-by-unapplied-object`) | Not reached | XF |
+| K25 | The webhook gates no Services, routes or Secrets; Argo's and Flagger's steps check no approval or ConfigMap | Not reached | |
+| K26 | An admission that commits after its timeout escapes the mutex (`late-admission-escapes-its-mutex`) | Fixed | `TestACommandIsRefusedOnceItsPremisesAreOutdated` |
+| K27 | Other rollouts see a Kubernetes change only once a recording has it | Not reached | |
+| K28 | A chart's unusual values file passes as an application's (`unrecognized-chart-values-pass-as-opaque`) | Partly fixed | In `twin review`: `TestEveryChangedFileIsAccountedFor`. It remains for a file that no deployer names. |
+| K29 | Conditional fields and `lookup` are not reviewed (`conditional-template-is-not-reviewed`) | Partly fixed | Same test. `lookup` in packaged dependencies or helpers may remain. |
+| K30 | The import ignores node selectors and volumes' zones, and pools share spares (`tainted-nodes-count-as-spares`, `small-workload-lacks-spares`) | Not reached | The model needs several pools. |
+| K31 | A short startup deadline is not simulated, and a pushed target shifts with a sidecar (`diff-drops-probe-timing`, `pushed-target-keeps-old-capacity`) | Not reached | |
+| K32 | A pod escapes a stage's hold if the webhook dies (`reinstalled-chart-holds-no-pods`) | Fixed | `TestStagesUnderDisturbances` |
+| K33 | A fleet-wide stage misses harm to one service (`stage-misses-harm-to-one-of-many-services`, `known-14`) | Failed attempt | XF only for a related case, `other-version-clears-one-host-crash` |
+| K34 | A value that hangs hosts after their bake can complete (`hosts-lost-one-stage-later-pass`) | Not reached | |
+| K35 | Without `desired_hosts`, evictions in the last stage pass (`last-evictions-equal-scale-down`) | No fix | They equal a scale-down. |
+| K36 | An agent that loses its data in a stage escapes the CPU check (`erased-agent-passes-without-reload`) | Fixed | `TestRulesOfLateWrites` |
+| K37 | A stalled recording rule, or a sum of ports, passes a stage (`stalled-rule-passes-stages`, `ended-port-passes-stages`) | Not reached | XF for both. A rule that the store lists does not show it. |
+| K38 | A catch-up without its snapshot has no modelled effect or check of callers | Not reached | |
+| K39 | A merged catch-up has one member's error limit, a revert releases a failed one's other members, and a second disconnection does not hold it (`catch-up-group-skips-longer-bake`) | Partly fixed | The limit: `TestCatchUpHasTheLowestErrorLimitOfItsRollouts`. The rest seems gone, only by reading. |
+| K40 | An aborted rollout's values become defaults (`start-makes-aborted-value-default`, `adoption-makes-aborted-value-default`) | Fixed | `TestRulesOfVotes` |
+| K41 | After an agent's data is erased, a revert nests a dotted name (`erased-agent-data-nests-dotted-name`) | Fixed | `TestRollbackRestoresADottedNameAfterTheAgentsDataWasErased` |
+| K42 | A moved host that lost its agent's data keeps its previous service's values (`moved-host-with-erased-data-keeps-values`) | Not reached | XF |
+| K43 | A placeholder stays unquoted on a host that skipped two pushes (`catch-up-removes-quotes-of-placeholder`) | Not reached | XF |
+| K44 | A revert appends a name that a host's image lacked, and order is no drift (`push-changes-order-of-mapping`) | Not reached | XF for the first |
+| K45 | After a restore, an erased agent's lost write passes for an image's value (`lost-write-forgotten-with-agent-data`); a revert that ran at the migration counts for all hosts | Not reached | XF for the first |
+| K46 | A revert misses a new host after a pure unset (`revert-leaves-new-host-without-unset-key`), and an empty mapping beside a dotted member | Partly fixed | The mapping: `TestRemovalOfTheLastMemberKeepsASectionThatWasEmpty`. The unset shows only for a key without a default: XF. |
+| K47 | After a restore, a host that misses a revert keeps the value, as drift (`host-misses-revert-after-restore`) | Not reached | XF |
+| K48 | A rollback also withdraws other running rollouts' values, unrehearsed | Not reached | |
+| K49 | A reverted key stays managed (`reverted-key-overwrites-new-host`); a host gets no zone value before a recording has its zone | Not reached | XF for a new host. A reimaged one kept its value in that test. |
+| K50 | `twin config export` omits zone and host values, so `--local` rehearses another config | Not reached | |
+| K51 | A paused virtual machine applies on an expired permit (`known-32`) | No fix | Its expected failure was removed; the manual states the assumption. |
+| K52 | A request that 0.3.0 served acts again if retried after the upgrade (`retry-across-upgrade-acts-twice`) | No fix | |
+| K53 | A write error stays in `twin status` after the revert (`write-error-outlasts-revert`) | Fixed | `TestWriteErrorEndsWithTheRevertOfItsRollout` |
+| K54 | Later edits are rehearsed on an admission that was never stored (`unstored-edit-refuses-its-correction`) | Partly fixed | For its correction: `TestAnEditIsNotRehearsedOnOneThatWasNeverStored`. It still counts for other edits. |
+| K55 | A restored server counts one halt's confirmations for the next (`halt-id-ignored-after-restore`) | Fixed | `TestAConfirmationEndsOnceItsHostHasDroppedTheHalt` |
+| K56 | The console checks a rollout's state before an action's commit, not in it (`key-of-start-disables-expected-state`) | Partly fixed | `TestExpectedStateHoldsWithTheKeyOfAStart`. It remains for a resume. |
+| K57 | Outcomes take retries for demand, blame the last rollout, ignore callers, and can stay `pending` (`retries-pass-as-demand`) | Partly fixed | Retries of recorded callers: `TestRetriesOfStableCallersAreNoDemand`. XF for entry points. The other three remain. |
+| K58 | An explanation lacks the chain through two controllers (`explanation-lacks-joint-chain`) | Failed attempt | XF. For 0.6.0, naming a joint cause gained nothing. 54 of 55 new failures have the chain. |
+| K59 | The import confuses a removed crashed host with a scale-down (`known-19`) | Not reached | |
+| K60 | The README, changelog and manual have stale figures and claims | Not reached | It belongs to the release's documents. |
+| K61 | A worker can invent a verdict (`workers-are-trusted`) | Not reached | XF |
+| K62 | An agent can invent a halt, or false health (`halts-are-unsigned`) | Failed attempt | XF |
+| K63 | A cut-off server accepts a revoked token for halts (`cut-off-server-accepts-revoked-token`) | No fix | XF |
+| K64 | An unlisted machine reads the public values of the service that it names (`agent-reads-values-of-other-service`) | Not reached | XF. An honest one sends the same request. |
+| K65 | Without its recording, a server trusts any agent's service (`lost-recording-blocks-revert`) | Fixed | `TestNoNewClaimIsTrustedWhileTheRecordingIsLost` |
+| K66 | Only servers store certificate revocations (`restart-forgets-revocations`) | Partly fixed | Relays, workers and agents: `TestRevocationsOutlastARestartAndTheirSigner`. The CLI and browsers learn none. |
+| K67 | A restore revives revoked credentials (`restore-revives-revoked-credentials`) | Partly fixed | `TestRevocationsAfterTheBackupOutlastItsRestore`. They work until a relay connects: XF `revoked-token-works-after-restore`. The backup's last operator token stays valid. |
+| K68 | A script in an operator's console can create a token (`console-token-is-in-local-storage`) | Not reached | |
+| K69 | A ledger or backup reveals all secrets, and a replay runs a snapshot's executable | Not reached | |
+| K70 | Restarting one of three servers while another is down stops the ledger (`known-23-restart-with-one-down`) | Failed attempt | XF |
+| K71 | With an fsync above 1.5 s every request fails (`slow-fsync-no-leader`) | Fixed | `TestTimeoutGrowsAfterACallThatTheSameLeaderWasTooSlowFor` |
+| K72 | A worker exceeds its memory limit (`worker-memory-limit-is-not-a-hard-bound`) | Failed attempt | XF. Two leaks are fixed: `full-runs-leak-worker-memory`, `old-controller-tables-exhaust-worker`. |
+| K73 | At 470,000 instances, latencies miss their targets and the queue grows | Not reached | Speed |
+| K74 | Bursts under a failure, and fleet-wide changes, miss their latency targets | Not reached | Speed |
+| K75 | `gate.Step` takes up to 1.7 s at 40,000 hosts, and delays rollbacks | Not reached | It is still not incremental. [Related costs fell](push-at-scale.md). |
+| K76 | Steady Kubernetes edits outdate a review for longer than kubectl retries (`steady-edits-outdate-review`) | Partly fixed | The retries last about 50 s instead of 20. It has no test or measurement. |
+| K77 | A rollout without pods refuses other edits (`orphaned-rollout-refuses-edits`) | Fixed | `TestAnotherEditAbortsAnOrphanedRollout` |
+| K78 | A frozen worker delays short tasks, and contention multiplies replicates (`frozen-worker-delays-short-tasks`, `contention-multiplies-replicates`) | Failed attempt | XF for both |
+| K79 | Higher priorities nearly starve a rehearsal, and a group has no checkpoint (`starved-verdict-blocks-urgent-rehearsal`) | Not reached | |
+| K80 | Many halts exceed a frame, a full agent disk exits on a halt, `events.jsonl` is never rotated, and a failing webhook message blocks later ones | Partly fixed | The first two: `TestMessageOfAHostWithAnyNumberOfHaltsFitsIntoAFrame`, `TestHaltIsConfirmedOnAFullDiskAndLoggedOnceThereIsSpace` |
+| K81 | A halt misses its 5 s while agents restart on a saturated CPU (`slow-restart-dials-every-relay`) | Partly fixed | The regression against 0.4.0: `TestSearchWaitsOnlyWhileTheProcessIsSaturated`. The handshakes of 4,000 agents on two cores still take 4.6 to 5.3 s. |
+| K82 | Under heavy load, halts took up to 12 s, and no rollout ended for 3 minutes | Not reached | |
+| K83 | A server with an empty disk and no peers accepts no halt, and the console halts through one server (`known-32`) | Failed attempt | XF for the first |
+| K84 | A halt that only agents hold can take 90 s to commit | Fixed | Already by e777860a: `TestHaltWithoutAMajoritySurvivesInTheAgentsAlone` |
+| K85 | Reverse stages can exceed the budget and have no verdicts; new hosts are outside any budget (`known-29`, `known-30`, `known-31`) | Not reached | |
+| K86 | A rollout ends while a disconnected host holds the other value (`known-9`) | No fix | |
+| K87 | Chance makes harmless changes need an approval (`chance-requires-approval`) | Failed attempt | XF |
+| K88 | A few improvements and harmless changes fail (`side-effect-blocks-improvement`, `chance-blocks-harmless-change`) | Not reached | |
+| K89 | On busy fleets, 21% of versions need an approval (`fitted-envelope-fails-a-stage`) | Not reached | |
+| K90 | Other load, a caller's outage or a scale-down reverses a harmless rollout (`sustained-machine-load-reverses-rollout`, `known-16`) | Failed attempt | XF for the first |
+| K91 | After any restore, one host's drift refuses every revert (`old-disk-blocks-revert-after-any-restore`) | Fixed | `TestOldDiskBlocksNoRevertAfterAnEarlierRestore` |
+| K92 | An incident's fix skips hosts that are behind, and can wait for `min_bake`; a halt withholds values; two zones cannot roll out one key (`incident-skips-hosts-that-are-behind`) | Partly fixed | The first: `TestIncidentRules` |
+| K93 | `order` is refused beside a key that was once removed (`catch-up-keeps-position-of-removed-name`) | Not reached | |
+| K94 | Two examples' fixes fail, and one gets no suggestion (`backoff-fix-fails-on-some-recordings`, `slack-2022-fix-fails-zone-loss`, `no-suggested-probe-threshold`) | Failed attempt | XF for all |
+| K95 | Only 14 of 20 ordinary pull requests pass without a person; a renamed ConfigMap fails an upgrade once (`pruned-configmap-breaks-reversal`) | Not reached | |
+| K96 | A service that can spare no host waits without a deadline (`known-25`); a rollout whose key becomes opaque stops | Not reached | |
+| K97 | Lead: a catch-up's event named no rollout in seed 6 of `scripts/check-faults` | Not reached | |
+| K98 | Leads: a revert restored a drifted value; a start made another zone's drift an override | Not reached | |
+| K99 | Leads: after two restores, a key stayed unset, and a lost removal was no drift | Not reached | |
+| K100 | Lead: rehearsals on the conservative engine stayed unfinished | Not reached | |
+| K101 | Two golden digests changed without a traced cause (11539bba) | Not reached | |
+| K102 | Lead: other services' harmless edits hide harm near the margin; the benchmark has no bundles | Partly fixed | `TestAHarmfulChangeStaysBlockedBesideOtherEdits`, and the benchmark has bundles. An edit of over 64 services is still sampled. The four weakened protections were not rerun. |
+| K103 | The push simulator lacks dotted names and old disks, and judges no edited path or final file after a restore | Partly fixed | It judges edited paths, and `TestRestoreOfARandomHistoryChangesNoFile` final files. Random histories still lack dotted names and old disks. |
+| K104 | Checkers were loosened after failures | Partly fixed | Six excuses are gone from `test/faults` and `test/gate`. Six remain: `restoresLeftover`, `hasStageForWrite`, `hasFinalValues`, `isReimage`, `isAwaitingStage`, `checkAppliedValues`. |
+| K105 | Never tested: systemd, the image, a real kubelet, Argo and Flagger; secrets, clones and membership changes under faults (`weak-test-50`) | Not reached | |
+| K106 | Leads: harmless rollouts reversed for "no evidence" behind a burst; a halt took 5.1 s after all servers restarted (`own-delay-counts-as-missing-evidence`) | Partly fixed | The first: `TestSurveyDoesNotTimeOutWhileTheLeaderIsBehind` |
+| K107 | Leads: an oversized decision is retried for ever; a caller loses its evidence; records are never deleted | Partly fixed | The first two: `TestOversizedStagesAndRollbacksAreDivided`, `TestCallerKeepsItsReportsForMoreRolloutsThanFitIntoAPresence` |
+| K108 | Leads: a slow peer holds chunks; a large task fails on small workers; a preloading worker blocks a group; scans starve | Partly fixed | The first two: `TestPeerThatHoldsItsRequestsIsReplaced`, `TestTaskThatFitsOnlyALargeWorkerReachesIt` |
+| K109 | Leads: workers idled beside queued tasks; seven rehearsals timed out under load | Not reached | |
+| K110 | Leads: the inert push excuses restarts; bundles clear a load ramp; a return ignores `startup_time`; a pair stays bound to a pruned snapshot | Partly fixed | The first: `TestTheInertPushRestartsOnlyTheHostsThatTheChangeRestarts`. Parts address the second, but those bundles were not rerun. |
+| K111 | Leads: a failover timeout never resets; decisions on stale recordings; halts without an author; retried approvals; a late approval or `fit_rehearsal` | Partly fixed | `TestFailoverTimeoutStartsAgainAfterALongAttempt`, `TestADecisionOnAReplacedRecordingIsMadeAgain`, `TestAHaltKeepsItsAuthorIfARelaysReportCommitsFirst`, `TestEveryMutatingRouteBindsItsKeyAndActsOnce`. An approval without `expected_state` covers the risks at its arrival. The late fit is untested. |
+| K112 | Leads: a moved host keeps an unreported write; the sweep forgets an absent host; no judge watches hosts after a halt; a host that joins under a halt keeps its image | Partly fixed | The first: `TestRulesOfMoves` |
+| K113 | Leads: the previous version is no return after seven days; an owner cannot follow the incident guide; one unhealthy host stalls a small service | Partly fixed | `TestThePreviousVersionIsAReturnAfterAFortnightAndALaterFlag`, `TestAnOwnerFollowsTheIncidentGuideOverAManualFix`, `TestOneUnhealthyHostOfSixStallsNoRollout`. Fewer than six hosts still wait. |
+| K114 | Leads: a resumed rollout overwrites a lost value; a revert waits silently on full disks; old rollouts cannot be halted; old importers are refused; the upgrade erases a new host's drift | Partly fixed | The first: `TestRolloutsOfABackupOverwriteNoLostValue` |
+| K115 | Leads: viewers read XML passwords; wrong checks of `sub` and `azp`; a queued start checks no owners; `"*"` misses a slash | Fixed | `TestCredentialsAreSecretByDefault`, `TestLongSubjectsAreDistinctCallers`, `TestAnInvalidIdentityTokenChangesNothing`, `TestAQueuedStartNeedsItsOwnersAndItsRecordingAtItsTurn`, `TestAConsentCoversOnlyTheShownRisksOfItsOwner` |
+| K116 | Leads: `maxTrafficWeight` is ignored; a recording drops a running update; a restore locks a Deployment; Helm exits 0 after a reversal | Partly fixed | The first: `TestNextStepFollowsTheController` |
+| K117 | Leads: a found value is shown as `pushed`; outcomes count reverted rollouts as completed; `hosts.csv` takes a misspelling for a service | Partly fixed | The first: `TestFleetYAMLDecidesARevertedKeyOnceItIsReleased` |
+| K118 | A quick fit makes the ledger refuse an accepted submission (`fit-refuses-accepted-submission`) | Fixed | `TestRequestIDActsOncePerSubmitter` |
+
+## New leads
+
+Seen once or read in the code during the work on 0.6.0, and not reproduced unless the row says so. The reporters are models.
+
+| Area | Lead | From |
+|---|---|---|
+| Config files | A revert restores no YAML anchor. Since reproduced: XF `revert-loses-yaml-anchor`. | Tester |
+| Config files | The reverts of a member and its parent delete an empty section. Since reproduced: XF `reverts-of-parent-delete-empty-section`. | Tester |
+| Push | A retried `start --queue` may print "Started" for a refused rollout. | Tester |
+| Push | A killed agent's reload may outlive it. | Tester |
+| Push | `checkRelease` counts the overrides of departed hosts. | Tester |
+| Push | Drift between a start's last check and its commit is covered if that service already had approved drift. | Developer |
+| Push | `TestEveryForwardStage…` failed once from seed 9111 after its excuse was deleted, and passed eight later runs. It does not read the further mix of an unconfirmed write. | Developer |
+| Push | Seed 3 of `scripts/check-faults` did not name a scaled-away host. That matches what ed2e71d0 fixed, but was not rerun. | Developer |
+| Stages | Two services on one machine may dilute each other's error rate. | Tester |
+| Stages | MetricsQL's `default` may hide an error series that awaits its sample, as `or` did. | Tester |
+| Stages | The CPU before an outage is unknown after a day, on a new or older agent, and for Kubernetes replicas. A costly fix of hosts that were all down then completes. | Developer |
+| Outcomes | `prune --ended-rollouts` under a day may remove an outcome's baseline. | Tester |
+| Servers | A server was once unreachable for 60 s after a fault. | Tester |
+| Servers | A test of agents with many halts failed once on a stalled disk write. | Developer |
+| Restore | An agent of 0.5.0 or earlier to which the lost ledger had named no key counts as a new host. | Developer |
+| Upgrade | The repair of 0.5.0's conversion leaves the wrong default for images that lack the key. | Developer |
+| Access | Of the serial numbers that 0.5.0 issued, only an enrollment's latest identifies its key, for 48 hours. | Developer |
+| Workers | A worker's 32 derived snapshots seem uncounted in its memory. | Tester |
+| Workers | `DigestModel` may starve a step. | Tester |
+| Workers | On a divided fleet with two recordings, a paced rehearsal was unfinished after 230 s beside urgent ones. | Tester |
+| Searches | A prune does not protect a running search's snapshot. | Tester |
+| Searches | Suggestions may drop a key's public values if another service's value is secret. | Tester |
+| Searches | Scoped scan probes missed four loops that exact ones find. | Tester |
+| Verdicts | After about 1,000 pushes, 2 to 10 of 150 harmless changes fail, against none on a fresh fleet. All of them add hosts. | Developer |
+| Review | It may exit 0 for an umbrella chart's override, a source with values files that its deployer lacks, `lookup` in a helper template, or a `KubeVersion` branch beside another edit. | Tester |
+| Review | It may miss deployers outside the reviewed directory, `lookup` in packaged dependencies, or a plain manifest that moves to a directory which no deployer names. | Developer |
+| Review | `.Files.Get` with a computed name may need an approval for nothing. With only omissions, `twin approve` still prints "Next: twin rollout start". | Developer |
+| Console | The origin `found` has no description. | Developer |

@@ -1,0 +1,43 @@
+package gate
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/rpc/pki"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
+)
+
+func TestTokenThatWasRevokedAfterTheBackupIsRefusedBeforeARelayConnects(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	backup, revoked := c.Directory.Join("backup.zip"), c.newMember("ann", "--role", "viewer")
+	c.runCommand("backup", "create", backup)
+	c.runCommand("token", "revoke", "ann")
+	revoked.expectExit(4, "history")
+	for _, relay := range c.ListProcesses(pki.RoleRelay) {
+		relay.Stop()
+	}
+	server := c.ListProcesses(pki.RoleServer)[0]
+	server.Kill()
+	testsupport.RequireNoError(t, os.RemoveAll(server.DataDirectory))
+	c.runCommand("backup", "restore", backup, "--data-dir", server.DataDirectory)
+	testsupport.RequireNoError(t, server.Start())
+	c.runCommand("history")
+	knownbug.Expect(t, "revoked-token-works-after-restore", revoked.newCommand("history").Run() == nil, "the revoked token reads the history")
+}
+
+func TestPlaceholderHasTheSameQuotesOnAHostWithAnOlderImage(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	hosts := listHosts("api")
+	// These images have the result of a push that replaced the unquoted placeholder, so no agent has saved its spelling.
+	c.startAgentsWithFile("config.yaml", "mode: 1\n", hosts...)
+	c.completeChange(`set: {mode: "${MODE}"}`)
+	c.startAgentsWithFile("config.yaml", "mode: ${MODE}\n", "api-new")
+	c.completeChange("set: {marker: 1}")
+	c.waitUntil("the new host is current", func() bool { return strings.Contains(c.readHostFile("api-new", "config.yaml"), "marker") })
+	testsupport.AssertEqual(t, "file of a staged host", c.readHostFile(hosts[0], "config.yaml"), "mode: \"${MODE}\"\nmarker: 1\n")
+	knownbug.Expect(t, "catch-up-removes-quotes-of-placeholder", c.readHostFile("api-new", "config.yaml") == "mode: ${MODE}\nmarker: 1\n", "the host with the older image has no quotes")
+}
