@@ -35,7 +35,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K19 | Entry points beyond the tenth get no surge (`surge-omits-small-entry-points`) | Fixed | `TestEntryPointsBeyondTheTenthGetTheirSurge`. At most ten of them double at once. |
 | K20 | A controller can depend on the date unnoticed (`controller-may-depend-on-date`) | Not reached | |
 | K21 | After two edits, a recording counts as reflecting an undone value (`recording-assumes-replaced-aborted-value`) | Not reproduced | `TestRecordingReflectsAnAbortedValueUntilTheFirstOfTwoEdits` passes. |
-| K22 | Kubernetes stages measure neither CPU nor startup time (`envelope-of-pods-not-enforced`) | Partly fixed | CPU, with `metrics.k8s.io`: `TestStagesUnderDisturbances`. Startup time remains. |
+| K22 | Kubernetes stages measure neither CPU nor startup time (`envelope-of-pods-not-enforced`) | Partly fixed | CPU, with `metrics.k8s.io`: `TestStagesUnderDisturbances`. Startup time remains, and the CPU once the last old pod is gone. |
 | K23 | Only a Deployment's pod template is staged and reversed, and a complete update cannot be reverted | Not reached | |
 | K24 | A harmful object passes with a compensating one that is never applied (`edit-passes-by-unapplied-object`) | Not reached | XF |
 | K25 | The webhook gates no Services, routes or Secrets; Argo's and Flagger's steps check no approval or ConfigMap | Not reached | |
@@ -139,31 +139,37 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 
 | Area | Lead | From |
 |---|---|---|
+| Access | Of the serial numbers that 0.5.0 issued, only an enrollment's latest identifies its key, for 48 hours. | Developer |
 | Config files | A revert restores no YAML anchor. Since reproduced: XF `revert-loses-yaml-anchor`. | Tester |
 | Config files | The reverts of a member and its parent delete an empty section. Since reproduced: XF `reverts-of-parent-delete-empty-section`. | Tester |
+| Console | The origin `found` has no description. | Developer |
+| Kubernetes | A catch-up of a host rollout can list a replica. The check of a stage's hold reaches only one of several API servers. | Developer |
+| Kubernetes | While no replica of the controller runs, a scale-up gets only the old ReplicaSet's share, or waits. | Developer |
+| Outcomes | `prune --ended-rollouts` under a day may remove an outcome's baseline. | Tester |
 | Push | A retried `start --queue` may print "Started" for a refused rollout. | Tester |
 | Push | A killed agent's reload may outlive it. | Tester |
 | Push | `checkRelease` counts the overrides of departed hosts. | Tester |
 | Push | Drift between a start's last check and its commit is covered if that service already had approved drift. | Developer |
 | Push | `TestEveryForwardStage…` failed once from seed 9111 after its excuse was deleted, and passed eight later runs. It does not read the further mix of an unconfirmed write. | Developer |
 | Push | Seed 3 of `scripts/check-faults` did not name a scaled-away host. That matches what ed2e71d0 fixed, but was not rerun. | Developer |
-| Stages | Two services on one machine may dilute each other's error rate. | Tester |
-| Stages | MetricsQL's `default` may hide an error series that awaits its sample, as `or` did. | Tester |
-| Stages | The CPU before an outage is unknown after a day, on a new or older agent, and for Kubernetes replicas. A costly fix of hosts that were all down then completes. | Developer |
-| Outcomes | `prune --ended-rollouts` under a day may remove an outcome's baseline. | Tester |
-| Servers | A server was once unreachable for 60 s after a fault. | Tester |
-| Servers | A test of agents with many halts failed once on a stalled disk write. | Developer |
 | Restore | An agent of 0.5.0 or earlier to which the lost ledger had named no key counts as a new host. | Developer |
-| Upgrade | The repair of 0.5.0's conversion leaves the wrong default for images that lack the key. | Developer |
-| Access | Of the serial numbers that 0.5.0 issued, only an enrollment's latest identifies its key, for 48 hours. | Developer |
-| Workers | A worker's 32 derived snapshots seem uncounted in its memory. | Tester |
-| Workers | `DigestModel` may starve a step. | Tester |
-| Workers | On a divided fleet with two recordings, a paced rehearsal was unfinished after 230 s beside urgent ones. | Tester |
-| Searches | A prune does not protect a running search's snapshot. | Tester |
-| Searches | Suggestions may drop a key's public values if another service's value is secret. | Tester |
-| Searches | Scoped scan probes missed four loops that exact ones find. | Tester |
-| Verdicts | After about 1,000 pushes, 2 to 10 of 150 harmless changes fail, against none on a fresh fleet. All of them add hosts. | Developer |
 | Review | It may exit 0 for an umbrella chart's override, a source with values files that its deployer lacks, `lookup` in a helper template, or a `KubeVersion` branch beside another edit. | Tester |
 | Review | It may miss deployers outside the reviewed directory, `lookup` in packaged dependencies, or a plain manifest that moves to a directory which no deployer names. | Developer |
 | Review | `.Files.Get` with a computed name may need an approval for nothing. With only omissions, `twin approve` still prints "Next: twin rollout start". | Developer |
-| Console | The origin `found` has no description. | Developer |
+| Review | It misses a decision by release or namespace behind a helper's result or in a packaged dependency, imports of programs, and remote Terraform modules. | Developer |
+| Review | A production overlay below `base`, or named `common` or `shared`, with an includer outside that directory counts as a base. An application's file named swagger, openapi or mkdocs is inert unless its source is stated. | Developer |
+| Review | An ApplicationSet's `{{path}}` with values or patches needs an approval in every directory. | Developer |
+| Searches | A prune does not protect a running search's snapshot. | Tester |
+| Searches | Suggestions may drop a key's public values if another service's value is secret. | Tester |
+| Searches | Scoped scan probes missed four loops that exact ones find. | Tester |
+| Servers | A server was once unreachable for 60 s after a fault. | Tester |
+| Servers | A test of agents with many halts failed once on a stalled disk write. | Developer |
+| Stages | Two services on one machine may dilute each other's error rate. | Tester |
+| Stages | MetricsQL's `default` may hide an error series that awaits its sample, as `or` did. | Tester |
+| Stages | The CPU before an outage is unknown after a day, on a new or older agent, and for Kubernetes replicas. A costly fix of hosts that were all down then completes. | Developer |
+| Upgrade | The repair of 0.5.0's conversion leaves the wrong default for images that lack the key. | Developer |
+| Verdicts | After about 1,000 pushes, 2 to 10 of 150 harmless changes fail, against none on a fresh fleet. All of them add hosts. | Developer |
+| Verdicts | Not every subset of edits is a part, so further edits may hide the joint harm of two. An accepted platform key may not move the baseline. Controllers have no local reference. | Developer |
+| Workers | A worker's 32 derived snapshots seem uncounted in its memory. | Tester |
+| Workers | `DigestModel` may starve a step. | Tester |
+| Workers | On a divided fleet with two recordings, a paced rehearsal was unfinished after 230 s beside urgent ones. | Tester |
