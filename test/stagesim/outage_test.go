@@ -7,6 +7,8 @@ import (
 
 	"github.com/kobaltline/twin/api/spec"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/model/health"
+	"github.com/kobaltline/twin/internal/push/evidence"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/test/testsupport"
 )
@@ -109,4 +111,39 @@ func TestControllerSettingWaitsWhileAllItsHostsAreDown(t *testing.T) {
 		f.healHost(name)
 	}
 	f.expectFinish(12)
+}
+
+// startRequestErrors gives each host of api an error rate of 0.6 at the start, and controlErrorRate while it lacks the value.
+// Its CPU is 500 millicores before the errors, pastCPU before its stage, and cpu with the value, with which no request fails.
+func startRequestErrors(t *testing.T, controlErrorRate spec.Ratio, pastCPU, cpu int64) *testFleet {
+	const pastErrorRate = int64(spec.One * 6 / 10)
+	f := newTestFleet(t, 1, 3)
+	f.Services, f.Signals = []string{"api"}, &evidence.Signals{ErrorRates: map[string]health.Reading{}, StageStartErrorRates: map[string]int64{}}
+	for name := range f.agents {
+		f.Signals.ErrorRates[name] = health.Reading{IsKnown: true}
+		if strings.HasPrefix(name, "api") {
+			// The leader lowers Before by the recovery of the hosts without the value.
+			f.Signals.ErrorRates[name] = health.Reading{IsKnown: true, Before: int64(controlErrorRate), After: int64(controlErrorRate)}
+			f.Signals.StageStartErrorRates[name] = pastErrorRate
+			f.answers[name] = &twinv1.HealthReport{Healthy: true, WasHealthy: true, CpuMillicores: pastCPU, PastCpuMillicores: pastCPU, HealthyCpuMillicores: 500}
+		}
+	}
+	f.onApply = func(host string) {
+		f.Signals.ErrorRates[host], f.answers[host].CpuMillicores = health.Reading{IsKnown: true, Before: int64(controlErrorRate)}, cpu
+	}
+	return f
+}
+
+func TestErrorsThatEndWithoutTheValueExcuseNoCPU(t *testing.T) {
+	f := startRequestErrors(t, 0, 500, 800)
+	f.runFor(3000)
+	testsupport.AssertEqual(t, f.describeState(), f.Rollout.IsReversed, true)
+}
+
+func TestFixOfAnOutageIsNotChargedForADemandSurge(t *testing.T) {
+	for cpu, expectsCompletion := range map[int64]bool{800: true, 1600: false} {
+		f := startRequestErrors(t, spec.One*6/10, 800, cpu)
+		f.runFor(3000)
+		testsupport.AssertEqual(t, f.describeState(), []bool{f.Rollout.IsReversed, f.Rollout.Status == plan.StatusComplete}, []bool{false, expectsCompletion})
+	}
 }

@@ -23,6 +23,8 @@ type Outage struct {
 	baselineCount int64
 	pairedCPU     Reading
 	totalCPU      int64
+	// oldValueCPU has the sums of AddOldValueCPU.
+	oldValueCPU Reading
 }
 
 // AddHost adds a present or former host. wasDown is true if it failed its health check when its stage began. cpu.Before is from before the outage.
@@ -62,4 +64,17 @@ func (o *Outage) MeasureCPUFactor() spec.Ratio {
 		return 0
 	}
 	return convertLogToFactor(computeLog2(cpu) - computeLog2(o.pairedCPU.Before))
+}
+
+// AddOldValueCPU adds the CPU of one host before the outage and during it, both with the old value.
+func (o *Outage) AddOldValueCPU(before, during int64) {
+	o.oldValueCPU.Before, o.oldValueCPU.After = o.oldValueCPU.Before+before, o.oldValueCPU.After+during
+}
+
+// MeasureDemandFactor returns the factor by which the CPU has changed since before the outage without the value, or 0 if it is unknown.
+func (o *Outage) MeasureDemandFactor() spec.Ratio {
+	if o.oldValueCPU.Before == 0 {
+		return 0
+	}
+	return spec.Ratio(o.oldValueCPU.After * one / o.oldValueCPU.Before)
 }

@@ -13,8 +13,8 @@ import (
 // endedOutage is a changed service whose hosts fail with the old value, and recover with the new one.
 type endedOutage struct {
 	service string
-	// cpuFactor is the result of health.Outage.MeasureCPUFactor.
-	cpuFactor spec.Ratio
+	// These are the results of health.Outage.MeasureCPUFactor and MeasureDemandFactor.
+	cpuFactor, demandFactor spec.Ratio
 }
 
 // addOutage adds the service of entries and turnover to endedOutages, if it is one.
@@ -29,11 +29,15 @@ func (a *assessment) addOutage(service *watchedService, limits *ServiceLimits) {
 		cpu := newReading(before, after, minCPUMillicores, limits.Envelope.CPUCost)
 		cpu.IsKnown = cpu.IsKnown && before > 0 && (after > 0 || entry.State != health.StateHealthy)
 		isOriginal := member.IsOriginal && (member.IsConnected || member.HasLeftSince(a.FirstStage.LifecycleClock))
-		outage.AddHost(entry, isOriginal, host.listing != nil && host.listing.WasDown, cpu)
+		wasDown := host.listing != nil && host.listing.WasDown
+		outage.AddHost(entry, isOriginal, wasDown, cpu)
+		if pastCPU := host.report.GetPastCpuMillicores(); entry.Cohort == health.CohortStage && !wasDown && cpu.IsKnown && pastCPU > 0 {
+			outage.AddOldValueCPU(cpu.Before, pastCPU)
+		}
 	}
 	// Among many services, the recovery of a single host is ordinary.
 	if outage.IsEndedByValue(min(2, int64(a.TargetCount))) {
-		a.endedOutages = append(a.endedOutages, endedOutage{service.name, outage.MeasureCPUFactor()})
+		a.endedOutages = append(a.endedOutages, endedOutage{service.name, outage.MeasureCPUFactor(), outage.MeasureDemandFactor()})
 	}
 }
 
@@ -53,7 +57,9 @@ func (a *assessment) describeOutageHold() string {
 func (m *Monitor) checkEndedOutages(a *assessment) string {
 	for _, outage := range a.endedOutages {
 		allowed := a.Limits.Services[outage.service].Envelope.CPUCost
-		if outage.service != m.costlyService {
+		if outage.demandFactor > health.DemandTolerance {
+			allowed = allowed * outage.demandFactor / spec.One
+		} else if outage.service != m.costlyService {
 			allowed = allowed * health.DemandTolerance / spec.One
 		}
 		if allowed > 0 && outage.cpuFactor > allowed {
