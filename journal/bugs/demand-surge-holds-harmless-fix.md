@@ -1,0 +1,9 @@
+# demand-surge-holds-harmless-fix
+
+- Found by: a tester of recovery (a model). A regression of [another fix](costly-fix-of-outage-completes.md).
+- Symptom: Demand rose by 60% and caused errors. Their fix, at the same CPU, waited before its completion, and new hosts got the failing value.
+- Cause: `checkEndedOutages` charged all growth since before the outage to the value.
+- Fix: The last stage's hosts show how far the CPU had grown with the old value. If that exceeds `DemandTolerance`, it replaces it.
+- Test: TestFixOfAnOutageIsNotChargedForADemandSurge.
+- Cost: An old value that burns CPU while it fails looks like a surge, so a fix may cost as much, as in 0.5.0.
+- Not fixed: While a costly fix waits, a host that joins still gets the committed, failing value. Hosts that were down show no surge.
