@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -90,6 +91,28 @@ func TestInterruptedRevertReloadsOnceItsRevertOverridesTheHalt(t *testing.T) {
 		h.ReceiveReply(now, &twinv1.PermitReply{RequestId: request.GetId(), OverriddenHalts: []*twinv1.Halt{{Id: "later", Rollout: overridingRollout}}})
 		if isResumed := h.ResumeActivation(); isResumed != (overridingRollout == "a") {
 			t.Errorf("after the revert of %s: resumed = %t", overridingRollout, isResumed)
+		}
+	}
+}
+
+func TestOnlyANewDataDirectoryDefersItsReadError(t *testing.T) {
+	for name, test := range map[string]struct {
+		state      *twinv1.HostState
+		firstError string
+	}{
+		"new":      {&twinv1.HostState{}, ""},
+		"answered": {&twinv1.HostState{WasAnswered: true}, "invalid"},
+		"upgraded": {&twinv1.HostState{Values: map[string]*twinv1.HeldValue{"mode": {Value: "1"}}}, "invalid"},
+	} {
+		h := NewHost(test.state, "instance")
+		h.ObserveValues(0, nil, nil, errors.New("invalid"))
+		request, _ := h.PollRequest(0)
+		if request.GetError() != test.firstError {
+			t.Errorf("%s: the first request has the error %q; expected %q", name, request.GetError(), test.firstError)
+		}
+		h.ReceiveReply(0, &twinv1.PermitReply{RequestId: request.GetId()})
+		if request, _ = h.PollRequest(0); test.firstError == "" && request.GetError() != "invalid" {
+			t.Errorf("%s: the second request is %v; expected one with the read error", name, request)
 		}
 	}
 }
