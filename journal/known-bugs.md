@@ -38,7 +38,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K22 | Kubernetes stages measure neither CPU nor startup time (`envelope-of-pods-not-enforced`) | Partly fixed | CPU, with `metrics.k8s.io`: `TestStagesUnderDisturbances`. Startup time remains, and the CPU once the last old pod is gone. |
 | K23 | Only a Deployment's pod template is staged and reversed, and a complete update cannot be reverted | Not reached | |
 | K24 | A harmful object passes with a compensating one that is never applied (`edit-passes-by-unapplied-object`) | Not reached | XF |
-| K25 | The webhook gates no Services, routes or Secrets; Argo's and Flagger's steps check no approval or ConfigMap | Not reached | |
+| K25 | The webhook gates no Services, routes or Secrets; Argo's and Flagger's steps check no approval or ConfigMap | Partly fixed | Flagger's blue/green, A/B and mirroring now count as steps: `TestNextStepFollowsTheController`. The rest remains. |
 | K26 | An admission that commits after its timeout escapes the mutex (`late-admission-escapes-its-mutex`) | Fixed | `TestACommandIsRefusedOnceItsPremisesAreOutdated` |
 | K27 | Other rollouts see a Kubernetes change only once a recording has it | Not reached | |
 | K28 | A chart's unusual values file passes as an application's (`unrecognized-chart-values-pass-as-opaque`) | Partly fixed | In `twin review`: `TestEveryChangedFileIsAccountedFor`. It remains for a file that no deployer names. |
@@ -46,8 +46,8 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K30 | The import ignores node selectors and volumes' zones, and pools share spares (`tainted-nodes-count-as-spares`, `small-workload-lacks-spares`) | Not reached | The model needs several pools. |
 | K31 | A short startup deadline is not simulated, and a pushed target shifts with a sidecar (`diff-drops-probe-timing`, `pushed-target-keeps-old-capacity`) | Not reached | |
 | K32 | A pod escapes a stage's hold if the webhook dies (`reinstalled-chart-holds-no-pods`) | Fixed | `TestStagesUnderDisturbances` |
-| K33 | A fleet-wide stage misses harm to one service (`stage-misses-harm-to-one-of-many-services`, `known-14`) | Failed attempt | XF only for a related case, `other-version-clears-one-host-crash` |
-| K34 | A value that hangs hosts after their bake can complete (`hosts-lost-one-stage-later-pass`) | Not reached | |
+| K33 | A fleet-wide stage misses harm to one service (`stage-misses-harm-to-one-of-many-services`, `known-14`) | Failed attempt | XF for a service of one host, and the related `other-version-clears-one-host-crash` |
+| K34 | A value that hangs hosts after their bake can complete (`hosts-lost-one-stage-later-pass`) | Not reached | XF for half of the hosts |
 | K35 | Without `desired_hosts`, evictions in the last stage pass (`last-evictions-equal-scale-down`) | No fix | They equal a scale-down. |
 | K36 | An agent that loses its data in a stage escapes the CPU check (`erased-agent-passes-without-reload`) | Fixed | `TestRulesOfLateWrites` |
 | K37 | A stalled recording rule, or a sum of ports, passes a stage (`stalled-rule-passes-stages`, `ended-port-passes-stages`) | Not reached | XF for both. A rule that the store lists does not show it. |
@@ -61,9 +61,9 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K45 | After a restore, an erased agent's lost write passes for an image's value (`lost-write-forgotten-with-agent-data`); a revert that ran at the migration counts for all hosts | Not reached | XF for the first |
 | K46 | A revert misses a new host after a pure unset (`revert-leaves-new-host-without-unset-key`), and an empty mapping beside a dotted member | Partly fixed | The mapping: `TestRemovalOfTheLastMemberKeepsASectionThatWasEmpty`. The unset shows only for a key without a default: XF. |
 | K47 | After a restore, a host that misses a revert keeps the value, as drift (`host-misses-revert-after-restore`) | Not reached | XF |
-| K48 | A rollback also withdraws other running rollouts' values, unrehearsed | Not reached | |
+| K48 | A rollback also withdraws other running rollouts' values, unrehearsed (`rollback-withdraws-other-rollout`) | Not reached | XF |
 | K49 | A reverted key stays managed (`reverted-key-overwrites-new-host`); a host gets no zone value before a recording has its zone | Not reached | XF for a new host. A reimaged one kept its value in that test. |
-| K50 | `twin config export` omits zone and host values, so `--local` rehearses another config | Not reached | |
+| K50 | `twin config export` omits zone and host values, so `--local` rehearses another config (`export-omits-zone-values`) | Not reached | XF for a zone |
 | K51 | A paused virtual machine applies on an expired permit (`known-32`) | No fix | Its expected failure was removed; the manual states the assumption. |
 | K52 | A request that 0.3.0 served acts again if retried after the upgrade (`retry-across-upgrade-acts-twice`) | No fix | |
 | K53 | A write error stays in `twin status` after the revert (`write-error-outlasts-revert`) | Fixed | `TestWriteErrorEndsWithTheRevertOfItsRollout` |

@@ -25,3 +25,4 @@
 - With 16 real agents that were killed 17 s after their reload, and bakes of 12 s, the rollout reverses in its second stage.
 - Testers found seven regressions of this fix and its repairs, each with its own file. Six reversed harmless rollouts after reimages, scale-downs or restarts, and one lost the carried count.
 - Tests: TestHostsThatVanishInALaterStageReverseTheRollout, TestEarlierHostsWithoutTheValueAreLostOnlyIfTheyHadVanished, TestLossesOfBothGroupsDoNotAddUp, and "late hang" in `test/stagesim`.
+- Expected failure of what remains: `TestValueThatHangsHalfOfTheHostsAfterTheirBakeIsReversed` of `test/stagesim`.

@@ -22,3 +22,4 @@ Fix: The service's second host decides, and a decrease on other hosts is no evid
 The doubled CPU of a service's only host remains a limit.
 
 Tests: `TestSecondSampleDecidesOnTheCPUOfOneServiceAmongThousands`, `TestServiceWhoseOnlyHostWasReimagedGetsASecondSample`, `TestRolloutDoesNotCompleteWhileAllHostsOfAServiceFail`.
+Expected failure of what remains: `TestFleetWideValueThatDoublesTheCPUOfAServiceOfOneHostIsReversed` of `test/stagesim`.

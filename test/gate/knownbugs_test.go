@@ -41,3 +41,10 @@ func TestPlaceholderHasTheSameQuotesOnAHostWithAnOlderImage(t *testing.T) {
 	testsupport.AssertEqual(t, "file of a staged host", c.readHostFile(hosts[0], "config.yaml"), "mode: \"${MODE}\"\nmarker: 1\n")
 	knownbug.Expect(t, "catch-up-removes-quotes-of-placeholder", c.readHostFile("api-new", "config.yaml") == "mode: ${MODE}\nmarker: 1\n", "the host with the older image has no quotes")
 }
+
+func TestExportHasTheValueOfAZone(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	c.completeChange("zones: [east-1], set: {threads: 137}")
+	testsupport.AssertEqual(t, "the committed config has the value", strings.Contains(c.runCommand("config", "show"), "137"), true)
+	knownbug.Expect(t, "export-omits-zone-values", !strings.Contains(c.runCommand("config", "export"), "137"), "a local rehearsal of the export lacks the zone's value")
+}

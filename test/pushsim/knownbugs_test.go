@@ -139,3 +139,15 @@ func TestImageKeepsItsOwnValueOfARevertedKey(t *testing.T) {
 	testsupport.AssertEqual(t, "mode of the reimaged host", reimaged.file["mode"], "own")
 	knownbug.Expect(t, "reverted-key-overwrites-new-host", hasKnownResult(t, added.file["mode"], "own", "common"), "the new host gets the majority's value")
 }
+
+func TestRollbackKeepsTheValuesOfAnotherRunningRollout(t *testing.T) {
+	f := newFleet(t, "mode=old size=old", 4)
+	f.pushValues("A", "mode=new", atOnce)
+	f.startValues("B", "size=new", observableSerial)
+	f.waitForHolders("size=new", 1)
+	f.advanceTime(2)
+	f.haltRollout("B")
+	f.revertRollouts("A")
+	f.requireHolders("mode=old", 4)
+	knownbug.Expect(t, "rollback-withdraws-other-rollout", f.countHolders("size=new") == 0, "the host of B has lost its value")
+}
