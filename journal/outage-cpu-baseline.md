@@ -20,7 +20,7 @@ The target was at most 2% of harmless fixes reversed, and 5% of doubled costs co
   Another 9 and 12 were reversed: a scale-down removed the waiting stage's only host, and with it the evidence.
 - **D**, the choice. A lack of evidence does not restore an outage either. B and C were tuned on the seeds from 100,000; the table has those from 7,000,000.
 
-The price is that 0 to 14 of 500 harmless fixes wait. During a wait before the completion all hosts have the value, except those that join later.
+The price is that 0 to 14 of 500 harmless fixes wait. During a wait before the completion all hosts have the value, and those that join get further stages.
 
 ## Why the comparison is at the end
 

@@ -147,3 +147,16 @@ func TestFixOfAnOutageIsNotChargedForADemandSurge(t *testing.T) {
 		testsupport.AssertEqual(t, f.describeState(), []bool{f.Rollout.IsReversed, f.Rollout.Status == plan.StatusComplete}, []bool{false, expectsCompletion})
 	}
 }
+
+func TestHostsThatJoinDuringTheWaitOfACostlyFixGetIt(t *testing.T) {
+	f := startOutage(t, 12, 1000)
+	f.runFor(3000)
+	for index := 12; index < 15; index++ {
+		name := fmt.Sprint("api", index)
+		f.connectHost("api", index)
+		f.failHost(name, false)
+		f.runFor(1000)
+		actual := []bool{f.answers[name].GetHealthy(), strings.Contains(f.describeState(), "times that before the outage")}
+		testsupport.AssertEqual(t, name+": "+f.describeState(), actual, []bool{true, true})
+	}
+}

@@ -72,6 +72,15 @@ func (m *Monitor) checkEndedOutages(a *assessment) string {
 	return ""
 }
 
+// hasUnlistedHost reports whether service has an optional host that no stage has listed.
+func (a *assessment) hasUnlistedHost(service string) bool {
+	watched := a.watched[slices.IndexFunc(a.watched, func(watched *watchedService) bool { return watched.name == service })]
+	return slices.ContainsFunc(a.OptionalHosts, func(host *plan.Host) bool {
+		index, found := watched.indexes[host.Name]
+		return host.Service == service && found && watched.hosts[index].listing == nil
+	})
+}
+
 func formatOutageHold(excess, service string) string {
 	return fmt.Sprintf("recovery: %s; twin does not reverse, because service %q fails with the old value: "+
 		"supersede the rollout with a better value, revert it, or abort it and start its value with a wider envelope", excess, service)
