@@ -144,8 +144,11 @@ func TestConesGiveTheResultOfExactPairsOnAnyExecutor(t *testing.T) {
 			t.Parallel()
 			change, source := parseInput(t, test.change, test.scenario)
 			outcome := testsupport.RequireValue(Executor{Cache: NewControlCache(1 << 30)}.Evaluate(t.Context(), test.fleet, change, source))
-			// Exact pairs replace the cones of a subject near its margin, so the verdict's count can omit them.
-			actual, hasCones := outcome.Verdict, slices.ContainsFunc(outcome.Pairs, func(pair verdict.PairSummary) bool { return pair.ConeSize > 0 })
+			actual, hasCones := outcome.Verdict, outcome.Verdict.ConePairs > 0
+			if test.fleet == pushed {
+				// Exact pairs replace the cones of this subject, which is near its margin, so the verdict's count omits them.
+				hasCones = slices.ContainsFunc(outcome.Pairs, func(pair verdict.PairSummary) bool { return pair.ConeSize > 0 })
+			}
 			testsupport.AssertEqual(t, "results of cones and of exact pairs",
 				[2]verdict.Result{actual.Result, evaluateExactly(t, test.fleet, change, source).Result}, [2]verdict.Result{test.result, test.result})
 			if !hasCones || actual.HasNote(verdict.NoteTargetsOnly) == test.hasExactPair || test.hasExactPair && actual.ConePairs == actual.Replicates {

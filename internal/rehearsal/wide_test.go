@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/rehearsal/engine"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
@@ -125,10 +126,10 @@ func TestAWideChangeNearItsMarginHasTheVerdictOfExactPairs(t *testing.T) {
 
 func TestAHarmlessWideChangeHasTheVerdictOfExactPairsOnAnyExecutor(t *testing.T) {
 	fleet := newConeFleet(t, "defaults: {autoscaler.enabled: false}")
-	change, source := parseInput(t, "services: all, multiply: {cpu_cost: 1.01}", "faults: [{kind: host_loss, services: [db], fraction: 0.3, at: 1h, duration: 1h}]")
+	change, source := parseInput(t, "services: all, multiply: {cpu_cost: 1.01}", "faults: [{kind: host_loss, services: [db], fraction: 0.25, at: 1h, duration: 30m}]")
 	expected := evaluateExactly(t, fleet, change, source)
 	testsupport.AssertEqual(t, "result", expected.Result, verdict.Pass)
-	for _, executor := range []Executor{{Cache: NewControlCache(1 << 30)}, ReferenceExecutor, (&fakeCluster{}).newExecutor(t, fleet)} {
+	for _, executor := range []Executor{{Cache: NewControlCache(1 << 30)}, ReferenceExecutor, (&fakeCluster{}).newExecutor(t, fleet), {Options: engine.Options{Settings: engine.Settings{Partitions: 3}}}} {
 		testsupport.AssertEqual(t, "verdict", new(testsupport.RequireValue(executor.Evaluate(t.Context(), fleet, change, source)).Verdict), expected)
 	}
 }

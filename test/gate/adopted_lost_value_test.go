@@ -22,7 +22,7 @@ func TestStageIsRehearsedWithoutACapturedDefaultOnTheHostThatLacksIt(t *testing.
 	c.revertRollout(c.startRollout(rehearsalID))
 	id, canary := c.pushCanary("set: {second_load: 22}")
 	pushed := c.getRollout(id)
-	candidate := (&randomRun{testCluster: c}).readCandidate(pushed, pushed.Stages[0].Snapshot)
+	candidate := (&randomRun{testCluster: c}).readCandidate(pushed, pushed.Stages[0])
 	for _, host := range listHosts("api") {
 		if host != canary {
 			testsupport.AssertEqual(t, "rehearsed value of "+host, candidate[[2]string{host, "second_load"}], c.readValue(host, "second_load"))
@@ -43,7 +43,7 @@ func TestStageIsRehearsedWithoutAnAdoptedBuiltInKeyOnTheHostThatLacksIt(t *testi
 	c.runCommand("rollout", "resume", "--all")
 	id, canary := c.pushCanary("set: {max_retries: 0}")
 	pushed := c.getRollout(id)
-	candidate := (&randomRun{testCluster: c}).readCandidate(pushed, pushed.Stages[0].Snapshot)
+	candidate := (&randomRun{testCluster: c}).readCandidate(pushed, pushed.Stages[0])
 	for _, host := range listHosts("api") {
 		if host != canary {
 			testsupport.AssertEqual(t, "rehearsed value of "+host, candidate[[2]string{host, key}], c.readValue(host, key))

@@ -44,7 +44,7 @@ func (c *testCluster) startWithPausedRehearsal(change string, action func()) str
 func (c *testCluster) readFirstCandidate(id string) map[[2]string]string {
 	c.assertStageDecision(id, 0, true)
 	started := c.getRollout(id)
-	return (&randomRun{testCluster: c}).readCandidate(started, started.Stages[0].Snapshot)
+	return (&randomRun{testCluster: c}).readCandidate(started, started.Stages[0])
 }
 
 func TestStageIsRehearsedAgainWithAnEditDuringItsRehearsal(t *testing.T) {

@@ -201,7 +201,7 @@ func (r *randomRun) recordStages() {
 		for _, stage := range pushed.Stages {
 			if _, isKnown := r.stages[stage.StartedAt.UnixNano()]; !isKnown {
 				r.stages[stage.StartedAt.UnixNano()] = stageRecord{
-					RolloutStage: stage, key: pushed.Edits[0].Key, value: string(*pushed.Edits[0].New), candidate: r.readCandidate(pushed, stage.Snapshot),
+					RolloutStage: stage, key: pushed.Edits[0].Key, value: string(*pushed.Edits[0].New), candidate: r.readCandidate(pushed, stage),
 					dueAt: r.findDueTime(pushed, stage),
 				}
 			}
@@ -209,13 +209,13 @@ func (r *randomRun) recordStages() {
 	}
 }
 
-// readCandidate returns each host's values in the candidate run of a passed rehearsal on a snapshot.
-func (r *randomRun) readCandidate(pushed api.Rollout, snapshotID string) map[[2]string]string {
+// readCandidate returns each host's values in the candidate run of a passed rehearsal on the snapshot of stage.
+func (r *randomRun) readCandidate(pushed api.Rollout, stage api.RolloutStage) map[[2]string]string {
 	rehearsals := testsupport.RequireValue(r.Client.ListRehearsals(r.Context(), "", 0)).Rehearsals
 	index := slices.IndexFunc(rehearsals, func(listed api.RehearsalSummary) bool {
 		// A catch-up has a change of its own.
-		isOwn := listed.Change == pushed.Change || listed.ChangeName == "catch-up of rollout "+pushed.ID
-		return listed.Snapshot == snapshotID && isOwn && listed.Status == api.StatusPass
+		isOwn := listed.Change == pushed.Change || stage.CatchUp && listed.ChangeName == "catch-up of rollout "+pushed.ID
+		return listed.Snapshot == stage.Snapshot && isOwn && listed.Status == api.StatusPass
 	})
 	if index < 0 || len(testsupport.RequireValue(r.Client.GetRehearsal(r.Context(), rehearsals[index].ID)).MissingRequired) > 0 {
 		return nil

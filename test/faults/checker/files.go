@@ -209,14 +209,15 @@ func (c *checker) hasPassedWithValue(pushed api.Rollout, stage api.RolloutStage,
 	})
 }
 
-// listLiveSnapshots returns those on which the change of pushed had passed before stage, with the same recording and on the same hosts.
+// listLiveSnapshots returns those on which the change of pushed had passed every required scenario before stage, with the same recording and on the same hosts.
 // The gate rehearses further ones for hosts that have yet to confirm a write.
 func (c *checker) listLiveSnapshots(pushed api.Rollout, stage api.RolloutStage) (snapshotIDs []string) {
 	own, hasEqualHosts := c.fleets[stage.Snapshot].Snapshot, func(a, b snapshot.Push) bool { return slices.Equal(a.Hosts, b.Hosts) }
 	for _, read := range c.rehearsals {
 		other, fleet := read.document, c.fleets[read.document.Snapshot]
 		if other.Change == pushed.Change && other.Status == api.StatusPass && !other.SubmittedAt.After(stage.StartedAt) && fleet != nil &&
-			fleet.Snapshot.EndTime().Equal(own.EndTime()) && slices.EqualFunc(fleet.Snapshot.Mix.Stage, own.Mix.Stage, hasEqualHosts) {
+			fleet.Snapshot.EndTime().Equal(own.EndTime()) && slices.EqualFunc(fleet.Snapshot.Mix.Stage, own.Mix.Stage, hasEqualHosts) &&
+			c.hasRequiredPasses(pushed, stage, other.Snapshot) {
 			snapshotIDs = append(snapshotIDs, other.Snapshot)
 		}
 	}

@@ -23,21 +23,24 @@ func TestOnlyAnEarlierPassOfALiveMixForTheSameHostsExplainsAValue(t *testing.T) 
 	}
 	c := &checker{History: &f.History}
 	c.changes, c.fileVersions = map[string]*spec.Change{f.rollout.Change: f.request.Change}, map[string][]history.ConfigFile{host: {{}}}
+	c.policies = []reply[spec.Policy]{{f.addExchange(0, "PUT /v1/policy", f.policy, nil), f.policy}}
 	c.fleets = map[string]*rehearsal.Fleet{
 		"stage": deriveFleet("1", f.hosts[:1]), "live": deriveFleet("2", f.hosts[:1]), "committed": deriveFleet("2", nil), "other value": deriveFleet("3", f.hosts[:1]),
 	}
 	for name, alterRehearsal := range map[string]func(*api.Rehearsal){
-		"explained":     func(*api.Rehearsal) {},
-		"committed mix": func(r *api.Rehearsal) { r.Snapshot = "committed" },
-		"other value":   func(r *api.Rehearsal) { r.Snapshot = "other value" },
-		"other change":  func(r *api.Rehearsal) { r.Change = "other" },
-		"failed":        func(r *api.Rehearsal) { r.Status = api.StatusFail },
-		"late":          func(r *api.Rehearsal) { r.SubmittedAt = convertSeconds(11) },
+		"explained":        func(*api.Rehearsal) {},
+		"committed mix":    func(r *api.Rehearsal) { r.Snapshot = "committed" },
+		"other value":      func(r *api.Rehearsal) { r.Snapshot = "other value" },
+		"other change":     func(r *api.Rehearsal) { r.Change = "other" },
+		"failed":           func(r *api.Rehearsal) { r.Status = api.StatusFail },
+		"missing scenario": func(r *api.Rehearsal) { r.Verdicts = nil },
+		"late":             func(r *api.Rehearsal) { r.SubmittedAt = convertSeconds(11) },
 	} {
 		rehearsed := f.result
 		rehearsed.Snapshot = "live"
 		alterRehearsal(&rehearsed)
 		c.rehearsals = []reply[api.Rehearsal]{{document: rehearsed}}
+		c.indexPasses()
 		testsupport.AssertEqual(t, name, c.hasPassedWithValue(f.rollout, stage, host, history.ModelledKey, "2"), name == "explained")
 	}
 }

@@ -32,6 +32,8 @@ type rolloutIndex struct {
 	// fileVersions is keyed by host.
 	fileVersions map[string][]history.ConfigFile
 	halts        []*haltRecord
+	// hasPassed is true for each saved, passing verdict.
+	hasPassed map[verdictKey]bool
 }
 
 // listRolloutReads returns the replies with a rollout. The retry of a command may get the answer to its first attempt,
@@ -101,12 +103,7 @@ func (c *checker) checkRollouts() {
 	c.checkApprovals()
 	c.checkInterventions()
 	stages := c.newStageChecker()
-	hasPassed := map[verdictKey]bool{}
-	for _, read := range c.rehearsals {
-		for _, saved := range read.document.Verdicts {
-			hasPassed[verdictKey{read.document.Change, read.document.Snapshot, saved.Scenario}] = saved.Saved && saved.Result == verdict.Pass
-		}
-	}
+	c.indexPasses()
 	for _, pushed := range c.rollouts {
 		c.report.Counts["rollouts"]++
 		c.report.Counts["rollouts with status "+string(pushed.Status)]++
@@ -119,12 +116,7 @@ func (c *checker) checkRollouts() {
 			if stage.CatchUp {
 				continue // It changes no host's desired config.
 			}
-			isSatisfied := func(policy spec.Policy) bool {
-				return !slices.ContainsFunc(policy.Scenarios, func(required spec.Scenario) bool {
-					return !hasPassed[verdictKey{pushed.Change, stage.Snapshot, required.Name}]
-				})
-			}
-			if stage.Direction == api.DirectionForward && !slices.ContainsFunc(c.listPossiblePolicies(pushed.ID, stage), isSatisfied) {
+			if stage.Direction == api.DirectionForward && !c.hasRequiredPasses(pushed, stage, stage.Snapshot) {
 				c.addViolation(history.CheckGate, "stage %d of rollout %s started without a passing verdict for every required scenario", stage.Index, pushed.ID)
 			} else if stage.Direction == api.DirectionForward {
 				stages.checkRehearsedMix(pushed, stage)
@@ -137,6 +129,24 @@ func (c *checker) checkRollouts() {
 	}
 	c.checkActiveHosts()
 	c.checkFileWrites()
+}
+
+func (c *checker) indexPasses() {
+	c.hasPassed = map[verdictKey]bool{}
+	for _, read := range c.rehearsals {
+		for _, saved := range read.document.Verdicts {
+			c.hasPassed[verdictKey{read.document.Change, read.document.Snapshot, saved.Scenario}] = saved.Saved && saved.Result == verdict.Pass
+		}
+	}
+}
+
+// hasRequiredPasses reports whether the change of pushed has passed on snapshotID in every scenario of a policy that may have applied to stage.
+func (c *checker) hasRequiredPasses(pushed api.Rollout, stage api.RolloutStage, snapshotID string) bool {
+	return slices.ContainsFunc(c.listPossiblePolicies(pushed.ID, stage), func(policy spec.Policy) bool {
+		return !slices.ContainsFunc(policy.Scenarios, func(required spec.Scenario) bool {
+			return !c.hasPassed[verdictKey{pushed.Change, snapshotID, required.Name}]
+		})
+	})
 }
 
 // checkStarts requires that a start names a finished, complete and passing rehearsal, and that it
