@@ -149,7 +149,7 @@ func TestOtherEditsDoNotHideTheJointHarmOfACallerAndItsCallee(t *testing.T) {
 		Services: append(services, snapshottest.Service{Name: "db", HostCount: 9, CPU: 0.05}, snapshottest.Service{Name: "front", HostCount: 9, CPU: 0.02}),
 		Calls:    []snapshottest.Call{{Caller: "front", Callee: "db", Share: 1}},
 	})
-	for _, other := range []string{"image: v2, restart_waits_for_ready: true", "image: v2, restart_waits_for_ready: true, cpu_cost: 1.1"} {
+	for _, other := range []string{"image: v2, restart_waits_for_ready: true", "image: v2, restart_waits_for_ready: true, cpu_cost: 1.1", "cpu_cost: 0.8"} {
 		change := parseChange(fleet, "edits: [{services: [db], multiply: {cpu_cost: 1.15}}, {services: [front], set: {call_factor: 3}}, {services: "+names+", set: {"+other+"}}]")
 		testsupport.AssertEqual(t, "failed scenarios beside "+other, rehearseChange(t, fleet, change, "changed-load-ramp").failed, []string{"changed-load-ramp"})
 	}
