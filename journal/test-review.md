@@ -101,3 +101,45 @@ The checker now has that reader's version: it accepts only an unverified host's 
 
 `TestNoReuseComparesWithSavedVerdict` failed under load. Its fake worker evaluates a task again until the result is acknowledged, so the assertion could see the three assignments from before the alarm.
 It now judges only those of the change that is submitted afterwards.
+
+## The tests that changed after 0.5.0
+
+A second reader, a model that wrote none of the changes, read every removed or modified line of the tests, checkers and scripts since 60fe4f96.
+Rows that name no run were only read. Changed signatures, split helpers and added assertions are omitted.
+
+| Test and change | Conclusion |
+|---|---|
+| `test/faults/checker`: `hasPassedWithValue` stands alone, and `checkRehearsedMix` accepts a further live mix | **Weaker, repaired.** Any passed rehearsal counted, even of one scenario. It now needs every required scenario, as the stage's own mix does. The further mix itself follows from the rule for unconfirmed writes. Its age is no longer bounded, because the gate reuses saved verdicts. A history of 541 faults with real agents passes, but needed no further mix. The planted bug `stage-ignores-other-rollouts` is still detected. |
+| `TestEveryForwardStage...`: `readCandidate` finds a catch-up's rehearsal | **Weaker, repaired.** It did so for any stage, and now only for a catch-up. The default seeds pass. |
+| `TestConesGiveTheResult...`: discarded cones count | **Weaker, repaired.** Only "a step after another" needs that. The other rows require cones in the verdict again, and pass. |
+| Its row "a harmless wide change" became a test of its own | **Weaker, repaired.** It had another fault and no executor with 3 partitions. It passes with both as they were. |
+| `TestOtherEditsDoNotHideTheJointHarm...` (new): a lower load, and no row with a saving | **Weaker, repaired.** That row is back, and passes. |
+| `test/faults/checker`: `hasUnappliedStage` and two terms of `isBehind` deleted. `test/gate`: the excuse for a lost stage deleted | Stricter |
+| `test/faults/checker`: a retry's read begins at its first attempt | Justified: a retry gets the stored first answer. It needs the same path and request ID, and a new test refuses any other old state. |
+| Three planted bugs and two mutations have new anchors | As strict: each removes the same rule. |
+| `test/pushsim/checker`: an empty mapping may return | As strict: only one that twin replaced on that host. |
+| There: a value that a move restores is the host's own | Wider, and justified: the write must restore a leftover, and the new service must never have pushed the value. The excuse then holds for that value in the whole service. |
+| There: edits are excused by host and not everywhere; new checks of defaults, aborted values, held values and rollbacks | Stricter. Their exemptions narrow only those new checks. |
+| `test/pushsim`: the config of a zoneless override counts as rehearsed; commands see presences; recordings list hosts; no judgement under a halt after a restore | As strict: each follows the product (`getHostConfig`, `Monitor.JudgeStage`). |
+| There: the operator aborts a rollout that waits after a restore | Justified: a person must decide on a lost rollout's keys. It trusts the product's text, so it would miss a needless wait of that kind. |
+| `TestHostWithAnOldDiskBlocksARevert...` became two tests | Justified: it pinned K91. The assertions remain for an old disk before the restore. |
+| `capture-gives-no-host-both-a-scalar-and-its-member`: one host keeps `pushed` | Justified: a start no longer changes a default. |
+| Expected failures became assertions: dotted name after an erasure, write error after a revert, rare harm | Stricter |
+| The erasure before a first report expects drift, and not the old value | Justified: an erased agent and a new image look alike, so twin guesses neither. The drift must name the old value. |
+| `TestStagesAreRehearsedWithAWrite...` became `TestRulesOfUnconfirmedWrites` | Stricter: both values, after three kinds of end. Its earlier key is inert, and still gets only the old value. |
+| `TestHostAppliesNoPermitAfterAPauseOfItsClock`, deleted | Justified: it was an ordinary write under a fresh permit, and could never pass. No test shows that limit now. |
+| `TestReplicaIsAHostOfItsOwnRolloutOnly` (new) follows all stages | Stricter, but it omits catch-ups. With them it fails: a catch-up of a host rollout lists the replica. That is an open fault. |
+| `test/gate/incident_test.go`, `test/pushsim/migration_test.go`: a controller gets its old value, and not none | Justified: the old value is the one that a revert restores. |
+| `mix`: a revert's envelope is deleted, and its costs are a return's | Justified. The factors are equal (1.6 times 1.25 is 2). One row is now charged, and a new one keeps the uncharged case. |
+| `TestAReturnHasItsMeasuredEffect...`, `TestOnlyAWholeRevision...` | Justified by K113. The boundary is still exact to a second, and the refusal is still tested. |
+| `TestJudgeStageCompares...` passes the previous stage's suspects | Justified: earlier hosts outweigh one host only if they were measured. Without the suspects, only that row changes. |
+| `test/stagesim`: the CPU factor also applies to earlier stages' hosts | As strict: their ratio, the limits and the seeds are unchanged. |
+| `TestOnlyHarmThatRecurs...`: 12 exact runs, not 4. The model's golden file | Justified by K9 and model version 8. The rows' results are unchanged. |
+| `TestRequestIDActsOncePerSubmitter` expects no conflict of digests | Justified by K118. The server's tests require the conflict, on every route. |
+| `TestNobodyApprovesTheirOwnChange`, the backoff's expected failure, the release's ledger versions 3 and 4, the recorded terms | Stricter |
+| `test/gate`: the origin `found`, `approved` in a history, the refusal of a pushed change, an agent without its token file. The form of a restore's halt ID, another change for a supersede, the relay's new route | Justified: each follows a deliberate change, and is as exact. |
+| `test/review`: unread values and an outside link need an approval; `package.json` is not listed; the orphan is halted first; a new sentence. `test/kubernetes`: an unknown Secret is approved | Justified by the review's new rules and K77. None turns a refusal into exit code 0, and the leak check is unchanged. |
+| The stand-in kubelet reports only pending pods. The simulated group skips a waiting task | As strict: both follow the real component. |
+| `TestNextStepFollowsTheController`, `promimport`, `manifest`'s two messages, `configfile`'s row "addresses" | As strict or stricter. That row now keeps the file's spelling. |
+| `scripts/check-upgrade` starts from 0.5.0 | Stricter: CI still runs both earlier releases. |
+| The case `return-multiplies-zone-costs` | Needs no replacement. `effect` is the whole measured factor again, and the unedited case passes (1.15 and 1.23). |
