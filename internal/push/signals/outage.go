@@ -49,3 +49,26 @@ func (q *Query) findOutageAge(ctx context.Context, source *store, rates map[stri
 	}
 	return q.Now.Sub(q.BaselineAt) + max(failingAge, healthyAge)
 }
+
+// omitEndedSpikes returns Result.StageStartErrorRates. The query's range behind stageStart can hold errors that had ended before the stage,
+// so a much lower rate in the last quarter of a bake replaces it. A host without such a rate keeps that of the whole range.
+func (q *Query) omitEndedSpikes(ctx context.Context, source *store, stageStart map[string]hostRate) map[string]int64 {
+	rates, highestRate := map[string]int64{}, int64(0)
+	for host, rate := range stageStart {
+		rates[host], highestRate = rate.errorRate, max(highestRate, rate.errorRate)
+	}
+	if !health.HasEndedErrors(health.Reading{IsKnown: true, Before: highestRate}) {
+		return rates
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	limits := q.getSampleLimits(q.Now)
+	limits.maxRange, limits.maxAge = q.Bake/4, min(q.Bake/4, maxSampleAge)
+	latest, _ := q.fetchRates(ctx, source, q.StageStartedAt, limits)
+	for host, rate := range latest {
+		if health.HasEndedErrors(health.Reading{IsKnown: rate.isKnown, Before: rates[host], After: rate.errorRate}) {
+			rates[host] = rate.errorRate
+		}
+	}
+	return rates
+}

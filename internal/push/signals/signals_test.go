@@ -190,3 +190,19 @@ func TestRequestCountCoversTheQueryRangeSinceTheApply(t *testing.T) {
 		testsupport.AssertEqual(t, errorRate, query.countRequests(map[string]hostRate{"a": {requestRate: 0.5}, "b": {}}), map[string]int64{"a": expected})
 	}
 }
+
+func TestStageStartErrorRateOmitsASpikeThatHasEnded(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		const series = `{"metric": {"host": %q}, "value": [0, "%v"]}`
+		result := fmt.Sprintf(series+","+series, "a", 0, "b", 0.45)
+		if r.FormValue("query") == "avg_over_time(errors[1h])" {
+			result = fmt.Sprintf(series+","+series+","+series, "a", 0.5, "b", 0.5, "c", 0.5)
+		}
+		fmt.Fprintf(w, `{"status": "success", "data": {"resultType": "vector", "result": [%s]}}`, result)
+	}))
+	defer server.Close()
+	query := newQuery(spec.Signals{Prometheus: server.URL, ErrorRate: "avg_over_time(errors[1h])"})
+	query.BaselineAt, query.StageStartedAt, query.AppliedAt, query.Now, query.Bake = time.Unix(1000, 0), time.Unix(1000, 0), time.Unix(1001, 0), time.Unix(1200, 0), 2*time.Minute
+	const half = int64(spec.One / 2)
+	testsupport.AssertEqual(t, "rates", testsupport.RequireValue(query.ReadSignals(t.Context())).StageStartErrorRates, map[string]int64{"a": 0, "b": half, "c": half})
+}
