@@ -30,3 +30,30 @@ exists from its first reference to its last. A command that names a deleted valu
 A sweep in the background was rejected: a report that was encoded before the sweep could commit after it, and its record would then never load.
 
 Permits and closed stages are history and stay, with the values that they name.
+
+## The cost of a request
+
+Requests still carry all managed keys. Three changes make that cheaper without a new format, so agents of 0.5.0 stay compatible.
+
+- A relay passes the reported values on as encoded bytes. A server decodes each distinct report once, outside the store's mutex.
+- The agent's write and several operations on sets of paths were quadratic in the keys.
+- The hosts of a service share the results of planning, by the identity of immutable slices (`plan/memo.go`).
+
+Together they halve the stage and the rollback; [the manual](../docs/internals/performance.md#rollouts-and-halts) has the figures.
+A start still commits a record for each host, and that is most of what remains.
+
+200 small rollouts that are each read once a second end after 99 s, and after 94 s without readers (single runs on a loaded machine).
+
+With 44,000 stand-ins and 100 keys, a stage whose leader was killed ended after 4.6 s. Halts in a stage, and 0, 1 and 3 s after a restart of all servers, reached all hosts in 0.1 to 0.2 s.
+
+## 470,000 instances
+
+Single runs with 517,000 stand-ins (100 on a connection), 4 relays, 3 servers and a worker, all on the same 8 cores. Those do not hold such a fleet: they were saturated throughout.
+
+- **Agents that start at once never all connect.** After 300 s, relays and agents still spent most of their time on TLS handshakes, and relays kept resending all presences.
+  Two changes did not end that within 60 s, and were dropped: a relay that serves the newest socket first and delays handshakes while saturated, and an agent that keeps its dial slots while saturated.
+- Started a tenth at a time, with `GOMAXPROCS=3` and a health check every 10 s, all connect within 110 s. Their first reports then keep the servers busy for minutes.
+- A fleet-wide start was not admitted within 400 s: its rehearsal had not ended after 300 core-seconds.
+- A change of 20 services got its first stage 51 and 55 s after its start. That had 350 and 351 of about 2,850 hosts, although its budget was 4,000; the cause is unknown. They applied it within 4 and 7 s.
+- All 517,000 logged a halt within 1.5 s of the command. In another run, `/v1/status` named no leader within the driver's timeout after a halt.
+- With the leader killed, a revert's stage started after 87 s, with 350 of the 351 hosts. The script waited for all 351, and had not seen them after 150 s.
