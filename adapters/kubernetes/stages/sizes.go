@@ -84,10 +84,11 @@ func (u *update) resizeReplicaSets(ctx context.Context) error {
 	return nil
 }
 
-// requeueControllers annotates the ReplicaSets of a Deployment, so that Kubernetes repeats the writes that an update has kept from it.
+// requeueControllers labels the ReplicaSets of a Deployment, so that Kubernetes repeats the writes that an update has kept from it.
+// `kubectl rollout undo` would copy an annotation to the Deployment, as an edit that no review has.
 func (m *Manager) requeueControllers(ctx context.Context, deployment *appsv1.Deployment) error {
 	sets, err := m.listReplicaSets(ctx, deployment)
-	patch, _ := json.Marshal(map[string]any{"metadata": map[string]any{"annotations": map[string]any{"twin.internal/requeued-at": time.Now()}}}) // Plain data always encodes.
+	patch := fmt.Appendf(nil, `{"metadata": {"labels": {"twin.internal/requeued-at": "%d"}}}`, time.Now().UnixNano())
 	for _, set := range sets {
 		if err == nil && (*set.Spec.Replicas > 0 || getHash(set) == findHash(sets, &deployment.Spec.Template)) {
 			_, err = m.cluster.AppsV1().ReplicaSets(set.Namespace).Patch(ctx, set.Name, types.MergePatchType, patch, metav1.PatchOptions{})
