@@ -52,6 +52,7 @@ func (m *Manager) readPodCPU(ctx context.Context, namespace, selector string) (m
 }
 
 // addCPU sets the CPU of each ready one of states. The first readings of the old template become the record's baseline.
+// Without a reading of the old template it sets none, because nothing would cancel a change of the load per pod.
 func (u *update) addCPU(states map[int]replicaState) {
 	var oldSum, oldCount int64
 	millicoresByPod := *u.millicoresByPod.Load()
@@ -60,7 +61,10 @@ func (u *update) addCPU(states map[int]replicaState) {
 			oldSum, oldCount = oldSum+millicores, oldCount+1
 		}
 	}
-	if u.record.BaselineMillicores == 0 && oldCount > 0 {
+	if oldCount == 0 {
+		return
+	}
+	if u.record.BaselineMillicores == 0 {
 		u.record.BaselineMillicores = oldSum / oldCount
 	}
 	for index, state := range states {

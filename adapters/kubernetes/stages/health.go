@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	corev1 "k8s.io/api/core/v1"
 
@@ -16,6 +17,9 @@ var failureReasons = []string{
 	"CrashLoopBackOff", "ImagePullBackOff", "InvalidImageName", "ErrImageNeverPull", "CreateContainerConfigError", "CreateContainerError", "RunContainerError",
 }
 
+// sharedRestartWindow is the longest time between the restarts of two pods that have one cause.
+const sharedRestartWindow = 30 * time.Second
+
 // podHistory is what the status of a replica's current pod does not show.
 type podHistory struct {
 	Name string `json:"name,omitempty"`
@@ -24,6 +28,27 @@ type podHistory struct {
 	IsUnready  bool `json:"unready,omitempty"`
 	// Failure describes the first failure of the new template that no readiness and no replacement undoes.
 	Failure string `json:"failure,omitempty"`
+	// RestartCount is that of the pod when it was last read.
+	RestartCount int `json:"restart_count,omitempty"`
+	// RestartedAt is when RestartCount last rose. For an updated replica, it is zero unless Failure is a restart of the current pod, and is then the time of that.
+	RestartedAt time.Time `json:"restarted_at,omitzero"`
+}
+
+// clearSharedRestart returns h without its Failure if that is a restart, and most of controls have restarted within sharedRestartWindow of it.
+func (h podHistory) clearSharedRestart(controls map[int]podHistory) podHistory {
+	if h.RestartedAt.IsZero() {
+		return h
+	}
+	sharedCount := 0
+	for _, control := range controls {
+		if control.RestartedAt.Sub(h.RestartedAt).Abs() <= sharedRestartWindow {
+			sharedCount++
+		}
+	}
+	if 2*sharedCount > len(controls) {
+		h.Failure, h.RestartedAt = "", time.Time{}
+	}
+	return h
 }
 
 // assignPod returns the history and the status of a replica that now has pod, which may be nil. ended is the pod with h.Name if that has ended.
@@ -33,14 +58,21 @@ func (h podHistory) assignPod(pod, ended *corev1.Pod, isUpdated bool) (podHistor
 		status = describePod(pod, pod.Name == h.Name && h.HasStarted)
 		next.Name, next.HasStarted, next.IsUnready = pod.Name, !status.IsStarting, !status.IsStarting && !status.IsReady
 	}
+	next.RestartCount = status.RestartCount
+	hasRestarted := isUpdated && next.RestartCount > 0 // The earlier restarts of an old pod may precede the update.
+	if next.Name == h.Name {
+		next.RestartedAt, hasRestarted = h.RestartedAt, next.RestartCount > h.RestartCount
+	}
 	switch {
+	case !isUpdated && hasRestarted:
+		next.RestartedAt = time.Now()
 	case !isUpdated || next.Failure != "":
-	case status.RestartCount > 0:
-		next.Failure = fmt.Sprintf("pod %s has restarted", next.Name)
 	case ended != nil && isEvictedForOwnUsage(ended):
 		next.Failure = fmt.Sprintf("pod %s was evicted: %.200s", h.Name, ended.Status.Message)
 	case ended == nil && h.IsUnready && h.Name != next.Name: // A scale-down deletes such pods first.
 		next.Failure = fmt.Sprintf("pod %s was failing when it was deleted", h.Name)
+	case hasRestarted:
+		next.Failure, next.RestartedAt = fmt.Sprintf("pod %s has restarted", next.Name), time.Now()
 	}
 	if next.Failure != "" {
 		status.IsStarting, status.IsReady = false, false

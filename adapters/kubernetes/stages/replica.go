@@ -32,6 +32,9 @@ func (u *update) publishReplicas(ctx context.Context) error {
 			histories[false][index] = state.history
 		}
 	}
+	for index, history := range r.Pods {
+		r.Pods[index] = history.clearSharedRestart(histories[false])
+	}
 	r.Pods = map[int]podHistory{}
 	for isUpdated, indexes := range map[bool][]int{false: r.Others, true: r.Updated} {
 		released, unassigned, assigned := u.view.selectGroup(isUpdated).released, map[string]*corev1.Pod{}, map[int]*corev1.Pod{}
