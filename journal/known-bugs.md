@@ -94,8 +94,8 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K78 | A frozen worker delays short tasks, and contention multiplies replicates (`frozen-worker-delays-short-tasks`, `contention-multiplies-replicates`) | Failed attempt | XF for both |
 | K79 | Higher priorities nearly starve a rehearsal, and a group has no checkpoint (`starved-verdict-blocks-urgent-rehearsal`) | Not reached | |
 | K80 | Many halts exceed a frame, a full agent disk exits on a halt, `events.jsonl` is never rotated, and a failing webhook message blocks later ones | Partly fixed | The first two: `TestMessageOfAHostWithAnyNumberOfHaltsFitsIntoAFrame`, `TestHaltIsConfirmedOnAFullDiskAndLoggedOnceThereIsSpace` |
-| K81 | A halt misses its 5 s while agents restart on a saturated CPU (`slow-restart-dials-every-relay`) | Partly fixed | The regression against 0.4.0: `TestSearchWaitsOnlyWhileTheProcessIsSaturated`. The handshakes of 4,000 agents on two cores still take 4.6 to 5.3 s. |
-| K82 | Under heavy load, halts took up to 12 s, and no rollout ended for 3 minutes | Not reached | |
+| K81 | A halt misses its 5 s while agents restart on a saturated CPU (`slow-restart-dials-every-relay`) | Partly fixed | The regression against 0.4.0: `TestSearchWaitsOnlyWhileTheProcessIsSaturated`. The handshakes of 4,000 agents on two cores still take 4.6 to 5.3 s, and 12,000 were not measured again. |
+| K82 | Under heavy load, halts took up to 12 s, and no rollout ended for 3 minutes | Not reproduced | It did not recur during [the work on large pushes](push-at-scale.md). |
 | K83 | A server with an empty disk and no peers accepts no halt, and the console halts through one server (`known-32`) | Failed attempt | XF for the first |
 | K84 | A halt that only agents hold can take 90 s to commit | Fixed | Already by e777860a: `TestHaltWithoutAMajoritySurvivesInTheAgentsAlone` |
 | K85 | Reverse stages can exceed the budget and have no verdicts; new hosts are outside any budget (`known-29`, `known-30`, `known-31`) | Not reached | |
@@ -119,7 +119,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K103 | The push simulator lacks dotted names and old disks, and judges no edited path or final file after a restore | Partly fixed | It judges edited paths, and `TestRestoreOfARandomHistoryChangesNoFile` final files. Random histories still lack dotted names and old disks. |
 | K104 | Checkers were loosened after failures | Partly fixed | Six excuses are gone from `test/faults` and `test/gate`. Six remain: `restoresLeftover`, `hasStageForWrite`, `hasFinalValues`, `isReimage`, `isAwaitingStage`, `checkAppliedValues`. |
 | K105 | Never tested: systemd, the image, a real kubelet, Argo and Flagger; secrets, clones and membership changes under faults (`weak-test-50`) | Not reached | |
-| K106 | Leads: harmless rollouts reversed for "no evidence" behind a burst; a halt took 5.1 s after all servers restarted (`own-delay-counts-as-missing-evidence`) | Partly fixed | The first: `TestSurveyDoesNotTimeOutWhileTheLeaderIsBehind` |
+| K106 | Leads: harmless rollouts reversed for "no evidence" behind a burst; a halt took 5.1 s after all servers restarted (`own-delay-counts-as-missing-evidence`) | Partly fixed | The first: `TestSurveyDoesNotTimeOutWhileTheLeaderIsBehind`. A stage is still sealed after 2 minutes, even if twin was slow. |
 | K107 | Leads: an oversized decision is retried for ever; a caller loses its evidence; records are never deleted | Partly fixed | The first two: `TestOversizedStagesAndRollbacksAreDivided`, `TestCallerKeepsItsReportsForMoreRolloutsThanFitIntoAPresence` |
 | K108 | Leads: a slow peer holds chunks; a large task fails on small workers; a preloading worker blocks a group; scans starve | Partly fixed | The first two: `TestPeerThatHoldsItsRequestsIsReplaced`, `TestTaskThatFitsOnlyALargeWorkerReachesIt` |
 | K109 | Leads: workers idled beside queued tasks; seven rehearsals timed out under load | Not reached | |
@@ -143,7 +143,8 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Config files | A revert restores no YAML anchor. Since reproduced: XF `revert-loses-yaml-anchor`. | Tester |
 | Config files | The reverts of a member and its parent delete an empty section. Since reproduced: XF `reverts-of-parent-delete-empty-section`. | Tester |
 | Console | The origin `found` has no description. | Developer |
-| Kubernetes | A catch-up of a host rollout can list a replica. The check of a stage's hold reaches only one of several API servers. | Developer |
+| Console | The table of workers does not show `disk_stalled`. | Developer |
+| Kubernetes | A catch-up of a host rollout can list a replica; `TestReplicaIsAHostOfItsOwnRolloutOnly` shows it without its condition on the rollout. The check of a stage's hold reaches only one of several API servers. | Developer |
 | Kubernetes | While no replica of the controller runs, a scale-up gets only the old ReplicaSet's share, or waits. | Developer |
 | Outcomes | `prune --ended-rollouts` under a day may remove an outcome's baseline. | Tester |
 | Push | A retried `start --queue` may print "Started" for a refused rollout. | Tester |
@@ -153,12 +154,15 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Push | `TestEveryForwardStage…` failed once from seed 9111 after its excuse was deleted, and passed eight later runs. It does not read the further mix of an unconfirmed write. | Developer |
 | Push | Seed 3 of `scripts/check-faults` did not name a scaled-away host. That matches what ed2e71d0 fixed, but was not rerun. | Developer |
 | Restore | An agent of 0.5.0 or earlier to which the lost ledger had named no key counts as a new host. | Developer |
+| Restore | With an agent of 0.5.0, a new host whose file is invalid at the agent's start still gets no committed config after a restore. | Developer |
 | Review | It may exit 0 for an umbrella chart's override, a source with values files that its deployer lacks, `lookup` in a helper template, or a `KubeVersion` branch beside another edit. | Tester |
 | Review | It may miss deployers outside the reviewed directory, `lookup` in packaged dependencies, or a plain manifest that moves to a directory which no deployer names. | Developer |
 | Review | `.Files.Get` with a computed name may need an approval for nothing. With only omissions, `twin approve` still prints "Next: twin rollout start". | Developer |
 | Review | It misses a decision by release or namespace behind a helper's result or in a packaged dependency, imports of programs, and remote Terraform modules. | Developer |
 | Review | A production overlay below `base`, or named `common` or `shared`, with an includer outside that directory counts as a base. An application's file named swagger, openapi or mkdocs is inert unless its source is stated. | Developer |
 | Review | An ApplicationSet's `{{path}}` with values or patches needs an approval in every directory. | Developer |
+| Scale | Observed: 517,000 stand-ins that start at once on 8 cores never all connect. Suspects are `maintainLeaderWatch` and `presenceTable.mutex`. No fleet-wide push has run at that size. | Developer |
+| Scale | At 470,000 instances, a stage had only 350 of 2,850 hosts, `/v1/status` once stopped answering after a halt, and a reverse stage after a leader's death had 350 of 351 hosts. | Developer |
 | Searches | A prune does not protect a running search's snapshot. | Tester |
 | Searches | Suggestions may drop a key's public values if another service's value is secret. | Tester |
 | Searches | Scoped scan probes missed four loops that exact ones find. | Tester |
@@ -167,9 +171,29 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Stages | Two services on one machine may dilute each other's error rate. | Tester |
 | Stages | MetricsQL's `default` may hide an error series that awaits its sample, as `or` did. | Tester |
 | Stages | The CPU before an outage is unknown after a day, on a new or older agent, and for Kubernetes replicas. A costly fix of hosts that were all down then completes. | Developer |
+| Stages | A stage that a halt seals waits the rehearsed restart time, once 187 s, for hosts that never applied. | Developer |
+| Stages | Hosts that join while a stage waits for its own CPU excess keep the failing value. | Developer |
+| Tests | The fault checker's further live mix has no age bound, and no proof of an unconfirmed write. The harness has no ageing load. | Developer |
 | Upgrade | The repair of 0.5.0's conversion leaves the wrong default for images that lack the key. | Developer |
 | Verdicts | After about 1,000 pushes, 2 to 10 of 150 harmless changes fail, against none on a fresh fleet. All of them add hosts. | Developer |
 | Verdicts | Not every subset of edits is a part, so further edits may hide the joint harm of two. An accepted platform key may not move the baseline. Controllers have no local reference. | Developer |
 | Workers | A worker's 32 derived snapshots seem uncounted in its memory. | Tester |
 | Workers | `DigestModel` may starve a step. | Tester |
 | Workers | On a divided fleet with two recordings, a paced rehearsal was unfinished after 230 s beside urgent ones. | Tester |
+
+## Late finds
+
+Testers reproduced these on real processes shortly before the release. Each is open unless its file in [bugs/](bugs) says otherwise.
+
+| Name | Symptom | In 0.5.0 |
+|---|---|---|
+| top-level-prefix-deletes-flat-names | With flat names at a file's top level, pushes of `org` and then `org.hibernate` delete `org` and the unpushed `org.spring`. | Yes |
+| zone-loses-member-of-replaced-key | After one zone got a scalar `cache`, a change that unsets it and sets `cache.size` leaves that zone without either, and without drift. | Yes |
+| other-versions-hide-platform-joint-harm | A harmless release of other services hides the joint harm of a platform key and a service's cost. | Yes |
+| intermediate-push-unbounds-call-steps | After a push lowers a service's `call_factor`, its caller's rises in small steps beyond what fails as one change. | Yes |
+| replaced-mapping-with-flat-prefix-never-ends | A change that unsets a mapping of flat names and sets their prefix repeats its stages for ever. | Yes |
+| empty-mapping-over-flat-names-stalls | A push of `{}` over flat names, of which one was pushed, stalls with false drift. | No |
+| queued-dotted-start-is-refused | A start for a name that extends a pushed dotted one is refused while a sibling's rollout runs. | No |
+| staged-fix-removes-serving-pods | While the fix of a stuck update is staged, unreadiness or an eviction replaces serving pods with the crashing template. | No |
+| relabeled-namespace-churns-pods | After `twin-gate` changes from `stage` to `enforce` in an update, twin and Kubernetes resize a ReplicaSet against each other. | No |
+| scale-up-in-reversal-removes-ready-pods | With the controller down in a reverse stage, a scale-up deletes ready pods. | Not stated |
