@@ -80,6 +80,10 @@ func (c *stagedCluster) checkScalingKeepsCapacity(t *testing.T, _ *installation)
 	c.assertStarts(t, "cart:1", 17)
 
 	c.stopController()
+	// The policy also protects the ReplicaSets whose pods are held, as all are in a reversal.
+	newSetName := c.Run(inShop + `get replicasets --output json | jq -j '.items[] | select(.spec.template.spec.containers[0].image == "cart:2").metadata.name'`)
+	c.Expect(1, inShop+"patch replicaset "+newSetName+` --dry-run=server --patch '{"metadata": {"annotations": {"deployment.kubernetes.io/desired-replicas": "99"}}, "spec": {"replicas": 0}}'`,
+		"would remove more pods than it asks for")
 	c.scaleDeployment(18)
 	time.Sleep(idleTime / 3)
 	c.startController(c.root)

@@ -1,10 +1,12 @@
 package stages
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -30,12 +32,12 @@ func (m *Manager) BuildReplicaSetPatch(ctx context.Context, namespace string, se
 	return json.Marshal([]map[string]any{{"op": "add", "path": "/spec/replicas", "value": currentSize}})
 }
 
-// computeSizes returns the size of each of sets, by hash. Each replica has a pod of its template, and waitingCount of them get one of the other.
+// computeSizes returns the sizes of sets, by hash. Each replica has a pod of its template, and waitingCount of them get one of the other.
 // Beyond those, a pod stays only while the workload needs it for its count of available pods.
 func (r *record) computeSizes(sets map[string]*appsv1.ReplicaSet, waitingCount int) map[string]int {
 	available, oldAvailableCount := map[string]int{}, 0
 	for hash, set := range sets {
-		if available[hash] = int(min(set.Status.AvailableReplicas, *set.Spec.Replicas)); hash != r.NewHash {
+		if available[hash] = countAvailablePods(set); hash != r.NewHash {
 			oldAvailableCount += available[hash]
 		}
 	}
@@ -45,20 +47,39 @@ func (r *record) computeSizes(sets map[string]*appsv1.ReplicaSet, waitingCount i
 		newSize = max(newSize, len(r.Updated)+waitingCount)
 	}
 	oldSize := replicaCount - min(available[r.NewHash], newSize)
-	missingCount := oldSize - available[r.OldHash]
 	if r.IsReversing { // A pod of the old template then needs a permit too.
 		oldSize = max(min(oldSize, oldAvailableCount), len(r.Others)+waitingCount)
 	}
-	sizes := map[string]int{r.NewHash: newSize}
-	// An earlier update may have left pods of further templates. None is added, and the available ones stay until they are replaced.
-	for _, hash := range slices.Sorted(maps.Keys(sets)) {
-		if hash != r.NewHash && hash != r.OldHash {
-			sizes[hash] = max(0, min(available[hash], missingCount))
-			missingCount, oldSize = missingCount-sizes[hash], oldSize-sizes[hash]
+	// An earlier update may have left pods of further templates, and those may be the only ones that work.
+	oldHashes := slices.DeleteFunc(slices.Sorted(maps.Keys(sets)), func(hash string) bool {
+		return hash == r.NewHash || hash != r.OldHash && *sets[hash].Spec.Replicas == 0
+	})
+	sizes := divideReplicas(oldSize, oldHashes, sets)
+	sizes[r.NewHash] = newSize
+	return sizes
+}
+
+// divideReplicas divides replicaCount among the sets with hashes. No set grows while another shrinks, so a loss of readiness changes no pod's template.
+// Unavailable pods are removed first. The set with the most available pods, or else the largest, shrinks last and gets the added pods.
+func divideReplicas(replicaCount int, hashes []string, sets map[string]*appsv1.ReplicaSet) map[string]int {
+	getSize := func(hash string) int { return int(*sets[hash].Spec.Replicas) }
+	countAvailable := func(hash string) int { return countAvailablePods(sets[hash]) }
+	getUnlimitedSize := func(string) int { return math.MaxInt }
+	slices.SortStableFunc(hashes, func(a, b string) int {
+		return cmp.Or(countAvailable(b)-countAvailable(a), getSize(b)-getSize(a))
+	})
+	sizes := map[string]int{}
+	for _, getLimit := range []func(hash string) int{countAvailable, getSize, getUnlimitedSize} {
+		for _, hash := range hashes {
+			addedCount := min(getLimit(hash)-sizes[hash], replicaCount)
+			sizes[hash], replicaCount = sizes[hash]+addedCount, replicaCount-addedCount
 		}
 	}
-	sizes[r.OldHash] = oldSize
 	return sizes
+}
+
+func countAvailablePods(set *appsv1.ReplicaSet) int {
+	return int(min(set.Status.AvailableReplicas, *set.Spec.Replicas))
 }
 
 // resizeReplicaSets gives the sets of u.view their sizes, and updates them.

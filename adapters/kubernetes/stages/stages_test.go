@@ -30,7 +30,9 @@ func TestSizesKeepTheCapacityAndThePermits(t *testing.T) {
 		for hash, set := range sets {
 			available := int(set.Status.AvailableReplicas)
 			availableBefore, availableAfter, totalSize = availableBefore+available, availableAfter+min(available, sizes[hash]), totalSize+sizes[hash]
-			if hash == "earlier" && sizes[hash] > available || sizes[hash] < 0 {
+			isTemplateReplaced := hash != "new" && sets["earlier"] != nil && sizes[hash] > int(*set.Spec.Replicas) &&
+				(sizes["old"] < int(*sets["old"].Spec.Replicas) || sizes["earlier"] < int(*sets["earlier"].Spec.Replicas))
+			if isTemplateReplaced || hash == "earlier" && sizes[hash] > int(*set.Spec.Replicas) && available < int(sets["old"].Status.AvailableReplicas) || sizes[hash] < 0 {
 				t.Fatalf("seed %d: the sizes are %v", seed, sizes)
 			}
 		}

@@ -155,9 +155,9 @@ func (u *update) requeueOnce(ctx context.Context) error {
 	return err
 }
 
-// abandonUpdate releases the pods of a Deployment that is gone, or has a template that an exempt caller has written.
+// abandonUpdate releases the pods of a Deployment that is gone, has a template that an exempt caller has written, or whose namespace is no longer staged.
 func (u *update) abandonUpdate(ctx context.Context) error {
-	slog.Warn("the Deployment lacks the template of its rollout", "namespace", u.record.Namespace, "name", u.record.Name, "rollout", u.record.Rollout.ID)
+	slog.Warn("the Deployment lacks the template of its rollout, or its namespace lacks the label twin-gate=stage", "namespace", u.record.Namespace, "name", u.record.Name, "rollout", u.record.Rollout.ID)
 	u.record.IsAbandoned, u.isRequeued = true, false
 	return u.records.saveRecord(ctx, u.record)
 }
@@ -210,6 +210,14 @@ func (u *update) reconcileDeployment(ctx context.Context) error {
 			return errors.New("the old ReplicaSet has been deleted, so its template cannot be restored")
 		}
 		return u.restoreTemplate(ctx, deployment, sets[r.OldHash])
+	}
+	// This follows restoreTemplate, because Kubernetes would otherwise complete the update to a failed template.
+	namespace, err := u.cluster.CoreV1().Namespaces().Get(ctx, r.Namespace, metav1.GetOptions{})
+	if err != nil {
+		return err
+	}
+	if namespace.Labels["twin-gate"] != "stage" { // The chart's mutating webhooks and admission policy select this label.
+		return u.abandonUpdate(ctx)
 	}
 	return u.reconcilePods(ctx, deployment, sets, endStatus)
 }

@@ -15,6 +15,7 @@ rules:
   - {apiGroups: [apps], resources: [deployments], verbs: [patch]}
   - {apiGroups: [apps], resources: [replicasets], verbs: [list, patch]}
   - {apiGroups: [""], resources: [pods], verbs: [list, watch, patch]}
+  - {apiGroups: [""], resources: [namespaces], verbs: [get]}
   - {apiGroups: [metrics.k8s.io], resources: [pods], verbs: [list]}
   {{- end }}
 {{- if not .Values.webhook.url }}

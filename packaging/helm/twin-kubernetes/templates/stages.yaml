@@ -39,8 +39,7 @@ spec:
     - message: twin is updating this Deployment in stages, and this scaling would remove more pods than it asks for
       expression: >-
         request.operation != 'UPDATE' || params.data['namespace'] != request.namespace || object.metadata.name != params.data.deployment + '-' + variables.hash ||
-        object.spec.replicas >= oldObject.spec.replicas || variables.scaleDown == 0 || oldObject.spec.replicas - object.spec.replicas <= variables.scaleDown ||
-        !(variables.hash in params.data.free_hashes.split(','))
+        object.spec.replicas >= oldObject.spec.replicas || variables.scaleDown == 0 || oldObject.spec.replicas - object.spec.replicas <= variables.scaleDown
     - message: twin is updating this Deployment in stages, and twin-kubernetes has not answered
       expression: >-
         request.operation != 'CREATE' || params.data['namespace'] != request.namespace || variables.hash in params.data.free_hashes.split(',') ||
