@@ -14,6 +14,8 @@ Also `dotted-sibling-causes-false-drift`, `revert-skips-shadowed-dotted-name` an
   An agent now also marks a value that dotted names extend.
 - The simulator has no admission, which adds the removal of each managed member of an edited key. So on real servers the shorter name's push still deleted the longer one, although all simulated cases passed. Those implied edits no longer change the config.
   `twin rollout show` still lists them.
+- A third tester found that `{}` then kept the names in the ledger and not in the file, which stalled its rollout (`empty-mapping-over-flat-names-stalls`, `TestEmptyMappingReplacesTheDottedNamesBesideIt`).
+  The loss also remained beside a managed top-level value, which has no mapping to manage (`top-level-prefix-deletes-flat-names`). That start is refused until the value is released (`TestPushOfANameBesideAManagedTopLevelValueIsRefused`).
 - Rejected: Refusing a member of any managed value, which needs no new field. It would refuse a common edit of loggers, and leave the false drift.
   A path syntax that separates such names would change every stored path.
 - Test: `TestPushOfADottedNameKeepsTheOneBesideIt` of `test/pushsim`, and `TestPushOfAShorterDottedNameKeepsAPushedLongerOne` of `test/gate`.

@@ -31,6 +31,7 @@ defaults: {autoscaler.enabled: false, threads: 16}
 keys:
   threads: {inert: true}
   mode: {inert: true}
+  level: {inert: true}
   level.org.example: {inert: true}
   level.org.example.sql: {inert: true}
   db_password: {inert: true}

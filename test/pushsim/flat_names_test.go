@@ -69,3 +69,14 @@ func TestPushOfADottedNameKeepsTheOneBesideIt(t *testing.T) {
 		})
 	}
 }
+
+func TestEmptyMappingReplacesTheDottedNamesBesideIt(t *testing.T) {
+	f := newFleet(t, "", 0)
+	f.isUnchecked = true // The checker's documents have no dotted names.
+	f.addDottedHost("h0", "both")
+	f.advanceTime(5)
+	f.pushValues("A", shortName+"=warn", atOnce)
+	f.pushValues("B", "logging.org={}", atOnce)
+	f.requireStatus("B", plan.StatusComplete)
+	f.requireLevels(map[string]string{"h0": ","})
+}

@@ -167,12 +167,12 @@ func (d *Document) IndexDottedNames(keys []string) map[string]uint64 {
 		}
 	}
 	for _, key := range keys {
+		// The dot after a value is inside the names that extend it, which its report omits.
+		if d.hasNamesBesideValue(key) {
+			masks[key] |= 1 << strings.Count(key, ".")
+		}
 		if strings.Contains(key, ".") {
 			addPath(d.resolvePath(key))
-			// The dot after a value is inside the names that extend it, which its report omits.
-			if d.hasNamesBesideValue(key) {
-				masks[key] |= 1 << strings.Count(key, ".")
-			}
 			continue
 		}
 		// No key has the whole top level, so the text of their first segment stands for the dotted names there.

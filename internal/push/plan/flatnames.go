@@ -48,6 +48,20 @@ func (s *State) listFlatNameParents(target *Target) (parents revision.Paths) {
 	return parents
 }
 
+// checkHiddenNames refuses an edit that extends a managed top-level value beside which a host has dotted names. It would replace them all.
+func (s *State) checkHiddenNames(target *Target) error {
+	service := s.findService(target.Service)
+	for _, edit := range target.Edits {
+		first, _, isMember := strings.Cut(string(edit.Path), ".")
+		root := revision.Path(first)
+		hidesNames := func(host *hostState) bool { return host.Observed.GetLeaf(root).HidesDottedNames() }
+		if isMember && !edit.IsImplied && service.Committed.Paths.Has(root) && slices.ContainsFunc(service.hosts, hidesNames) {
+			return newRefusal("the value of key %s hides the dotted names beside it in service %s, such as %s; release key %[1]s first", root, target.Service, edit.Path)
+		}
+	}
+	return nil
+}
+
 // hasFlatName reports whether a host has a value of path under a dotted name.
 func (service *serviceState) hasFlatName(path revision.Path) bool {
 	return slices.ContainsFunc(service.hosts, func(host *hostState) bool { return host.Observed.GetLeaf(path).IsFlatName() })

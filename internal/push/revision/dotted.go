@@ -22,6 +22,14 @@ func (l Leaf) SplitsName(path Path) bool {
 	return path != l.Path && path.Contains(l.Path) && l.hasDotInName(path)
 }
 
+// keepsDottedNames reports whether an agent that writes v leaves the dotted names which extend its key. A mapping or a removal replaces them.
+func (v Value) keepsDottedNames() bool { return v != "" && v != "{}" }
+
+// HidesDottedNames reports whether the leaf is a value at the top level that dotted names extend. No report has those.
+func (l Leaf) HidesDottedNames() bool {
+	return l.Value != "" && l.Path.GetParent() == "" && l.hasDotInName(l.Path)
+}
+
 // liesBeside reports whether the leaf stays when path gets a value. At the top level, no report would have both.
 func (l Leaf) liesBeside(path Path) bool { return path.GetParent() != "" && l.SplitsName(path) }
 
@@ -33,7 +41,7 @@ func (c Config) hasFlatName(path Path) bool {
 
 // newCopyTest is Paths.NewCoverTest for a copy from origin to c. A flat name that has a value in both covers no longer path.
 func (c Config) newCopyTest(origin Config, paths Paths) func(Path) bool {
-	isFlat := func(path Path) bool { return c.hasFlatName(path) && origin.GetValue(path) != "" }
+	isFlat := func(path Path) bool { return c.hasFlatName(path) && origin.GetValue(path).keepsDottedNames() }
 	if !slices.ContainsFunc(c, func(setting Setting) bool { return setting.DottedNames != 0 }) {
 		return paths.NewCoverTest()
 	}

@@ -244,7 +244,7 @@ func (v Values) SetLeaves(leaves ...Leaf) Values {
 	parents := members.Select(func(path Path) bool { return !added.GetLeaf(path).IsFlatName() && !v.GetLeaf(path).IsFlatName() })
 	return selectElements(v, func(leaf Leaf) bool {
 		for path := leaf.Path; path != ""; path = path.GetParent() {
-			if parents.Has(path) && !leaf.liesBeside(path) {
+			if parents.Has(path) && (!leaf.liesBeside(path) || !added.GetValue(path).keepsDottedNames()) {
 				return false
 			}
 		}
