@@ -180,20 +180,3 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Workers | A worker's 32 derived snapshots seem uncounted in its memory. | Tester |
 | Workers | `DigestModel` may starve a step. | Tester |
 | Workers | On a divided fleet with two recordings, a paced rehearsal was unfinished after 230 s beside urgent ones. | Tester |
-
-## Late finds
-
-Testers reproduced these on real processes shortly before the release. Each is open unless its file in [bugs/](bugs) says otherwise.
-
-| Name | Symptom | In 0.5.0 |
-|---|---|---|
-| top-level-prefix-deletes-flat-names | With flat names at a file's top level, pushes of `org` and then `org.hibernate` delete `org` and the unpushed `org.spring`. | Yes |
-| zone-loses-member-of-replaced-key | After one zone got a scalar `cache`, a change that unsets it and sets `cache.size` leaves that zone without either, and without drift. | Yes |
-| other-versions-hide-platform-joint-harm | A harmless release of other services hides the joint harm of a platform key and a service's cost. | Yes |
-| intermediate-push-unbounds-call-steps | After a push lowers a service's `call_factor`, its caller's rises in small steps beyond what fails as one change. | Yes |
-| replaced-mapping-with-flat-prefix-never-ends | A change that unsets a mapping of flat names and sets their prefix repeats its stages for ever. | Yes |
-| empty-mapping-over-flat-names-stalls | A push of `{}` over flat names, of which one was pushed, stalls with false drift. | No |
-| queued-dotted-start-is-refused | A start for a name that extends a pushed dotted one is refused while a sibling's rollout runs. | No |
-| staged-fix-removes-serving-pods | While the fix of a stuck update is staged, unreadiness or an eviction replaces serving pods with the crashing template. | No |
-| relabeled-namespace-churns-pods | After `twin-gate` changes from `stage` to `enforce` in an update, twin and Kubernetes resize a ReplicaSet against each other. | No |
-| scale-up-in-reversal-removes-ready-pods | With the controller down in a reverse stage, a scale-up deletes ready pods. | Not stated |

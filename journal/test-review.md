@@ -143,3 +143,10 @@ Rows that name no run were only read. Changed signatures, split helpers and adde
 | `TestNextStepFollowsTheController`, `promimport`, `manifest`'s two messages, `configfile`'s row "addresses" | As strict or stricter. That row now keeps the file's spelling. |
 | `scripts/check-upgrade` starts from 0.5.0 | Stricter: CI still runs both earlier releases. |
 | The case `return-multiplies-zone-costs` | Needs no replacement. `effect` is the whole measured factor again, and the unedited case passes (1.15 and 1.23). |
+
+## After that reading
+
+| Test | Change | Why |
+|---|---|---|
+| `TestSizesKeepTheCapacityAndThePermits` | It no longer limits an earlier template to its available pods. | That limit was [staged-fix-removes-serving-pods](bugs/staged-fix-removes-serving-pods.md). |
+| `TestAControllerGetsItsOldValueAndIsNamedWhileItsHookFails` | It breaks the hook once that has accepted the first value, and not once the file has it. | Under load, the hook failed for that value too, which the status rightly named. |

@@ -16,6 +16,7 @@ Also `dotted-sibling-causes-false-drift`, `revert-skips-shadowed-dotted-name` an
   `twin rollout show` still lists them.
 - A third tester found that `{}` then kept the names in the ledger and not in the file, which stalled its rollout (`empty-mapping-over-flat-names-stalls`, `TestEmptyMappingReplacesTheDottedNamesBesideIt`).
   The loss also remained beside a managed top-level value, which has no mapping to manage (`top-level-prefix-deletes-flat-names`). That start is refused until the value is released (`TestPushOfANameBesideAManagedTopLevelValueIsRefused`).
+  A queued start still needed the lock of the whole mapping, so another logger's rollout refused it (`queued-dotted-start-is-refused`, `TestPushOfADottedNameWaitsForNoOtherNameOfItsMapping`).
 - Rejected: Refusing a member of any managed value, which needs no new field. It would refuse a common edit of loggers, and leave the false drift.
   A path syntax that separates such names would change every stored path.
 - Test: `TestPushOfADottedNameKeepsTheOneBesideIt` of `test/pushsim`, and `TestPushOfAShorterDottedNameKeepsAPushedLongerOne` of `test/gate`.

@@ -78,9 +78,12 @@ func TestAControllerGetsItsOldValueAndIsNamedWhileItsHookFails(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	c.storeRecording(fleetConfig + "services: {api: {repair.startup_grace: 3m}}")
 	marker := c.Directory.Join("hook-fails")
-	c.startAgent("api-controllers", "api", "--controller", "--reload-command", "test ! -e "+marker)
+	c.startAgent("api-controllers", "api", "--controller", "--reload-command", "test ! -e "+marker+` && cp "$TWIN_HOST_CONFIG" `+marker+".loaded")
 	c.completeChange("set: {mode: first}")
-	c.waitForValue("mode", `"first"`, "api-controllers")
+	c.waitUntil("the hook has accepted the first value", func() bool {
+		loaded, _ := os.ReadFile(marker + ".loaded")
+		return strings.Contains(string(loaded), `"first"`)
+	})
 	c.writeFile("hook-fails", "")
 	id := c.completeChange("set: {repair.startup_grace: 10m}")
 	isNamed := func() bool {

@@ -80,3 +80,17 @@ func TestEmptyMappingReplacesTheDottedNamesBesideIt(t *testing.T) {
 	f.requireStatus("B", plan.StatusComplete)
 	f.requireLevels(map[string]string{"h0": ","})
 }
+
+func TestPushOfADottedNameWaitsForNoOtherNameOfItsMapping(t *testing.T) {
+	f := newFleet(t, "", 0)
+	f.isUnchecked = true // The checker's documents have no dotted names.
+	f.addDottedHost("h0", "both")
+	f.advanceTime(5)
+	f.pushValues("A", shortName+"=warn", atOnce)
+	f.slowDownRehearsals("B")
+	f.queueValues("B", "logging.root=warn", plan.Request{})
+	testsupport.RequireNoError(t, f.queueRollout(newChange("C", longName+"=trace", atOnce, ""), plan.Request{}))
+	f.haltRollout("B")
+	f.advanceTime(2 * pollInterval)
+	f.requireStatus("C", plan.StatusComplete)
+}

@@ -49,9 +49,10 @@ type entry struct {
 	// isIncident is true for the start and the forward steps of a rollout with a plan.Incident.
 	isIncident bool
 	// step is nil until the claim has reserved its hosts and budgets. rehearsal is nil until its turn.
-	step        *plan.Step
-	rehearsal   *rehearsal
-	repeatCount int
+	step      *plan.Step
+	rehearsal *rehearsal
+	// repeatCount counts the voided passes, and recordingRepeatCount those that a new recording has voided.
+	repeatCount, recordingRepeatCount int
 	// isReduced is true once a rehearsed stage has lost a write.
 	isReduced bool
 	// The entry waits until retryAt, unless the newest recording differs from retryRecording.
@@ -245,7 +246,6 @@ func (g *Gate) recordRollbacks(stages []*plan.Stage) {
 // concludeRehearsal returns the decision that follows from the result of e, or else prepares the next attempt and returns nil.
 func (g *Gate) concludeRehearsal(e *entry) *plan.Decision {
 	decision, done, result := g.beginDecision(), e.rehearsal, e.rehearsal.result
-	isCurrent := done.recording == g.state.GetRecordingID() && done.interventionCount == g.state.GetProgress().InterventionCount
 	switch {
 	case result.Failure != "" && e.claim.Rollout != "":
 		decision.RejectStep(e.step, done.recording, result.Failure, result.IsFinal)
@@ -260,9 +260,10 @@ func (g *Gate) concludeRehearsal(e *entry) *plan.Decision {
 		e.rehearsal = nil
 	case !e.isIncident && (done.hasMissedRollback || done.modelDigest != g.state.DigestModel(e.step)):
 		e.rehearsal = nil
-	case !isCurrent && e.repeatCount < maxRepeatCount:
-		e.repeatCount++
-		e.rehearsal = nil
+	case done.recording != g.state.GetRecordingID() && e.recordingRepeatCount < maxRepeatCount:
+		e.rehearsal, e.repeatCount, e.recordingRepeatCount = nil, e.repeatCount+1, e.recordingRepeatCount+1
+	case done.interventionCount != g.state.GetProgress().InterventionCount && e.repeatCount < maxRepeatCount:
+		e.rehearsal, e.repeatCount = nil, e.repeatCount+1
 	default:
 		var err error
 		if result.Start != nil {

@@ -48,6 +48,17 @@ func (s *State) listFlatNameParents(target *Target) (parents revision.Paths) {
 	return parents
 }
 
+// omitWatchedPaths returns the targets of a queued rollout without the results of listFlatNameParents, whose locks it does not need.
+func omitWatchedPaths(targets []Target) []Target {
+	targets = slices.Clone(targets)
+	for index, target := range targets {
+		targets[index].Paths = target.Paths.Select(func(path revision.Path) bool {
+			return !hasMember(target.Paths, path) || slices.ContainsFunc(target.Edits, func(edit Edit) bool { return edit.Path == path })
+		})
+	}
+	return targets
+}
+
 // checkHiddenNames refuses an edit that extends a managed top-level value beside which a host has dotted names. It would replace them all.
 func (s *State) checkHiddenNames(target *Target) error {
 	service := s.findService(target.Service)

@@ -72,7 +72,7 @@ func (s *State) isDue(rollout *rolloutState) bool {
 	isHalted := s.isHalted(newForwardSource(rollout.ID))
 	switch rollout.Status {
 	case StatusQueued:
-		return !isHalted && s.FindLockOwner(rollout.Rollout, rollout.targets) == nil
+		return !isHalted && s.FindLockOwner(rollout.Rollout, omitWatchedPaths(rollout.targets)) == nil
 	case StatusForward:
 		return !isHalted && (rollout.Failure == nil || !slices.Contains(rollout.Failure.Recordings, s.recording.ID))
 	}
