@@ -30,7 +30,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K14 | Other starts ignore an aborted rollout's measured CPU cost (`superseding-fix-is-stuck-by-measured-cost`) | Not reached | |
 | K15 | An aborted rollout's revert can give a host that is behind an unrehearsed config (`catch-up-creates-unrehearsed-configs`) | Not reproduced | Only by reading: the push core seems to exclude it. |
 | K16 | A reverse stage during another rollout's rehearsal leaves outdated verdicts valid (`step-starts-on-outdated-mix`) | Fixed | `TestRulesOfInterventionsDuringARehearsal` |
-| K17 | A second recording or intervention does not void a step's pass (same file) | Partly fixed | Same test. It remains for an incident's steps, and for a recording with the same `fleet.yaml`. |
+| K17 | A second recording or intervention does not void a step's pass (same file) | Partly fixed | Same test, and `TestRecordingVoidsAPassAlsoAfterAnIntervention`. It remains for an incident's steps, and for a recording with the same `fleet.yaml`. |
 | K18 | A new host gets the committed config without a rehearsal under a later policy | Not reached | |
 | K19 | Entry points beyond the tenth get no surge (`surge-omits-small-entry-points`) | Fixed | `TestEntryPointsBeyondTheTenthGetTheirSurge`. At most ten of them double at once. |
 | K20 | A controller can depend on the date unnoticed (`controller-may-depend-on-date`) | Not reached | |
@@ -73,7 +73,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K57 | Outcomes take retries for demand, blame the last rollout, ignore callers, and can stay `pending` (`retries-pass-as-demand`) | Partly fixed | Retries of recorded callers: `TestRetriesOfStableCallersAreNoDemand`. XF for entry points. The other three remain. |
 | K58 | An explanation lacks the chain through two controllers (`explanation-lacks-joint-chain`) | Failed attempt | XF. For 0.6.0, naming a joint cause gained nothing. 54 of 55 new failures have the chain. |
 | K59 | The import confuses a removed crashed host with a scale-down (`known-19`) | Not reached | |
-| K60 | The README, changelog and manual have stale figures and claims | Not reached | It belongs to the release's documents. |
+| K60 | The README, changelog and manual have stale figures and claims | Partly fixed | The README says which figures predate model version 8, and they await new measurements. No test. |
 | K61 | A worker can invent a verdict (`workers-are-trusted`) | Not reached | XF |
 | K62 | An agent can invent a halt, or false health (`halts-are-unsigned`) | Failed attempt | XF |
 | K63 | A cut-off server accepts a revoked token for halts (`cut-off-server-accepts-revoked-token`) | No fix | XF |
@@ -180,3 +180,13 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Workers | A worker's 32 derived snapshots seem uncounted in its memory. | Tester |
 | Workers | `DigestModel` may starve a step. | Tester |
 | Workers | On a divided fleet with two recordings, a paced rehearsal was unfinished after 230 s beside urgent ones. | Tester |
+| Upgrade | Seen twice: with new servers and old workers, the revert of an ended rollout blocked for over two minutes, and took effect after the workers' upgrade. | Tester |
+| Access | Seen twice: a revoked agent that restarted within 5 s of its certificate's issue did not enroll again in 30 s. Agents of an issuer that was rotated after a backup may need new tokens. | Tester |
+| Access | Each token's revocation signs the list for all relays again. | Tester |
+| Stages | One service's outage may suppress the reversal for CPU of other services in the same change. | Tester |
+| Stages | In one stalled rollout, the second stage wrote to its host although the first had reported "no evidence". | Tester |
+| Push | A step can start on the previous recording while the leader loads a new one. | Developer |
+| Config files | A `set` that is three flat names deep gave false drift. `twin rollout show` lists the removal of a pushed dotted name that stays. | Tester, developer |
+| Kubernetes | An edit from 0 to 8 replicas with a new template starts 7 pods of the old one, as in 0.5.0. Twice, a rollout showed `reverted` during a controller's restart while updated pods still ran. | Tester |
+| Kubernetes | A restart of all pods reverses a harmless update if no old pod is left, or if the controller restarts meanwhile. Under a full quota, a replica may show `starting` instead of `start_blocked`. | Developer |
+| Verdicts | Parts drop controller upgrades, as they do the platform key of `other-versions-hide-platform-joint-harm`. The ramp's cap lets a doubled `cpu_cost` pass `changed-load-ramp` on a lightly loaded service, which version 7 failed. | Tester |

@@ -146,6 +146,8 @@ Rows that name no run were only read. Changed signatures, split helpers and adde
 
 ## After that reading
 
+A further reader, a model, read these and the five repairs. It found the first test weaker, which now also requires that an empty ReplicaSet stays empty, and that the old ones do not exceed the replicas.
+
 | Test | Change | Why |
 |---|---|---|
 | `TestSizesKeepTheCapacityAndThePermits` | It no longer limits an earlier template to its available pods. | That limit was [staged-fix-removes-serving-pods](bugs/staged-fix-removes-serving-pods.md). |

@@ -1,5 +1,7 @@
 # adopted-yaml-boolean-becomes-string (open)
 
+Also `adoption-changes-yaml-value`.
+
 - Found by: a tester (a model). Commit: 60fe4f96.
 - Severity: wrong value on hosts
 - Symptom: After 'twin config adopt' of a hand-edited 'debug: no', a new host gets the string "no", which is true for the application; no drift shows

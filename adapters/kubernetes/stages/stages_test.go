@@ -36,6 +36,9 @@ func TestSizesKeepTheCapacityAndThePermits(t *testing.T) {
 				t.Fatalf("seed %d: the sizes are %v", seed, sizes)
 			}
 		}
+		if earlier := sets["earlier"]; earlier != nil && *earlier.Spec.Replicas == 0 && sizes["earlier"] > 0 || sizes["old"]+sizes["earlier"] > replicaCount {
+			t.Fatalf("seed %d: the sizes %v revive an empty ReplicaSet, or the old ones exceed %d replicas", seed, sizes, replicaCount)
+		}
 		permittedCount := len(r.Updated)
 		if !r.IsReversing {
 			permittedCount += waitingCount
