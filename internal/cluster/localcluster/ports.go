@@ -8,9 +8,9 @@ import (
 )
 
 // Ports lie below Linux's ephemeral range, so that no outgoing connection takes
-// the port of a process that is being restarted.
+// the port of a process that is being restarted. They lie above 10080, the highest port that browsers refuse.
 const (
-	firstPort = 10000
+	firstPort = 10081
 	portCount = 18000
 )
 
