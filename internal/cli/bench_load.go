@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/bench/loadbench"
 	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/fleet/generator"
@@ -22,6 +24,7 @@ Modes:
   open-loop  bursty arrivals at a mean --rate for --duration, on sliding snapshots
   burst      --bursts times: a fresh snapshot, and --delay later --changes within --window
   serial     --changes one after another, once the control runs are stored
+  versions   serial, with the first versions of --changes services, of which --hub-share are hubs
 
 A refused, timed-out or incomplete rehearsal counts as an infinite wait. The exit
 code is 1 if an answer was wrong.`
@@ -49,7 +52,7 @@ func newBenchLoadCommand() *cobra.Command {
 		}),
 	}
 	flags := command.Flags()
-	flags.StringVar((*string)(&options.Mode), "mode", string(loadbench.ModeOpenLoop), "open-loop, burst or serial")
+	flags.StringVar((*string)(&options.Mode), "mode", string(loadbench.ModeOpenLoop), "open-loop, burst, serial or versions")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the changes and arrivals (default: random); a repeated seed reuses saved verdicts")
 	flags.IntVar(&options.Fleet.HostCount, "hosts", 40000, "hosts of the generated fleet")
 	flags.IntVar(&options.Fleet.ServiceCount, "services", 3000, "services of the generated fleet")
@@ -101,6 +104,11 @@ func writeLoadReport(output io.Writer, report loadbench.Report) {
 		report.WorkerCPUSeconds, report.LeaderCPUSeconds, report.RunCount, report.ExecutedEventCount)
 	fmt.Fprintf(output, "work in runs on several shards: %.0f%%; on several workers: %.0f%%\n\n",
 		100*report.PartitionedEventShare, 100*report.MultiWorkerEventShare)
+	for _, version := range report.Versions {
+		envelope := cmp.Or(version.Envelope, &spec.Envelope{})
+		fmt.Fprintf(output, "%s\t%s\t%.2f s\t%.1f core-s\tenvelope %v, %v\t%s\n",
+			version.Service, version.Kind, version.WaitSeconds, version.CPUSeconds, envelope.CPUCost, envelope.StartupTime, version.Digest)
+	}
 	fmt.Fprintln(output, "KIND\tCOUNT\tWAIT P50\tP90\tP99\tMAX\tCPU P50\tP90\tP99\tMAX")
 	for _, kind := range slices.Sorted(maps.Keys(report.ByKind)) {
 		row := report.ByKind[kind]

@@ -18,7 +18,7 @@ func TestEveryModeGetsRightAnswersFromRealProcesses(t *testing.T) {
 	if _, err := cluster.Client.ApplyPolicy(t.Context(), policy); err != nil {
 		t.Fatal(err)
 	}
-	for seed, mode := range []Mode{ModeSerial, ModeBurst, ModeOpenLoop} {
+	for seed, mode := range []Mode{ModeSerial, ModeBurst, ModeOpenLoop, ModeVersions} {
 		report, err := Run(t.Context(), cluster.Client, Options{
 			Mode: mode, Seed: uint64(seed), Fleet: generator.Options{HostCount: 60, ServiceCount: 10, CallCount: 20},
 			Mix: Mix{Opaque: 0.4, FleetWide: 0.33, Harmful: 0.33, Duplicate: 0.33}, SubmitterCount: 2,

@@ -26,6 +26,8 @@ type Mode string
 const (
 	// ModeSerial submits each change when the previous one has ended, with the control runs stored.
 	ModeSerial Mode = "serial"
+	// ModeVersions is ModeSerial with the first version of a different service in each change.
+	ModeVersions Mode = "versions"
 	// ModeBurst stores a fresh snapshot, submits changes within a short window, and waits for them.
 	ModeBurst Mode = "burst"
 	// ModeOpenLoop submits at a mean rate whatever the cluster's backlog, on sliding snapshots.
@@ -137,13 +139,15 @@ func (b *benchmark) selectMode() (run func(context.Context) error, err error) {
 	snapshotCount := 1
 	switch b.Mode {
 	case ModeSerial:
-		run = b.runSerial
+		run = func(ctx context.Context) error { return b.runSerial(ctx, (*workload).drawSubmissions) }
+	case ModeVersions:
+		run = b.runVersions
 	case ModeBurst:
 		run, snapshotCount = b.runBursts, b.BurstCount
 	case ModeOpenLoop:
 		run, snapshotCount = b.runOpenLoop, 1+int(b.Duration/b.SlideInterval)
 	default:
-		return nil, spec.Errorf("", 0, "mode %q must be %s, %s or %s", b.Mode, ModeSerial, ModeBurst, ModeOpenLoop)
+		return nil, spec.Errorf("", 0, "mode %q must be %s, %s, %s or %s", b.Mode, ModeSerial, ModeVersions, ModeBurst, ModeOpenLoop)
 	}
 	// The recorded times depend only on the seed, so that a seed reproduces its snapshots.
 	const epochUnixSeconds, secondsPerDay, dayCount = 1_700_000_000, 24 * 60 * 60, 5000
@@ -151,7 +155,7 @@ func (b *benchmark) selectMode() (run func(context.Context) error, err error) {
 	return run, nil
 }
 
-func (b *benchmark) runSerial(ctx context.Context) error {
+func (b *benchmark) runSerial(ctx context.Context, drawSubmissions func(w *workload, count int) []submission) error {
 	if err := b.advanceSnapshot(ctx); err != nil {
 		return err
 	}
@@ -159,7 +163,7 @@ func (b *benchmark) runSerial(ctx context.Context) error {
 		return err
 	}
 	return b.measureClusterUsage(ctx, func() error {
-		for _, next := range b.workload.drawSubmissions(b.ChangeCount) {
+		for _, next := range drawSubmissions(b.workload, b.ChangeCount) {
 			answered := b.rehearse(ctx, next, time.Now())
 			b.outcomes = append(b.outcomes, answered)
 			b.report.ElapsedSeconds += answered.wait.Seconds()

@@ -39,6 +39,8 @@ type Report struct {
 	FirstFailureSeconds Quantiles `json:"first_failure_seconds"`
 	// Slowest lists the answered submissions with the longest waits, longest first.
 	Slowest []SlowRehearsal `json:"slowest"`
+	// Versions lists the submissions of ModeVersions in their order.
+	Versions []VersionReport `json:"versions,omitempty"`
 	// BurstSeconds holds the time from the start of each burst to its last answer.
 	BurstSeconds []float64 `json:"burst_seconds,omitempty"`
 	// TimeTables describes each burst.
