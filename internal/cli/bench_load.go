@@ -68,6 +68,7 @@ func newBenchLoadCommand() *cobra.Command {
 	flags.Float64Var(&options.Mix.Hub, "hub-share", 0.15, "share of changes to the most called and the largest services")
 	flags.Float64Var(&options.Mix.Harmful, "harmful-share", 0.15, "share of changes that crash one service, and must fail")
 	flags.Float64Var(&options.Mix.WideHarmful, "wide-harmful-share", 0.05, "share of changes that triple the CPU cost of 120 services, and must fail")
+	flags.Float64Var(&options.Mix.Spreading, "spreading-share", 0, "share of changes to one service whose harm spreads by overload, retries or a restart loop")
 	flags.Float64Var(&options.Mix.Duplicate, "duplicate-share", 0, "share of repeated changes (default 0.1 in open-loop mode)")
 	flags.IntVar(&options.SubmitterCount, "submitters", 20, "number of submitters")
 	flags.IntVar(&options.ChangeCount, "changes", 20, "changes per burst, or in serial mode")

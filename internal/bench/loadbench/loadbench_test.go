@@ -32,6 +32,27 @@ func TestBurstsHaveDistinctChangesInExactShares(t *testing.T) {
 	}
 }
 
+func TestSpreadingChangesRotateTheirEditsOnTheServiceWithTheMostHardCallers(t *testing.T) {
+	fleet := &snapshot.Fleet{Services: []snapshot.Service{{Name: "a"}, {Name: "b"}, {Name: "c"}}, Calls: []snapshot.Call{
+		{Caller: 0, Callee: 1, Kind: snapshot.CallSoft}, {Caller: 0, Callee: 2, Kind: snapshot.CallHard}, {Caller: 2, Callee: 1, Kind: snapshot.CallSoft},
+	}}
+	keyCounts := map[string]int{}
+	for _, next := range newWorkload(1, Mix{Spreading: 0.3}, fleet, 3).drawSubmissions(20) {
+		if next.kind != KindSpreading {
+			continue
+		}
+		if names := next.change.Services.Names; !slices.Equal(names, []string{"c"}) {
+			t.Errorf("targets %q; expected c", names)
+		}
+		for _, key := range next.change.ListKeys() {
+			keyCounts[key]++
+		}
+	}
+	if keyCounts["cpu_cost"] != 6 || keyCounts["max_retries"] != 2 || keyCounts["startup_time"] != 2 {
+		t.Fatalf("changes by key: %v", keyCounts)
+	}
+}
+
 func TestOpaqueShareScalesTheOtherKinds(t *testing.T) {
 	var outcomes []outcome
 	for _, next := range newWorkload(1, Mix{Opaque: 0.75, FleetWide: 0.1}, testFleet, 3).drawSubmissions(200) {

@@ -155,7 +155,7 @@ func (r *Report) summarizeOutcomes(outcomes []outcome) {
 			continue
 		}
 		r.ChangesPerDay += secondsPerDay / r.ElapsedSeconds
-		if !o.kind.isHarmful() && o.result.Status == api.StatusFail {
+		if !o.kind.isHarmful() && o.kind != KindSpreading && o.result.Status == api.StatusFail {
 			r.HarmlessBlocked++
 		}
 		for _, saved := range o.result.Verdicts {

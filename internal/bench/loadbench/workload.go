@@ -25,6 +25,8 @@ const (
 	// A change of KindWideHarmful multiplies the cpu_cost of wideServiceCount services by wideCPUCostFactor.
 	wideServiceCount  = 120
 	wideCPUCostFactor = 3
+	// One service in spreadingDivisor, those with the most hard callers, is a possible target of KindSpreading.
+	spreadingDivisor = 10
 )
 
 // Kind classifies a submission by how its change was constructed.
@@ -38,6 +40,8 @@ const (
 	KindHarmful       Kind = "harmful"
 	KindWideHarmful   Kind = "wide_harmful"
 	KindDuplicate     Kind = "duplicate"
+	// KindSpreading has one of spreadingEdits. A service with enough headroom can pass it, so either result is valid.
+	KindSpreading Kind = "spreading"
 	// KindOpaque is a service's first opaque change on a snapshot, and KindFurtherOpaque any later one.
 	KindOpaque        Kind = "opaque"
 	KindFurtherOpaque Kind = "further_opaque"
@@ -45,6 +49,16 @@ const (
 
 // opaqueKeys are drawn uniformly, so half of the opaque changes are versions.
 var opaqueKeys = [...]string{"image", "image", "feature_variant", "upstream_url"}
+
+// spreadingEdits are used in rotation. They harm the neighbors of a service by overload, by retries, and by a restart loop.
+var spreadingEdits = [...]struct {
+	cpuCostFactor spec.Ratio
+	settings      spec.Settings
+}{
+	{spec.One * 3 / 2, nil},
+	{spec.One, spec.Settings{"max_retries": "6", "retry_budget": "3", "request_timeout": "50ms"}},
+	{spec.One, spec.Settings{"startup_time": "4m"}},
+}
 
 func (k Kind) isHarmful() bool { return k == KindHarmful || k == KindWideHarmful }
 
@@ -57,11 +71,12 @@ type Mix struct {
 	Harmful     float64 `json:"harmful"`
 	WideHarmful float64 `json:"wide_harmful"`
 	Duplicate   float64 `json:"duplicate"`
+	Spreading   float64 `json:"spreading"`
 }
 
 func (m Mix) isValid() bool {
-	return min(m.Opaque, m.FleetWide, m.Hub, m.Harmful, m.WideHarmful, m.Duplicate) >= 0 &&
-		max(m.Opaque, m.FleetWide+m.Hub+m.Harmful+m.WideHarmful+m.Duplicate) <= 1
+	return min(m.Opaque, m.FleetWide, m.Hub, m.Harmful, m.WideHarmful, m.Duplicate, m.Spreading) >= 0 &&
+		max(m.Opaque, m.FleetWide+m.Hub+m.Harmful+m.WideHarmful+m.Duplicate+m.Spreading) <= 1
 }
 
 type submission struct {
@@ -76,6 +91,9 @@ type workload struct {
 	mix                          Mix
 	services, hubs               []string
 	serviceRanks, submitterRanks *rand.Zipf
+	// spreadingTargets are the services of KindSpreading, and spreadingCount counts its changes so far.
+	spreadingTargets []string
+	spreadingCount   int
 	// deviations is a permutation, which makes successive changes distinct.
 	deviations []int
 	credits    map[Kind]float64
@@ -87,7 +105,7 @@ func newWorkload(seed uint64, mix Mix, fleet *snapshot.Fleet, submitterCount int
 	services := slices.Clone(fleet.ServiceNames())
 	random.Shuffle(len(services), func(a, b int) { services[a], services[b] = services[b], services[a] })
 	return &workload{
-		random: random, mix: mix, services: services, hubs: listHubs(fleet),
+		random: random, mix: mix, services: services, hubs: listHubs(fleet), spreadingTargets: listSpreadingTargets(fleet),
 		serviceRanks:   rand.NewZipf(random, zipfExponent, 4, uint64(len(services)-1)),
 		submitterRanks: rand.NewZipf(random, zipfExponent, 1, uint64(submitterCount-1)),
 		deviations:     random.Perm(int(maxCPUCostDeviation)),
@@ -96,7 +114,7 @@ func newWorkload(seed uint64, mix Mix, fleet *snapshot.Fleet, submitterCount int
 }
 
 // listHubs returns the services with the most callers, and those with the most hosts.
-func listHubs(fleet *snapshot.Fleet) (hubs []string) {
+func listHubs(fleet *snapshot.Fleet) []string {
 	callerCounts, hostCounts := map[string]int{}, map[string]int{}
 	for _, call := range fleet.Calls {
 		callerCounts[fleet.Services[call.Callee].Name]++
@@ -104,11 +122,24 @@ func listHubs(fleet *snapshot.Fleet) (hubs []string) {
 	for _, service := range fleet.Services {
 		hostCounts[service.Name] = len(service.Slots)
 	}
-	for _, counts := range []map[string]int{callerCounts, hostCounts} {
-		ranked := slices.SortedStableFunc(slices.Values(fleet.ServiceNames()), func(a, b string) int { return counts[b] - counts[a] })
-		hubs = append(hubs, ranked[:min(hubCount, len(ranked))]...)
+	return slices.Concat(listTopServices(fleet, callerCounts, hubCount), listTopServices(fleet, hostCounts, hubCount))
+}
+
+// listSpreadingTargets returns the services whose failures fail the most callers.
+func listSpreadingTargets(fleet *snapshot.Fleet) []string {
+	callerCounts := map[string]int{}
+	for _, call := range fleet.Calls {
+		if call.Kind == snapshot.CallHard {
+			callerCounts[fleet.Services[call.Callee].Name]++
+		}
 	}
-	return hubs
+	return listTopServices(fleet, callerCounts, max(1, len(fleet.Services)/spreadingDivisor))
+}
+
+// listTopServices returns the maxCount services with the highest counts.
+func listTopServices(fleet *snapshot.Fleet, counts map[string]int, maxCount int) []string {
+	ranked := slices.SortedStableFunc(slices.Values(fleet.ServiceNames()), func(a, b string) int { return counts[b] - counts[a] })
+	return ranked[:min(maxCount, len(ranked))]
 }
 
 // drawKinds returns count kinds in random order. Their shares follow the mix
@@ -128,6 +159,7 @@ func (w *workload) drawKinds(count int) []Kind {
 	addKind(KindHarmful, modelledShare*w.mix.Harmful)
 	addKind(KindWideHarmful, modelledShare*w.mix.WideHarmful)
 	addKind(KindDuplicate, modelledShare*w.mix.Duplicate)
+	addKind(KindSpreading, modelledShare*w.mix.Spreading)
 	kinds = append(kinds, slices.Repeat([]Kind{KindSingleService}, count-len(kinds))...)
 	w.random.Shuffle(count, func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
 	return kinds
@@ -161,6 +193,11 @@ func (w *workload) drawChange(kind Kind) spec.Change {
 		targets.Names[0] = w.hubs[w.random.IntN(len(w.hubs))]
 	case KindHarmful:
 		edit.Set = spec.Settings{"crash": "always"}
+	case KindSpreading:
+		harm := spreadingEdits[w.spreadingCount%len(spreadingEdits)]
+		w.spreadingCount++
+		targets.Names[0] = w.spreadingTargets[w.random.IntN(len(w.spreadingTargets))]
+		edit.Multiply["cpu_cost"], edit.Set = harm.cpuCostFactor+deviation, harm.settings
 	case KindWideHarmful:
 		edit.Multiply["cpu_cost"] *= wideCPUCostFactor
 		targets.Names = nil
