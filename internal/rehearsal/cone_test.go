@@ -69,6 +69,9 @@ func TestAConeOfTheTargetsFindsTheHarmOfAnExactPair(t *testing.T) {
 		run.Cone = &model.Cone{Services: []int{target}, Faults: run.Faults}
 		cone, _, err := Executor{}.ExecutePair(t.Context(), fleet, run)
 		testsupport.RequireNoError(t, err)
+		if testsupport.AssertEqual(t, "oversized cone for harm through "+test.name, cone.IsOversizedCone(), test.coneSize == 0); cone.IsOversizedCone() {
+			cone = exact
+		}
 		testsupport.AssertEqual(t, "size of the cone for harm through "+test.name, cone.ConeSize, test.coneSize)
 		testsupport.AssertEqual(t, "victims of harm through "+test.name, listViolatedServices(fleet, cone), listViolatedServices(fleet, exact))
 		if test.victim != "" && !slices.Contains(listViolatedServices(fleet, cone), test.victim) {

@@ -206,3 +206,17 @@ func TestRemotePairsGiveTheSerialVerdictOfAPart(t *testing.T) {
 	}
 	assertVerdictEqualsFullRuns(t, fleet, change, source, cluster.newExecutor(t, fleet))
 }
+
+func TestTheExactPairOfAnOversizedConeIsRequested(t *testing.T) {
+	fleet, cluster := newConeFleet(t, "defaults: {platform.push_rate: 1}"), &fakeCluster{}
+	change, source := parseInput(t, "services: [hub], set: {autoscaler.min_hosts: 13}", "")
+	executor, exactCount := cluster.newExecutor(t, fleet), 0
+	executor.Cache, executor.MaxInlineCost = NewControlCache(1<<30), time.Hour
+	assertVerdictEqualsFullRuns(t, fleet, change, source, executor)
+	for pair := range cluster.started {
+		if pair.Run.Cone == nil && pair.FullRuns.Candidate {
+			exactCount++
+		}
+	}
+	testsupport.AssertEqual(t, "requested exact pairs", exactCount, 3)
+}
