@@ -14,6 +14,8 @@ A one-core worker holds a few logs of 50 to 180 MiB, and one machine has the mem
    1,000 machines take 220 core-hours to start, which leaves too little of the 400 for the four loads.
 5. On 16 workers of 8 cores: what is the p99 of 15 bursts while a worker or the leader fails?
 6. On 24 machines with 88 cores, which are half as many: how long does a halt of 40,000 agents take with the new push core, under delay and loss?
+7. On 500, with model version 8 and before the work on its waits: where does the time of narrow changes, of a burst and of first versions go, and do the parts and references still fit the workers' memory?
+   An emulation has neither the logs' sizes nor the network. Fewer machines would change which controls are prewarmed.
 
 ## What each cluster showed
 

@@ -117,6 +117,26 @@ The stricter cones have a price. With debug logs and seed 27184, 4005ffa1 took 9
 of which 1,240 belong to the two fleet-wide changes. Full runs that repeat another worker's are about 3% of the CPU time, so no scheduling can recover that.
 The earlier ratio of 0.26 to 0.4.0 was that of one favourable seed on a contended host, and of a rule that lost approvals.
 
+## 5. Model version 8, before the work on its waits (cd483d80)
+
+Seed 88271 ran alternately with 0.5.0.
+
+| | 60fe4f96 | cd483d80 |
+|---|---|---|
+| The burst took, in s | 38.2, 34.5, 31.8 | 44.3, 39.2, 40.7 |
+| CPU limit | 32.7, 29.6, 27.0 | 39.1, 34.5, 36.3 |
+| Hardware's limit, as a fifteenth of that; with the arrivals | 2.0; 5 | 2.4; 5 |
+| Core-seconds of the workers | 1,090, 996, 910 | 1,293, 1,148, 1,204 |
+| Those of the two fleet-wide changes | 807, 740, 676 | 1,014, 894, 943 |
+| Half, 90% and all workers had finished (third run) | 31.7, 31.7, 31.7 | 40.6, 40.6, 40.6 |
+| Median wait | 3.3, 2.1, 1.8 | 2.3, 2.3, 1.7 |
+| The slowest 1% | 36.8, 33.3, 29.8 | 43.1, 38.0, 39.4 |
+| Computing | 77 to 83% | 84 to 86% |
+| Garbage collection; kernel; sending | 2%; 1 to 6%; 0.4% | 2%; 1 to 2%; 0.4% |
+| Idle while tasks were queued; while none was | 9 to 10%; 5% | 7 to 8%; 4 to 5% |
+
+Model version 8 costs 20% more, all of it in the fleet-wide changes, and with the same count of runs. The last workers had the median work, and waited for others.
+
 ## What stands in the way
 
 - **The longest wait is within 1.3 times the CPU limit,** and that is 15 times the hardware's. So the cost of [a run](step-roofline.md) and the count of exact pairs decide it. No schedule gains over a fifth.
