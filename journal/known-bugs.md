@@ -189,4 +189,3 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Config files | A `set` that is three flat names deep gave false drift. `twin rollout show` lists the removal of a pushed dotted name that stays. | Tester, developer |
 | Kubernetes | An edit from 0 to 8 replicas with a new template starts 7 pods of the old one, as in 0.5.0. Twice, a rollout showed `reverted` during a controller's restart while updated pods still ran. | Tester |
 | Kubernetes | A restart of all pods reverses a harmless update if no old pod is left, or if the controller restarts meanwhile. Under a full quota, a replica may show `starting` instead of `start_blocked`. | Developer |
-| Verdicts | Parts drop controller upgrades, as they do the platform key of `other-versions-hide-platform-joint-harm`. The ramp's cap lets a doubled `cpu_cost` pass `changed-load-ramp` on a lightly loaded service, which version 7 failed. | Tester |

@@ -1,10 +1,9 @@
-# intermediate-push-unbounds-call-steps (open)
+# intermediate-push-unbounds-call-steps
 
-- Found by: a tester (a model), at f9bde717
-- Severity: wrong answer (false pass) (also in 0.5.0)
-- Promise: VE7: small steps add up
-- Symptom: front -> api -> db. After a push of api's call_factor 0.9, front's call_factor rises in 2% steps to 1.20 (in one run to 1.26) without an approval. As one change, 1.10 does not pass without an approval, and 1.20 fails with an error spike of 27% against 8%.
-- Cause (inferred, not confirmed): the references work for larger steps: 1.14 to 1.20 fails with earlier_steps, but 1.14 to 1.16 passes after 4 pairs. takeLook and listSuspects (internal/rehearsal/verdict) skip a subject unless isWorsened, which is the sign of the step's own excess in the first 1 or 4 pairs. For a small step that sign may be noise, so the reference is never consulted. If so, api's push matters only through the random numbers.
-- Repeats: 3 of 3 with 2% steps, and once to 1.12 with 1% steps; CONTROL=1 stops at 1.04. It takes about 70 s.
-- Attempt: none yet.
-- Expected failure: `test/knownbugs/cases/intermediate-push-unbounds-call-steps`.
+- Found by: a tester of verdicts (a model). 0.5.0 has it too.
+- Symptom: front calls api, which calls db. After a push of api's `call_factor` 0.9, front's rose in steps of 2% to 1.20 without an approval. As one change, 1.10 needs one, and 1.20 fails.
+- Cause: A step that adds less than 1/32 to db's load did not count as loading it. api was then no caller of a loaded service, so the local reference undid its reduction, and equalled the whole fleet's.
+- Wrong guess: The report suspected the sign of `isWorsened`. A trace showed that it was true in every look, and that the local reference never ran.
+- Fix: The earlier pushes that count for a step follow from every callee that gets more calls, however few (`findReachedServices`). That holds for the local references and for the faults of the sum of steps. The case's steps stop at 1.08.
+- Test: `TestAnEarlierReductionOfCallsInAMiddleTierHidesNoStepOfItsCaller`.
+- Cost: None unless a change adds calls after pushes of a `call_factor`. It can then have the local references and the one part that a larger step has.

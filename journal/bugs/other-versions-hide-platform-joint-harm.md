@@ -1,10 +1,8 @@
-# other-versions-hide-platform-joint-harm (open)
+# other-versions-hide-platform-joint-harm
 
-- Found by: a tester (a model), at f9bde717 (first seen at 8ef6e4a3)
-- Severity: wrong answer (false pass) (also in 0.5.0; remainder of 5bdfd0b7)
-- Promise: VE2: an unrelated edit cannot clear a check
-- Symptom: platform.provision_time 3h with cpu_cost x1.5 of db fails changed-load-ramp (error spike of 17 points); with a harmless release of five unconnected services in the same change, all 50 scenarios pass without an approval
-- Cause (by reading): internal/rehearsal/verdict/parts.go: SelectServices drops the platform keys (and controllers) from each part, buildPlatformPart has only them, and advancePart skips the whole change if the part alone passes. No part has both. A service part could keep the platform keys.
-- Repeats: 4 of 4, at three loads; CONTROL=1 passes.
-- Attempt: none yet.
-- Expected failure: `test/knownbugs/cases/other-versions-hide-platform-joint-harm`.
+- Found by: a tester of verdicts (a model). 0.5.0 has it too.
+- Symptom: `platform.provision_time: 3h` with 1.5 times the `cpu_cost` of db fails `changed-load-ramp`. With a harmless release of five unconnected services in the same change, all 50 scenarios passed.
+- Cause: The whole change meets a part's faults only if the part alone is no plain pass. A part of services had no platform keys or upgrades, and the platform's part had no edits and no upgrades.
+- Fix: Platform keys and upgrades act on every service, so every part keeps them (`addFleetPart`). Its faults are still those of its services.
+- Test: `TestOtherVersionsDoNotHideTheJointHarmOfAPlatformKeyAndAnEdit`. Upgrades have no test of their own; beside an edit they already needed an approval, except the pusher's.
+- Cost: None for a change without such keys. With them, each part has exact pairs instead of cones, and an upgrade beside edits has one more part.

@@ -164,3 +164,15 @@ func TestOtherVersionsDoNotHideTheHarmOfAPlatformKey(t *testing.T) {
 	result := rehearseChange(t, fleet, change, "changed-load-ramp")
 	testsupport.AssertEqual(t, "failure and note", [2]bool{len(result.failed) == 1, result.hasNote(verdict.NoteFaultsOfPart)}, [2]bool{true, true})
 }
+
+func TestOtherVersionsDoNotHideTheJointHarmOfAPlatformKeyAndAnEdit(t *testing.T) {
+	services, names := listServices("app", 5, 3, 0.05)
+	fleet := newStatedFleet(t, snapshottest.Fleet{Services: append(services, snapshottest.Service{Name: "db", HostCount: 9, CPU: 0.1})})
+	autoscaler := spec.Settings{"autoscaler.enabled": "true", "autoscaler.min_hosts": "9", "autoscaler.max_hosts": "18", "autoscaler.target_cpu": "0.7"}
+	fleet = deriveFleet(fleet, snapshot.Mix{Pushes: []snapshot.Push{{Service: "db", Edit: spec.Edit{Set: autoscaler}, Baseline: spec.Edit{Set: autoscaler}}}})
+	const platformEdit, costEdit = "{services: all, set: {platform.provision_time: 3h}}, ", "{services: [db], multiply: {cpu_cost: 1.5}}, "
+	for edits, failureCount := range map[string]int{platformEdit: 0, costEdit: 0, platformEdit + costEdit: 1} {
+		change := parseChange(fleet, "edits: ["+edits+"{services: "+names+", set: {image: v2, restart_waits_for_ready: true}}]")
+		testsupport.AssertEqual(t, "failures of "+edits, len(rehearseChange(t, fleet, change, "changed-load-ramp").failed), failureCount)
+	}
+}

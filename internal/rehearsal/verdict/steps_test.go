@@ -226,3 +226,22 @@ func TestAnEarlierReductionOfCallsHidesNoStepOfTheCallee(t *testing.T) {
 		testsupport.AssertEqual(t, "failure and note of "+edits, [2]bool{len(result.failed) > 0, result.hasNote(verdict.NoteEarlierSteps)}, [2]bool{isBlocked, isBlocked})
 	}
 }
+
+// Each step adds less than 1/32 to the load of db.
+func TestAnEarlierReductionOfCallsInAMiddleTierHidesNoStepOfItsCaller(t *testing.T) {
+	recorded := newStatedFleet(t, snapshottest.Fleet{
+		Services: []snapshottest.Service{{Name: "front", HostCount: 6, CPU: 0.05}, {Name: "api", HostCount: 6, CPU: 0.05}, {Name: "db", HostCount: 12, CPU: 0.8}},
+		Calls:    []snapshottest.Call{{Caller: "front", Callee: "api", Share: 1}, {Caller: "api", Callee: "db", Share: 1}},
+	})
+	isBlocked := func(currentPercent, nextPercent int) bool {
+		fleet := derivePushes(recorded, newPush("api", "call_factor", "0.7"), newPush("front", "call_factor", fmt.Sprint(float64(currentPercent)/100)))
+		return !passesWithoutApproval(t, fleet, fmt.Sprint("services: [front], set: {call_factor: ", float64(nextPercent)/100, "}"), "surge-fleet")
+	}
+	percent := 100
+	for percent < 160 && !isBlocked(percent, percent+2) {
+		percent += 2
+	}
+	if isBlocked(100, percent) {
+		t.Errorf("steps reach a call_factor of %d%%, which is blocked as one change", percent)
+	}
+}

@@ -44,7 +44,7 @@ func (e *Evaluation) buildOmittedSurge(change *spec.Change) (surge model.Fault, 
 	for _, service := range surge.Services {
 		surging[service] = externalShares[service]
 	}
-	for service, share := range propagateShares(fleet.Calls, surging, func(call *snapshot.Call) (int, int) { return call.Caller, call.Callee }) {
+	for service, share := range propagateShares(fleet.Calls, surging, getCallEnds) {
 		found = found || isLoaded[service] && share+surging[service] > minOmittedShare
 	}
 	return surge, found
@@ -73,6 +73,8 @@ func computeCallerShares(fleet *snapshot.Fleet, isSelected []bool) []spec.Ratio 
 	}
 	return shares
 }
+
+func getCallEnds(call *snapshot.Call) (caller, callee int) { return call.Caller, call.Callee }
 
 // propagateShares returns, by service, what reaches it from the sources through one or more calls, each of which passes on its share.
 func propagateShares(calls []snapshot.Call, sources []spec.Ratio, getEnds func(*snapshot.Call) (from, to int)) []spec.Ratio {
