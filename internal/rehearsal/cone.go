@@ -27,6 +27,8 @@ type conePair struct {
 	// control and candidate are the logs of the latest execution of scope.
 	scope              []int
 	control, candidate *model.Log
+	// seconds sums the CPU time of all executions of scope.
+	seconds float64
 }
 
 // RepeatFirstCone returns the digests of the first pair of a verdict with the note verdict.NoteTargetsOnly.
@@ -49,6 +51,7 @@ func (x *execution) executeConePair(ctx context.Context, run model.RunSpec) (_ *
 	if err != nil {
 		return nil, err
 	}
+	defer func() { x.coneCosts.add(boundary.cost.Seconds, p.seconds) }()
 	p.controlBoundary, p.candidateBoundary = boundary.log, boundary.log
 	if p.cone.IsWide {
 		err = p.executeCauses(ctx, run.GetBoundary())
@@ -133,6 +136,7 @@ func (p *conePair) executeScope(ctx context.Context) (err error) {
 
 func (p *conePair) executeScopedRun(ctx context.Context, run model.RunSpec, boundary *model.Log) (*model.Log, error) {
 	outcome, err := p.executeRun(ctx, p.Ticket, run, runPlan{boundary: boundary, scope: p.scope, requiresLog: true})
+	p.seconds += outcome.Stats.CPUSeconds
 	if err == nil && outcome.Result.Failure != nil { // Only an exact run shows whether a controller really gets such inputs.
 		return nil, errNeedsExactPair
 	}

@@ -174,7 +174,8 @@ func TestOnlyShortConesExecuteOnTheWorkerOfTheirVerdict(t *testing.T) {
 	testsupport.RequireValue(current.getBoundary(t.Context(), run))
 	testsupport.RequireValue(current.getBoundary(t.Context(), verdict.ControlOf(run)))
 	run.Replicate, run.Cone = 6, &model.Cone{Services: []int{0}, IsWide: true}
-	for controlSeconds, expected := range map[float64]bool{0.5: true, 12: false} {
+	current.MaxInlineCost = 20 * time.Millisecond
+	for controlSeconds, expected := range map[float64]bool{0.01: true, 12: false} {
 		current.costs.Control.Seconds = controlSeconds
 		testsupport.AssertEqual(t, fmt.Sprintf("short after a control of %v s", controlSeconds), current.isShort(verdict.PairRequest{Run: run}), expected)
 	}
@@ -219,4 +220,27 @@ func TestTheExactPairOfAnOversizedConeIsRequested(t *testing.T) {
 		}
 	}
 	testsupport.AssertEqual(t, "requested exact pairs", exactCount, 3)
+}
+
+func TestALongNarrowConeIsRequestedAlthoughItsBoundaryIsHere(t *testing.T) {
+	fleet := newConeFleet(t, "")
+	change, source := parseInput(t, "services: [db], multiply: {cpu_cost: 1.01}", "")
+	run := testsupport.RequireValue(fleet.PlanCandidate(change, source)).RunSpec
+	current := &evaluation{execution: Executor{Cache: NewControlCache(1 << 30), MaxInlineCost: 20 * time.Millisecond}.newExecution(fleet), hasFirstPair: true}
+	testsupport.RequireValue(current.getBoundary(t.Context(), verdict.ControlOf(run)))
+	run.Replicate, run.Cone, current.costs.Control.Seconds = 6, &model.Cone{Services: []int{0}}, 0.1
+	testsupport.AssertEqual(t, "short at first", current.isShort(verdict.PairRequest{Run: run}), true)
+	current.coneCosts.add(0.1, 0.05)
+	testsupport.AssertEqual(t, "short after a cone of 50 ms", current.isShort(verdict.PairRequest{Run: run}), false)
+}
+
+func TestAnEvaluationThatStartsWithAConeExecutesNoOtherBoundary(t *testing.T) {
+	fleet, cluster := newConeFleet(t, ""), &fakeCluster{}
+	change, source := parseInput(t, "services: [db], set: {crash: always}", "faults: [{kind: host_loss, services: [db], fraction: 0.3, at: 1h, duration: 10m}]")
+	var laterRunCount atomic.Int64
+	executor := cluster.newExecutor(t, fleet)
+	executor.Cache, executor.OnRun = NewControlCache(1<<30), func(run model.RunSpec, _ verdict.Stats, _ error) { laterRunCount.Add(int64(min(run.Replicate, 1))) }
+	outcome := testsupport.RequireValue(executor.Evaluate(t.Context(), fleet, change, source))
+	testsupport.AssertEqual(t, "first pair is a cone", outcome.Verdict.HasNote(verdict.NoteTargetsOnly), true)
+	testsupport.AssertEqual(t, "local runs of later replicates", laterRunCount.Load(), 0)
 }
