@@ -46,8 +46,8 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K30 | The import ignores node selectors and volumes' zones, and pools share spares (`tainted-nodes-count-as-spares`, `small-workload-lacks-spares`) | Not reached | The model needs several pools. |
 | K31 | A short startup deadline is not simulated, and a pushed target shifts with a sidecar (`diff-drops-probe-timing`, `pushed-target-keeps-old-capacity`) | Not reached | |
 | K32 | A pod escapes a stage's hold if the webhook dies (`reinstalled-chart-holds-no-pods`) | Fixed | `TestStagesUnderDisturbances` |
-| K33 | A fleet-wide stage misses harm to one service (`stage-misses-harm-to-one-of-many-services`, `known-14`) | Failed attempt | XF for a service of one host, and the related `other-version-clears-one-host-crash` |
-| K34 | A value that hangs hosts after their bake can complete (`hosts-lost-one-stage-later-pass`) | Not reached | XF for half of the hosts |
+| K33 | A fleet-wide stage misses harm to one service (`stage-misses-harm-to-one-of-many-services`, `known-14`) | Partly fixed | The crash of a service's only host, among up to eleven such services: `TestCrashOfTheOnlyHostOfAServiceReversesAStageOfManyHosts`. XF for its CPU, and `other-version-clears-one-host-crash` for more services. |
+| K34 | A value that hangs hosts after their bake can complete (`hosts-lost-one-stage-later-pass`) | Partly fixed | `TestValueThatHangsHalfOfTheHostsAfterTheirBakeIsReversed`. A quarter of the hosts, or two, still pass. |
 | K35 | Without `desired_hosts`, evictions in the last stage pass (`last-evictions-equal-scale-down`) | No fix | They equal a scale-down. |
 | K36 | An agent that loses its data in a stage escapes the CPU check (`erased-agent-passes-without-reload`) | Fixed | `TestRulesOfLateWrites` |
 | K37 | A stalled recording rule, or a sum of ports, passes a stage (`stalled-rule-passes-stages`, `ended-port-passes-stages`) | Not reached | XF for both. A rule that the store lists does not show it. |

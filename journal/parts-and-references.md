@@ -60,5 +60,5 @@ which [took a fifth of a burst](wide-changes.md).
 ## The search
 
 `go test ./internal/rehearsal/verdict -run StaysBlocked -metamorphic.first-seed 1000 -metamorphic.seeds 200` adds edits, versions, returns and further targets to harmful changes.
-198 seeds are clean. 1011 and 1050 show the open bug [other-version-clears-one-host-crash](bugs/other-version-clears-one-host-crash.md).
+198 seeds are clean. 1011 and 1050 showed, before its fix, [other-version-clears-one-host-crash](bugs/other-version-clears-one-host-crash.md).
 The relations of steps, regrouped edits and engines are clean on the same 200 seeds. For steps, 53 of them have no clearly harmful factor, and are skipped. The search has no controller upgrades.

@@ -25,4 +25,18 @@
 - With 16 real agents that were killed 17 s after their reload, and bakes of 12 s, the rollout reverses in its second stage.
 - Testers found seven regressions of this fix and its repairs, each with its own file. Six reversed harmless rollouts after reimages, scale-downs or restarts, and one lost the carried count.
 - Tests: TestHostsThatVanishInALaterStageReverseTheRollout, TestEarlierHostsWithoutTheValueAreLostOnlyIfTheyHadVanished, TestLossesOfBothGroupsDoNotAddUp, and "late hang" in `test/stagesim`.
-- Expected failure of what remains: `TestValueThatHangsHalfOfTheHostsAfterTheirBakeIsReversed` of `test/stagesim`.
+
+## Half of the hosts (K34)
+
+A value that hung every second host completed with 5 of 12 lost. Hosts of earlier stages that vanish without a notice are now allowed a quarter, are tested against 5%, and must be at least three.
+Harmless rollouts to one service that reversed, of 3,000 with generated traces and seeds from 8810000:
+
+| Rule | Agents announce a scale-down | They are killed | Every second host hangs |
+|---|---|---|---|
+| Half, 10% | 5 | 8 | Completes |
+| A quarter, 10% | 5 | 8 | Completes |
+| A quarter, 5% | 5 | 14 | Reverses |
+| That with at least three; **kept** | 5 | 11 | Reverses |
+
+The third row reversed none of 600 harmless fleet-wide rollouts to 400 hosts. The real traces were not measured again. Rehearsals do not use this check.
+Test: `TestValueThatHangsHalfOfTheHostsAfterTheirBakeIsReversed`.

@@ -6,4 +6,4 @@
 - Fix: `LowerBaselines`, which already applied to the rate at the start of the rollout, also applies to that at the start of the stage. Only the fall beyond that of the hosts without the value excuses CPU. That left a single host completing, so `omitEndedSpikes` also reads the last quarter of a bake before the stage.
 - Test: TestErrorsThatEndWithoutTheValueExcuseNoCPU, TestStageStartErrorRateOmitsASpikeThatHasEnded.
 - Cost: One copy of a service's evidence for each judgement. One more evaluation of the queries for each reading, if a host failed a tenth of its requests at the start of the stage.
-- Not fixed: If the first stage takes all hosts of a service, the spike still counts as an outage that the value ended, so the rollout waits with the costly value where 0.5.0 reversed. Lowering the baseline of the whole rollout in the same way was not tried: the error check shares it, and intermittent errors could then reverse harmless values.
+- A first stage of all hosts had [a fix of its own](costly-value-waits-after-error-spike.md).

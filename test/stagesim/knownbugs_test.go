@@ -18,14 +18,3 @@ func TestFleetWideValueThatDoublesTheCPUOfAServiceOfOneHostIsReversed(t *testing
 	f.runFor(300)
 	knownbug.Expect(t, "stage-misses-harm-to-one-of-many-services", f.Rollout.Status == plan.StatusComplete, "the rollout completes")
 }
-
-func TestValueThatHangsHalfOfTheHostsAfterTheirBakeIsReversed(t *testing.T) {
-	f, hostCount := newTestFleet(t, 2), 0
-	f.runWithLateLosses(1, func(name string) {
-		if hostCount++; hostCount%2 == 0 {
-			delete(f.agents, name)
-		}
-	})
-	lostCount := f.countRemovedHosts()["api"]
-	knownbug.Expect(t, "hosts-lost-one-stage-later-pass", f.Rollout.Status == plan.StatusComplete && lostCount >= 5, "the rollout completes with 5 of 12 hosts lost")
-}

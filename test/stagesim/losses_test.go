@@ -428,3 +428,13 @@ func TestEvictionsInAllStagesReverseTheLastOne(t *testing.T) {
 		testsupport.AssertEqual(t, fmt.Sprint("IsReversed with a desired decrease of ", decrease), f.Rollout.IsReversed, expected)
 	}
 }
+
+func TestValueThatHangsHalfOfTheHostsAfterTheirBakeIsReversed(t *testing.T) {
+	f, hostCount := newTestFleet(t, 2), 0
+	f.runWithLateLosses(1, func(name string) {
+		if hostCount++; hostCount%2 == 0 {
+			delete(f.agents, name)
+		}
+	})
+	testsupport.AssertEqual(t, f.describeState(), f.Rollout.IsReversed, true)
+}

@@ -160,3 +160,16 @@ func TestHostsThatJoinDuringTheWaitOfACostlyFixGetIt(t *testing.T) {
 		testsupport.AssertEqual(t, name+": "+f.describeState(), actual, []bool{true, true})
 	}
 }
+
+func TestErrorsThatEndedBeforeAFirstStageOfAllHostsAreNoOutage(t *testing.T) {
+	for stageStartErrorRate, expectsReversal := range map[int64]bool{0: true, int64(spec.One * 6 / 10): false} {
+		f := startRequestErrors(t, spec.One*6/10, 500, 2000)
+		for name := range f.agents {
+			if f.Signals.StageStartErrorRates[name] = stageStartErrorRate; name != "api0" {
+				delete(f.agents, name)
+			}
+		}
+		f.runFor(3000)
+		testsupport.AssertEqual(t, f.describeState(), []bool{f.Rollout.IsReversed, f.Rollout.Status == plan.StatusComplete}, []bool{expectsReversal, false})
+	}
+}

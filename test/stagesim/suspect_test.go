@@ -49,3 +49,17 @@ func TestServiceWhoseOnlyHostWasReimagedGetsASecondSample(t *testing.T) {
 		testsupport.AssertEqual(t, "IsUpdated of the host", f.Records["x007-0"].IsUpdated, !isValueHarmful)
 	}
 }
+
+func TestCrashOfTheOnlyHostOfAServiceReversesAStageOfManyHosts(t *testing.T) {
+	f := newTestFleet(t, 2000)
+	f.Policy.MaxServicePercent *= 4
+	f.Services, f.Limits.Services["db"] = append(f.Services, "db"), f.Limits.Services["api"]
+	f.connectHost("db", 0)
+	f.onApply = func(host string) {
+		if host == "db0" {
+			f.failHost(host, true)
+		}
+	}
+	f.runFor(60)
+	testsupport.AssertEqual(t, f.describeState(), f.Rollout.IsReversed, true)
+}

@@ -131,6 +131,9 @@ type judge struct {
 	// Every group is one more chance of a false alarm, so thresholds rise with these sizes. Callers
 	// are counted apart, or a widely called service would need more evidence against its canary.
 	changed, callers familySize
+	// singleHostServiceCount counts the updated services of one host. No second host can confirm their failures,
+	// so those are a family of their own, which the hosts of larger services do not dilute.
+	singleHostServiceCount int64
 }
 
 // familySize counts the hosts and services that share one probability of a false alarm.
@@ -150,7 +153,9 @@ func newJudge(stage Stage, services []Evidence) judge {
 			j.callers.addService(service)
 			continue
 		}
-		j.changed.addService(service)
+		if j.changed.addService(service); service.hasOneHost() {
+			j.singleHostServiceCount++
+		}
 		for cohort := range service.Cohorts {
 			j.all.Cohorts[cohort].addTotals(&service.Cohorts[cohort])
 		}

@@ -23,6 +23,10 @@ func (a *assessment) addOutage(service *watchedService, limits *ServiceLimits) {
 		return
 	}
 	var outage health.Outage
+	// With no host outside the stage, only the rate just before it shows whether the errors had ended without the value.
+	hasOnlyStageHosts := a.Signals != nil && !slices.ContainsFunc(a.entries, func(entry health.Host) bool {
+		return entry.Cohort == health.CohortEarlier || entry.Cohort == health.CohortOther && entry.ErrorRate.IsKnown
+	})
 	for index, entry := range a.entries {
 		host, member := &service.hosts[index], &a.turnover.Members[index]
 		before, after := host.report.GetHealthyCpuMillicores(), host.report.GetCpuMillicores()
@@ -30,6 +34,9 @@ func (a *assessment) addOutage(service *watchedService, limits *ServiceLimits) {
 		cpu.IsKnown = cpu.IsKnown && before > 0 && (after > 0 || entry.State != health.StateHealthy)
 		isOriginal := member.IsOriginal && (member.IsConnected || member.HasLeftSince(a.FirstStage.LifecycleClock))
 		wasDown := host.listing != nil && host.listing.WasDown
+		if hasOnlyStageHosts && a.sinceStageStart[index].ErrorRate.IsKnown {
+			entry.ErrorRate.Before = min(entry.ErrorRate.Before, a.sinceStageStart[index].ErrorRate.Before)
+		}
 		outage.AddHost(entry, isOriginal, wasDown, cpu)
 		if pastCPU := host.report.GetPastCpuMillicores(); entry.Cohort == health.CohortStage && !wasDown && cpu.IsKnown && pastCPU > 0 {
 			outage.AddOldValueCPU(cpu.Before, pastCPU)

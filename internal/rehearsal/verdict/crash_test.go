@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
+	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
@@ -35,4 +36,23 @@ func assertCrashIsContained(t *testing.T, startupTime, startupFactor string) {
 			}
 		}
 	}
+}
+
+// countSingleHostCrashFailures rehearses an image for the only host of db beside a flag, in a fleet with serviceCount services of one host.
+func countSingleHostCrashFailures(t *testing.T, serviceCount int) (inertCount, opaqueCount int) {
+	t.Helper()
+	services, names := listServices("cron", serviceCount-1, 1, 0.1)
+	services = append(services, snapshottest.Service{Name: "app", HostCount: 24, CPU: 0.1}, snapshottest.Service{Name: "db", HostCount: 1, CPU: 0.1})
+	countFailures := func(configYAML string) int {
+		fleet := newStatedFleet(t, snapshottest.Fleet{Services: services, ConfigYAML: configYAML})
+		change := parseChange(fleet, "edits: [{services: [db], set: {image: v2}}, {services: [app], set: {banner: sale}}, {services: "+names+
+			", set: {banner: sale}}], rollout: [{budget: 1}, {budget: 100%}]")
+		return len(rehearseChange(t, fleet, change, "no-fault").failed)
+	}
+	return countFailures("keys: {banner: {inert: true}}"), countFailures("")
+}
+
+func TestAStageOfManyHostsStopsTheCrashOfTheOnlyHostOfAService(t *testing.T) {
+	inertCount, opaqueCount := countSingleHostCrashFailures(t, 11)
+	testsupport.AssertEqual(t, "failures beside an inert and an opaque flag", [2]int{inertCount, opaqueCount}, [2]int{})
 }
