@@ -30,7 +30,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K14 | Other starts ignore an aborted rollout's measured CPU cost (`superseding-fix-is-stuck-by-measured-cost`) | Not reached | |
 | K15 | An aborted rollout's revert can give a host that is behind an unrehearsed config (`catch-up-creates-unrehearsed-configs`) | Not reproduced | Only by reading: the push core seems to exclude it. |
 | K16 | A reverse stage during another rollout's rehearsal leaves outdated verdicts valid (`step-starts-on-outdated-mix`) | Fixed | `TestRulesOfInterventionsDuringARehearsal` |
-| K17 | A second recording or intervention does not void a step's pass (same file) | Partly fixed | Same test, and `TestRecordingVoidsAPassAlsoAfterAnIntervention`. It remains for an incident's steps, and for a recording with the same `fleet.yaml`. |
+| K17 | A second recording or intervention does not void a step's pass (same file) | Partly fixed | Same test, `TestRecordingVoidsAPassAlsoAfterAnIntervention` and `TestPassWaitsWhileTheLeaderLoadsANewRecording`. It remains for an incident's steps, and for a recording with the same `fleet.yaml`. |
 | K18 | A new host gets the committed config without a rehearsal under a later policy | Not reached | |
 | K19 | Entry points beyond the tenth get no surge (`surge-omits-small-entry-points`) | Fixed | `TestEntryPointsBeyondTheTenthGetTheirSurge`. At most ten of them double at once. |
 | K20 | A controller can depend on the date unnoticed (`controller-may-depend-on-date`) | Not reached | |
@@ -185,7 +185,6 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Access | Each token's revocation signs the list for all relays again. | Tester |
 | Stages | One service's outage may suppress the reversal for CPU of other services in the same change. | Tester |
 | Stages | In one stalled rollout, the second stage wrote to its host although the first had reported "no evidence". | Tester |
-| Push | A step can start on the previous recording while the leader loads a new one. | Developer |
 | Config files | A `set` that is three flat names deep gave false drift. `twin rollout show` lists the removal of a pushed dotted name that stays. | Tester, developer |
 | Kubernetes | An edit from 0 to 8 replicas with a new template starts 7 pods of the old one, as in 0.5.0. Twice, a rollout showed `reverted` during a controller's restart while updated pods still ran. | Tester |
 | Kubernetes | A restart of all pods reverses a harmless update if no old pod is left, or if the controller restarts meanwhile. Under a full quota, a replica may show `starting` instead of `start_blocked`. | Developer |

@@ -27,3 +27,16 @@ func TestRecordingVoidsAPassAlsoAfterAnIntervention(t *testing.T) {
 	f.runLoad(nil, 0, func() bool { return f.statuses["slow"] == plan.StatusForward })
 	testsupport.AssertEqual(t, "rehearsals of the start", countRehearsals(), 3)
 }
+
+func TestPassWaitsWhileTheLeaderLoadsANewRecording(t *testing.T) {
+	f := newFleet(t, "", 2)
+	f.leader.gate.SetLoadingRecording(true)
+	f.queueValues("waiting", "mode=new", plan.Request{})
+	deadline := f.now + 60
+	f.runLoad(nil, 0, func() bool { return f.now >= deadline })
+	testsupport.AssertEqual(t, "status while the recording loads", f.statuses["waiting"], plan.StatusQueued)
+	f.storeRecording(nil)
+	f.leader.gate.SetLoadingRecording(false)
+	f.runLoad(nil, 0, func() bool { return f.statuses["waiting"] == plan.StatusForward })
+	testsupport.AssertEqual(t, "rehearsals of the start", f.countEvents("rehearsal", func(entry logEntry) bool { return entry.details[0] == plan.StepStart }), 2)
+}

@@ -96,6 +96,8 @@ type Gate struct {
 
 	// followedRecording is the last one whose names of zones the records had.
 	followedRecording string
+	// isLoadingRecording is the argument of SetLoadingRecording.
+	isLoadingRecording bool
 
 	queue           []*entry
 	lastRehearsalID uint64
@@ -116,6 +118,9 @@ func New(config Config) *Gate { return &Gate{config: config, wasOutOfOrder: map[
 
 // IsDeposed reports whether a later leader had taken over at the last Step. The gate then plans nothing.
 func (g *Gate) IsDeposed() bool { return g.isDeposed }
+
+// SetLoadingRecording says whether the ledger has a newer recording than the state of the next Step. A pass then waits for that recording.
+func (g *Gate) SetLoadingRecording(isLoading bool) { g.isLoadingRecording = isLoading }
 
 // Step plans from state, at a reading of a monotonic clock that is taken after state was read. Call it after every input, and a few times a second.
 func (g *Gate) Step(state *plan.State, now time.Duration, wallTime time.Time) Output {

@@ -262,6 +262,7 @@ func (g *Gate) concludeRehearsal(e *entry) *plan.Decision {
 		e.rehearsal = nil
 	case done.recording != g.state.GetRecordingID() && e.recordingRepeatCount < maxRepeatCount:
 		e.rehearsal, e.repeatCount, e.recordingRepeatCount = nil, e.repeatCount+1, e.recordingRepeatCount+1
+	case g.isLoadingRecording && e.recordingRepeatCount < maxRepeatCount: // The previous case follows once it is loaded.
 	case done.interventionCount != g.state.GetProgress().InterventionCount && e.repeatCount < maxRepeatCount:
 		e.rehearsal, e.repeatCount = nil, e.repeatCount+1
 	default:

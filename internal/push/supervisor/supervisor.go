@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -166,9 +167,11 @@ func (r *gateRun) stepGate(running *sync.WaitGroup) error {
 	var output gate.Output
 	var command ledger.Decision
 	var stepDuration time.Duration
-	err = r.Hub.store.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) (err error) {
+	err = r.Hub.store.ReadLocal(func(view *ledger.View, mirror *records.Mirror) (err error) {
 		now := time.Now()
 		defer func() { stepDuration = time.Since(now) }()
+		latest, _ := view.GetLatestRecording()
+		r.gate.SetLoadingRecording(latest.ID != mirror.State.GetRecordingID() && !r.Hub.IsRecordingLost.Load())
 		output = r.gate.Step(mirror.State, now.Sub(r.startedAt), now)
 		if clock, isLeader := r.gate.GetClock(now.Sub(r.startedAt)); isLeader {
 			r.clockOrigin.Store(new(now.Add(-clock)))
@@ -182,7 +185,11 @@ func (r *gateRun) stepGate(running *sync.WaitGroup) error {
 				stage.LifecycleClock = r.lifecycles.getView().lifecycles.Clock
 			}
 		}
-		command, err = mirror.EncodeDecision(output.Decision, r.BuiltIn)
+		if command, err = mirror.EncodeDecision(output.Decision, r.BuiltIn); len(output.Decision.Evidence) > 0 {
+			// A recording that commits first makes the step repeat its rehearsal.
+			premises := *cmp.Or(command.Premises, &ledger.Premises{PolicyRevision: view.GetPolicyRevision()})
+			premises.Recording, command.Premises = latest.ID, &premises
+		}
 		return err
 	})
 	for _, id := range output.Canceled {
