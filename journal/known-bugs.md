@@ -27,7 +27,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K11 | Small steps are charged with lasting harm only, not with that of their pushes | Not reached | |
 | K12 | Without a measured CPU, the costs of versions do not add up (`unmeasured-opaque-steps-add-up`) | Failed attempt | XF |
 | K13 | The model underestimates collapses by bursts (`model-misses-collapse-by-burst`) | Failed attempt | XF |
-| K14 | Other starts ignore an aborted rollout's measured CPU cost (`superseding-fix-is-stuck-by-measured-cost`) | Not reached | |
+| K14 | Other starts ignore an aborted rollout's measured CPU cost (`superseding-fix-is-stuck-by-measured-cost`) | Not reproduced | The abort records the cost, and the next start's mix has it: `TestAStageLacksTheCostOfTheAbortedRolloutThatItReplaces`. |
 | K15 | An aborted rollout's revert can give a host that is behind an unrehearsed config (`catch-up-creates-unrehearsed-configs`) | Not reproduced | Only by reading: the push core seems to exclude it. |
 | K16 | A reverse stage during another rollout's rehearsal leaves outdated verdicts valid (`step-starts-on-outdated-mix`) | Fixed | `TestRulesOfInterventionsDuringARehearsal` |
 | K17 | A second recording or intervention does not void a step's pass (same file) | Partly fixed | Same test, `TestRecordingVoidsAPassAlsoAfterAnIntervention` and `TestPassWaitsWhileTheLeaderLoadsANewRecording`. It remains for an incident's steps, and for a recording with the same `fleet.yaml`. |
@@ -50,7 +50,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K34 | A value that hangs hosts after their bake can complete (`hosts-lost-one-stage-later-pass`) | Partly fixed | `TestValueThatHangsHalfOfTheHostsAfterTheirBakeIsReversed`. A quarter of the hosts, or two, still pass. |
 | K35 | Without `desired_hosts`, evictions in the last stage pass (`last-evictions-equal-scale-down`) | No fix | They equal a scale-down. |
 | K36 | An agent that loses its data in a stage escapes the CPU check (`erased-agent-passes-without-reload`) | Fixed | `TestRulesOfLateWrites` |
-| K37 | A stalled recording rule, or a sum of ports, passes a stage (`stalled-rule-passes-stages`, `ended-port-passes-stages`) | Not reached | XF for both. A rule that the store lists does not show it. |
+| K37 | A stalled recording rule, or a sum of ports, passes a stage (`stalled-rule-passes-stages`, `ended-port-passes-stages`) | Partly fixed | A sum that loses 95% of its requests: `TestHostThatAloneLosesNearlyAllRequestsIsNoEvidence`. XF for a smaller share, and for a rule that the store does not list. |
 | K38 | A catch-up without its snapshot has no modelled effect or check of callers | Not reached | |
 | K39 | A merged catch-up has one member's error limit, a revert releases a failed one's other members, and a second disconnection does not hold it (`catch-up-group-skips-longer-bake`) | Partly fixed | The limit: `TestCatchUpHasTheLowestErrorLimitOfItsRollouts`. The rest seems gone, only by reading. |
 | K40 | An aborted rollout's values become defaults (`start-makes-aborted-value-default`, `adoption-makes-aborted-value-default`) | Fixed | `TestRulesOfVotes` |

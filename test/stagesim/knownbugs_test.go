@@ -3,6 +3,7 @@ package stagesim
 import (
 	"testing"
 
+	"github.com/kobaltline/twin/api/spec"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/test/testsupport/knownbug"
@@ -17,4 +18,9 @@ func TestFleetWideValueThatDoublesTheCPUOfAServiceOfOneHostIsReversed(t *testing
 	f.answers["x007-0"].CpuMillicores = 2000
 	f.runFor(300)
 	knownbug.Expect(t, "stage-misses-harm-to-one-of-many-services", f.Rollout.Status == plan.StatusComplete, "the rollout completes")
+}
+
+func TestSumOfPortsThatLosesFourFifthsOfItsRequestsIsNoEvidence(t *testing.T) {
+	f := runWithRequestFactors(t, spec.One/5, spec.One)
+	knownbug.Expect(t, "ended-port-passes-stages", f.Rollout.Status == plan.StatusComplete, "the rollout completes")
 }

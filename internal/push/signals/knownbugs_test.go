@@ -9,11 +9,16 @@ import (
 	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
-// hasEvidence reports whether host a counts as measured at the end of a bake of 2 minutes.
-func hasEvidence(t *testing.T, signals spec.Signals, appliedAt time.Time) bool {
+// readAfterBake returns the signals at the end of a bake of 2 minutes.
+func readAfterBake(t *testing.T, signals spec.Signals, appliedAt time.Time) Result {
 	query := newQuery(signals)
 	query.BaselineAt, query.AppliedAt, query.Now, query.Bake = appliedAt, appliedAt.Add(time.Second), appliedAt.Add(121*time.Second), 2*time.Minute
-	result := testsupport.RequireValue(query.ReadSignals(t.Context()))
+	return testsupport.RequireValue(query.ReadSignals(t.Context()))
+}
+
+// hasEvidence reports whether host a then counts as measured.
+func hasEvidence(t *testing.T, signals spec.Signals, appliedAt time.Time) bool {
+	result := readAfterBake(t, signals, appliedAt)
 	return result.ErrorRates["a"].IsKnown && !result.IsMissing["a"]
 }
 
@@ -32,17 +37,4 @@ func TestRuleWhoseInputsHaveEndedIsNoEvidence(t *testing.T) {
 	url, appliedAt := startPrometheus(t, series, `{record: "known:ratio", expr: "rate(failures_total[5m]) / rate(requests_total[5m])"}`)
 	testsupport.AssertEqual(t, "evidence from the store's own rule", hasEvidence(t, spec.Signals{Prometheus: url, ErrorRate: "known:ratio"}, appliedAt), false)
 	knownbug.Expect(t, "stalled-rule-passes-stages", hasEvidence(t, spec.Signals{Prometheus: url, ErrorRate: "external:ratio"}, appliedAt), "samples of data from before the apply are evidence")
-}
-
-func TestSumOfPortsWhoseBusiestHasEndedIsNoEvidence(t *testing.T) {
-	url, appliedAt := startPrometheus(t, []testSeries{
-		{`failures_total{host="a",instance="a:1"}`, -15, returnZero}, {`requests_total{host="a",instance="a:1"}`, -15, countRequests(99)},
-		{`failures_total{host="a",instance="a:2"}`, 120, returnZero}, {`requests_total{host="a",instance="a:2"}`, 120, countRequests(1)},
-	})
-	hasEvidenceBy := func(label string) bool {
-		requests := "sum by (" + label + ") (rate(requests_total[5m]))"
-		return hasEvidence(t, spec.Signals{Prometheus: url, ErrorRate: "sum by (" + label + ") (rate(failures_total[5m])) / " + requests, RequestsPerSecond: requests}, appliedAt)
-	}
-	testsupport.AssertEqual(t, "evidence with a series for each port", hasEvidenceBy("instance"), false)
-	knownbug.Expect(t, "ended-port-passes-stages", hasEvidenceBy("host"), "1% of the host's requests are evidence")
 }
