@@ -35,6 +35,10 @@ const (
 // would otherwise idle for a round trip after each.
 var maxAttemptsPerCore = [usageCount]int{longUsage: 1, shortUsage: 2, pacedUsage: 8}
 
+// A worker whose full runs take under maxSpareRunSeconds gets a spare long attempt for every coresPerSpareAttempt cores. Beside
+// longer runs the gaps between attempts are negligible, and the wait is not. journal/spare-attempts.md has the measurements.
+const coresPerSpareAttempt, maxSpareRunSeconds = 2, 1
+
 // maxSpreadRunsPerCore bounds the short attempts that have become long without ending, as those of analyses do.
 const maxSpreadRunsPerCore = 3
 
@@ -130,6 +134,13 @@ func (s *Scheduler) updatePriority(a *attempt) {
 	if level < a.level || owning.kind == promotionJob && a.flow != owning {
 		a.reclassify(owning, level, a.usage)
 		s.sendAssignment(a)
+	}
+}
+
+func (a *attempt) recordResult(result *twinv1.TaskResult) {
+	a.hasSucceeded = result.GetFailure() == nil
+	if a.hasSucceeded && a.usage == longUsage {
+		a.worker.runSeconds.addSample(result.GetCpuSeconds(), costSmoothing)
 	}
 }
 

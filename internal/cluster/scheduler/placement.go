@@ -251,7 +251,7 @@ func (p *placement) listAvailableWorkers(recordingID string) []*worker {
 		return workers
 	}
 	for _, w := range p.workers {
-		if w.takesTasks() && w.hasCapacity(p.level, longUsage) && !w.isPreloading(recordingID) {
+		if w.takesTasks() && w.mayQueueFullRun(p.level) && !w.isPreloading(recordingID) {
 			workers = append(workers, w)
 		}
 	}
@@ -267,7 +267,7 @@ func (p *placement) selectWorker(t *task, needsIdleCore bool) (best *worker) {
 	for range workers {
 		p.sampleOffset++
 		w := workers[p.sampleOffset%len(workers)]
-		if !w.hasCapacity(p.level, longUsage) || needsIdleCore && w.computeLoad(p.level) >= 1 {
+		if !w.mayQueueFullRun(p.level) || needsIdleCore && w.computeLoad(p.level) >= 1 {
 			continue
 		}
 		hasAnyCapacity = true
@@ -315,7 +315,8 @@ func (p *placement) selectFreeHolder(t *task, other *worker) (best *worker) {
 	}
 	for _, w := range t.control.holders {
 		// A full run would halve the speed of the differential runs on a single core.
-		hasCapacity := w.hasCapacity(level, longUsage) && (w.countCores() > 1 || w.computeLoad(level) == 0)
+		hasCapacity := w.hasCapacity(level, longUsage) && (w.countCores() > 1 || w.computeLoad(level) == 0) ||
+			!other.hasCapacity(level, longUsage) && w.mayQueueFullRun(level)
 		if hasCapacity && w.takesTasks() && p.mayExecute(t, w) && (best == nil || w.computeLoad(p.level) < best.computeLoad(p.level)) {
 			best = w
 		}
@@ -355,6 +356,7 @@ func (p *placement) compareWorkers(t *task, a, b *worker) int {
 	}
 	return cmp.Or(
 		cmp.Compare(p.countGroupAttempts(t, a), p.countGroupAttempts(t, b)),
+		cmp.Compare(a.countSpareAttempts(p.level), b.countSpareAttempts(p.level)),
 		cmp.Compare(a.computeLoad(p.level), b.computeLoad(p.level)),
 		cmp.Compare(a.computeLoad(lastLevel), b.computeLoad(lastLevel)),
 		cmp.Compare(len(a.controls)*b.countCores(), len(b.controls)*a.countCores()),

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -166,4 +167,30 @@ func TestFullRunLearnsThatItsControlsHolderHasFrozen(t *testing.T) {
 	s.sessions[s.scheduler.prewarming.pending[0].attempts[0].worker.session].isFrozen = true
 	s.drainQueue()
 	s.requireWaitBelow("change", 4200*time.Millisecond)
+}
+
+func TestOnlyAWorkerWithSeveralCoresAndShortRunsGetsSpareAttempts(t *testing.T) {
+	for _, test := range []struct {
+		coreCount     int
+		runSeconds    float64
+		expectedCount int
+	}{{4, 0.3, 6}, {2, 0.3, 3}, {1, 0.3, 1}, {4, 3, 4}} {
+		s := newSimulation(t, 2, test.coreCount)
+		s.setPlan(taskPlan{candidate: test.runSeconds})
+		s.mustSubmit("change", "alice", 200, makeWide)
+		s.advance(4 * time.Second)
+		testsupport.AssertEqual(t, fmt.Sprintf("attempts with %+v", test), len(s.scheduler.workers[0].attempts), test.expectedCount)
+	}
+}
+
+func TestNoAttemptIsASpareOneBesideAFreeCore(t *testing.T) {
+	s := newSimulation(t, 4, 2)
+	s.setPlan(taskPlan{control: 0.3, candidate: 0.3})
+	s.prewarm(1)
+	s.advance(3 * time.Second)
+	s.submitBacklog("alice", 8, 1, makeWide)
+	s.advance(simulationStep)
+	for _, w := range s.scheduler.workers {
+		testsupport.AssertEqual(t, "attempts of "+w.address, len(w.attempts), 2)
+	}
 }

@@ -55,7 +55,7 @@ func (s *Scheduler) ReceiveResult(now time.Time, session SessionID, result *twin
 	a := t.findAttempt(w)
 	isDisplaced := a != nil && a.isDisplacedBy(result.GetFailure())
 	if a != nil {
-		a.hasSucceeded = result.GetFailure() == nil
+		a.recordResult(result)
 		s.endAttempt(a)
 	}
 	w.isFailing = w.isFailing && result.GetFailure() != nil

@@ -25,6 +25,8 @@ type worker struct {
 	// isStraggler reports that the worker is silent, stalled or slow. Its tasks are then also assigned to others.
 	isStraggler bool
 	speed       workerSpeed
+	// runSeconds is the CPU time of its long attempts.
+	runSeconds movingAverage
 	// isFailing reports that an attempt has failed on the worker since its last result without a failure.
 	isFailing    bool
 	verdictLimit verdictLimit
@@ -54,6 +56,18 @@ func (w *worker) dividesFleet(t *task) bool {
 func (w *worker) hasCapacity(level int, usage usage) bool {
 	counts, coreCount := &w.attemptCounts[level], w.countCores()
 	return counts[usage] < maxAttemptsPerCore[usage]*coreCount && counts[longUsage] < maxSpreadRunsPerCore*coreCount
+}
+
+// mayQueueFullRun reports whether w may get another long attempt, if need be as a spare one. An attempt keeps its slot while it waits
+// for a control or a round trip, and a spare one then takes its core. On a single core it would wait for a whole run, and so it would in a group.
+func (w *worker) mayQueueFullRun(level int) bool {
+	hasShortRuns := w.runSeconds.sampleCount > 0 && w.runSeconds.value < maxSpareRunSeconds && !w.holdsOneRecording
+	return w.hasCapacity(level, longUsage) || hasShortRuns && w.countSpareAttempts(level) <= w.countCores()/coresPerSpareAttempt
+}
+
+// countSpareAttempts returns how many long attempts would lack a core if w got another of the given level.
+func (w *worker) countSpareAttempts(level int) int {
+	return max(0, w.attemptCounts[level][longUsage]+1-w.countCores())
 }
 
 // computeLoad returns the attempts per core with which one of the given level would compete.
