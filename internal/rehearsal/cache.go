@@ -58,7 +58,8 @@ func (c *storedControl) measureSize() int64 {
 }
 
 type controlKey struct {
-	run                     RunID
+	// run omits the change of a reference run, which follows the pushes. referenceRun then has it.
+	run, referenceRun       RunID
 	recordingID, snapshotID string
 	hasLog                  bool
 	// isFetched marks a result from another worker, for which no local execution waits.

@@ -12,10 +12,13 @@ import (
 const commonReplicateCount = 4
 
 func (x *execution) computeKey(control model.RunSpec, hasLog bool) controlKey {
-	return controlKey{
-		run: x.fleet.ComputeRunID(control), recordingID: x.fleet.GetRecordingID(), snapshotID: x.fleet.Snapshot.ID, hasLog: hasLog,
-		isTransient: control.Change != nil || control.Replicate >= commonReplicateCount,
+	key := controlKey{recordingID: x.fleet.GetRecordingID(), snapshotID: x.fleet.Snapshot.ID, hasLog: hasLog}
+	key.isTransient = control.Change != nil || control.Replicate >= commonReplicateCount
+	if control.Reference != "" {
+		key.referenceRun, control.Change = x.fleet.ComputeRunID(control), nil
 	}
+	key.run = x.fleet.ComputeRunID(control)
+	return key
 }
 
 // controlPlan says how to execute a control run that the cache lacks.
@@ -57,14 +60,37 @@ func (x *execution) findBase(ctx context.Context, ticket *runqueue.Ticket, contr
 	if !x.usesLogs() {
 		return nil, nil
 	}
-	earlier := x.Cache.findLatestLog(x.fleet.ComputeRunID(control))
+	earlier := x.findLatestLog(control)
+	if earlier == nil && control.Reference != "" {
+		return x.findReferenceBase(ctx, ticket, control)
+	}
 	if earlier != nil || plan.isFull || !hasOnlyNarrowFaults(control) {
 		return earlier, nil
 	}
 	if plan.needsLog {
 		return x.getControl(ctx, ticket, removeFaults(control), controlPlan{needsLog: true})
 	}
-	return x.Cache.findLatestLog(x.fleet.ComputeRunID(removeFaults(control))), nil
+	return x.findLatestLog(removeFaults(control)), nil
+}
+
+// findLatestLog returns a run with its log on any snapshot of the recording, or nil.
+func (x *execution) findLatestLog(run model.RunSpec) *storedControl {
+	return x.Cache.findLatestLog(x.computeKey(run, true).run)
+}
+
+// findReferenceBase is findBase for a reference run that no earlier config has.
+func (x *execution) findReferenceBase(ctx context.Context, ticket *runqueue.Ticket, run model.RunSpec) (*storedControl, error) {
+	control := x.findLatestLog(verdict.ControlOf(run))
+	// Faults that spread in the control do so in the reference too.
+	if hasOnlyNarrowFaults(run) && (control == nil || !control.cost.IsFull) {
+		return x.getControl(ctx, ticket, removeFaults(run), controlPlan{needsLog: true})
+	}
+	baseline := run
+	baseline.Reference = model.ReferenceBaseline
+	if stored := x.findLatestLog(baseline); stored != nil || !IsNarrow(&x.fleet.Snapshot.Fleet, run.Change) {
+		return stored, nil
+	}
+	return control, nil
 }
 
 // StoreControl executes a control run with its log, unless e.Cache has it.
