@@ -24,7 +24,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K8 | Harm that the screening pairs lack passes (`rare-harm-passes`) | Failed attempt | XF |
 | K9 | Cones pass a wide change's harm at unshared fault times (`wide-cones-lose-approvals`) | Fixed | `TestAWideChangeWithHarmAtOnlyTheUnsharedFaultTimesIsBlocked`. Narrow cones still clear an interval below 1. |
 | K10 | A harmful change passed the benchmark as ten steps (`accuracy-steps-round-twice`) | Fixed | `TestStepsOfAWholeNumberIncludeEveryTransition` |
-| K11 | Small steps are charged with lasting harm only, not with that of their pushes | Not reached | |
+| K11 | Small steps are charged with lasting harm only, not with that of their pushes | Not reproduced | Rising `startup_time`, `warmup_cpu_cost` and `reload_cpu_cost` on services of one to four hosts failed a deployed scenario no later than a staged one. Staged scenarios still have no references. |
 | K12 | Without a measured CPU, the costs of versions do not add up (`unmeasured-opaque-steps-add-up`) | Failed attempt | XF |
 | K13 | The model underestimates collapses by bursts (`model-misses-collapse-by-burst`) | Failed attempt | XF |
 | K14 | Other starts ignore an aborted rollout's measured CPU cost (`superseding-fix-is-stuck-by-measured-cost`) | Not reproduced | The abort records the cost, and the next start's mix has it: `TestAStageLacksTheCostOfTheAbortedRolloutThatItReplaces`. |
@@ -63,7 +63,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K47 | After a restore, a host that misses a revert keeps the value, as drift (`host-misses-revert-after-restore`) | Not reached | XF |
 | K48 | A rollback also withdraws other running rollouts' values, unrehearsed (`rollback-withdraws-other-rollout`) | Not reached | XF |
 | K49 | A reverted key stays managed (`reverted-key-overwrites-new-host`); a host gets no zone value before a recording has its zone | Not reached | XF for a new host. A reimaged one kept its value in that test. |
-| K50 | `twin config export` omits zone and host values, so `--local` rehearses another config (`export-omits-zone-values`) | Not reached | XF for a zone |
+| K50 | `twin config export` omits zone and host values, so `--local` rehearses another config (`export-omits-zone-values`) | Not reached | XF for a zone. It needs a level for zones in `fleet.yaml`. |
 | K51 | A paused virtual machine applies on an expired permit (`known-32`) | No fix | Its expected failure was removed; the manual states the assumption. |
 | K52 | A request that 0.3.0 served acts again if retried after the upgrade (`retry-across-upgrade-acts-twice`) | No fix | |
 | K53 | A write error stays in `twin status` after the revert (`write-error-outlasts-revert`) | Fixed | `TestWriteErrorEndsWithTheRevertOfItsRollout` |
