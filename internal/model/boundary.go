@@ -25,6 +25,11 @@ func (b *boundaryRequests) appendOutside(buffer, messages []message) []message {
 	return buffer
 }
 
+// needsReply is false for a service outside the scope, which gets the logged replies.
+func (p *platform) needsReply(service int32) bool {
+	return p.boundary == nil || p.boundary.isInScope[service]
+}
+
 // addBoundaryRequests adds the logged requests that may get a spare. The others would change no state.
 func (p *platform) addBoundaryRequests() {
 	for index := range p.zoneStates {
@@ -52,7 +57,7 @@ func (p *platform) repeatRollout(r *rollout) {
 		return
 	}
 	for _, hostCount := range logged.hostCounts {
-		p.addPushWork(int(hostCount))
+		p.addPushWork(int(hostCount), p.getDistributorConfig())
 	}
 	r.status = logged.status
 }
