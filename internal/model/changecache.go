@@ -2,10 +2,8 @@ package model
 
 import (
 	"encoding/json"
-	"maps"
 	"sync"
 	"sync/atomic"
-	"weak"
 
 	"github.com/kobaltline/twin/api/spec"
 )
@@ -18,36 +16,20 @@ type resolvedChange struct {
 	wirings sync.Map
 }
 
-// changeCache shares a resolvedChange between the runs of a change. It keeps none in memory that no run uses.
-type changeCache struct {
-	mutex   sync.Mutex
-	changes map[changeKey]weak.Pointer[resolvedChange]
-}
-
 type changeKey struct {
 	encoded          string
 	isStaged, isHeld bool
 }
 
-func newChangeCache() *changeCache {
-	return &changeCache{changes: map[changeKey]weak.Pointer[resolvedChange]{}}
-}
-
-func (c *changeCache) getOrAdd(change *spec.Change, isStaged bool, serviceCount int) (*resolvedChange, error) {
+// getResolvedChange returns the resolvedChange that the runs of a change share.
+func (p *Prepared) getResolvedChange(change *spec.Change, isStaged bool) (*resolvedChange, error) {
 	encoded, err := json.Marshal(change)
 	if err != nil {
 		return nil, err
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	key := changeKey{string(encoded), isStaged, change != nil && change.IsHeld}
-	resolved := c.changes[key].Value()
-	if resolved == nil {
-		maps.DeleteFunc(c.changes, func(_ changeKey, other weak.Pointer[resolvedChange]) bool { return other.Value() == nil })
-		resolved = &resolvedChange{services: make([]atomic.Pointer[parameters], serviceCount)}
-		c.changes[key] = weak.Make(resolved)
-	}
-	return resolved, nil
+	return p.changes.getOrAdd(changeKey{string(encoded), isStaged, change != nil && change.IsHeld}, func() *resolvedChange {
+		return &resolvedChange{services: make([]atomic.Pointer[parameters], len(p.baseParameters))}
+	}), nil
 }
 
 // resolveChange returns the parameters of a service with the run's change and without its faults.

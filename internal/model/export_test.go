@@ -55,3 +55,13 @@ func CheckSkippedCalls(target sim.Shard) error {
 	}
 	return nil
 }
+
+// RetainPacking keeps what the scoped runs of scope share in memory, for as long as countWirings is referenced.
+func RetainPacking(prepared *Prepared, scope []int) (countWirings func() int) {
+	var services []int32
+	for _, service := range scope {
+		services = append(services, int32(service))
+	}
+	retained := prepared.getPacking(services, maxCopiedTelemetryBytes)
+	return func() int { return len(retained.wirings) }
+}

@@ -13,7 +13,9 @@ type pass struct {
 	*passBuffers
 	run *differential
 	// services is sorted.
-	services    []int32
+	services []int32
+	// packing stays in its cache for as long as a pass refers to it.
+	packing     *packing
 	shard       *shard
 	hasPlatform bool
 	// monitor may be nil.
@@ -42,19 +44,17 @@ const (
 
 func newPass(run *differential, services []int32) *pass {
 	p := &pass{passBuffers: run.buffers, run: run, services: services}
-	owners := make([]uint16, len(run.services))
-	for _, service := range services {
-		owners[service] = passShard
+	maxCopiedBytes := int64(maxCopiedTelemetryBytes)
+	if len(services) >= minMonitoredServiceCount && run.options.AllowsPass != nil {
+		p.monitor, maxCopiedBytes = newSpreadMonitor(run), 0 // Such a pass may end early, and few others have its services.
 	}
-	p.shard = newShard(run.plan, run.buildWiring(run.packBlocks(services), owners, passShard), true, run.options.Options)
+	p.packing = run.getPacking(services, maxCopiedBytes)
+	p.shard = newShard(run.plan, p.packing.getWiring(run.plan), true, run.options.Options)
 	p.shard.allShards, p.shard.answerRequests = []uint16{passShard}, p.answerRequests
 	p.sent, p.replies = p.sent[:0], p.replies[:0]
 	p.shard.transcript, p.shard.platform.transcript = &p.sent, &p.replies
 	p.output = sim.Output{Batches: make([]sim.Batch, passShardCount), Records: p.output.Records[:0]}
 	p.mergeLoggedStreams()
-	if len(services) >= minMonitoredServiceCount && run.options.AllowsPass != nil {
-		p.monitor = newSpreadMonitor(run)
-	}
 	return p
 }
 

@@ -106,3 +106,28 @@ func TestASlightlyLongerOutageIsMaterialOnlyAtTheEndOfARun(t *testing.T) {
 		expectBetween(t, "affected callers", len(slices.DeleteFunc(affected, func(service int) bool { return service != onWeb[0] })), expectedCount, expectedCount)
 	}
 }
+
+func TestScopedRunsShareAWiringOnlyWithEqualRetryPolicies(t *testing.T) {
+	fleet := newChainFleet(t, "")
+	scope, countWirings := fleet.findServices("api"), model.RetainPacking(fleet.Prepared, fleet.findServices("api"))
+	for _, step := range []struct {
+		change              string
+		expectedWiringCount int
+	}{
+		{"services: [api]\nset: {cpu_cost: 3}", 1},
+		{"services: [api]\nset: {cpu_cost: 4}", 1},
+		{"services: [api]\nset: {cpu_cost: 4, call_factor: 3}", 2},
+		{"services: [api, web]\nset: {cpu_cost: 4, max_retries: 7, retry_budget: 3}", 3},
+		{"services: [web]\nset: {call_factor: 3, request_timeout: 50ms}", 4},
+		{"services: [api]\nset: {cpu_cost: 5}", 4},
+	} {
+		runSpec := model.RunSpec{Change: parseChange(t, step.change), Mode: spec.ModeDeployed}
+		boundary := fleet.recordRun(runSpec, model.Options{}, nil)
+		if actual := fleet.executeScoped(runSpec, boundary, scope).GetResult().Digest; actual != boundary.GetResult().Digest {
+			t.Errorf("%q: the scoped run differs from the full run", step.change)
+		}
+		if count := countWirings(); count != step.expectedWiringCount {
+			t.Errorf("%q: %d wirings; expected %d", step.change, count, step.expectedWiringCount)
+		}
+	}
+}
