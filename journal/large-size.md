@@ -101,6 +101,25 @@ It had the recording and the changes of the fourth, and all three fixes, so no f
 The three examples of examples/machines fail the built-in scenarios and their fixes pass, with equal verdicts on the sequential engine, and on three partitions of the conservative and the optimistic one.
 A narrow and a fleet-wide change on 2,400 instances of 200 machines also have equal verdicts in five scenarios on those engines, across three workers.
 
+## The sixth cluster
+
+It answers question 7, at 6d1a09ae, which has model version 8 and [returns oversized cones to the leader](critical-path.md). It took 158 core-hours. Each load ran once, with debug logs, and no verdict was computed again.
+The limit is the CPU time on all cores, or the longest single run if that is longer.
+
+| Load | Waits | Limit | Half of the workers; 90%; the last | Until the 90% |
+|---|---|---|---|---|
+| 40 narrow changes in 40 s, while the first snapshot loads (seed 24) | Median 48 s, longest 77 s | 47 s of CPU | 57; 71; 91 s | Computing 52%, collection and kernel 12%, sending 0.8%, waiting for the snapshot 9%, beside queued tasks 26% |
+| 40 on the warm cluster (seed 23) | Median 14.6 s, p90 23 s, longest 29 s | 4 to 17 s: one full run | 41; 59; 64 s | Computing 12%, sending and disk 0.4%, waiting for other workers 78%, beside queued tasks 4% |
+| A burst of 20 while a tenth fail (seed 25) | Fleet-wide 115 and 131 s, crashes 36 to 54 s, median 20 s | 57 s of CPU | 79; 122; 136 s | Computing 45%, sending 1%, waiting for other workers 30%, beside queued tasks 18% |
+| 14 first versions and flags in 10 s, on the other 446 workers (seed 22) | Median 25 s, p90 83 s, one unanswered at 150 s | 14 s of CPU | 122; 146; 152 s | Computing 8%, waiting for other workers 74%, beside queued tasks 16% |
+
+The first row was meant to be warm: my script saw an empty queue before the workers had loaded the snapshot. No worker exceeded 3,290 MiB.
+
+- Of 54,000 core-seconds, 16,700 were full controls that another worker had already executed.
+- 16 of the 40 warm narrow changes ended with one full candidate of 8 to 17 s, which started 3 to 7 s late, after its differential run had spread. No group started.
+- A worker without the log of the run without faults executed that run, a differential control that spread, and the full control, in series.
+- Four changes waited 14 to 17 s in `surge-entry-points`. Model version 8 gives a service below a small entry point its own surge, whose controls are not prewarmed.
+
 ## Budget for 1,000 machines
 
 | Work of a day | Core-seconds | Counted as |
