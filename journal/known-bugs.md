@@ -56,7 +56,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K40 | An aborted rollout's values become defaults (`start-makes-aborted-value-default`, `adoption-makes-aborted-value-default`) | Fixed | `TestRulesOfVotes` |
 | K41 | After an agent's data is erased, a revert nests a dotted name (`erased-agent-data-nests-dotted-name`) | Fixed | `TestRollbackRestoresADottedNameAfterTheAgentsDataWasErased` |
 | K42 | A moved host that lost its agent's data keeps its previous service's values (`moved-host-with-erased-data-keeps-values`) | Not reached | XF |
-| K43 | A placeholder stays unquoted on a host that skipped two pushes (`catch-up-removes-quotes-of-placeholder`) | Not reached | XF |
+| K43 | A placeholder stays unquoted on a host that skipped two pushes (`catch-up-removes-quotes-of-placeholder`) | Fixed | `TestPlaceholderHasTheSameQuotesOnAHostWithAnOlderImage`. [A limit](bugs/catch-up-removes-quotes-of-placeholder.md) remains for a host that was away. |
 | K44 | A revert appends a name that a host's image lacked, and order is no drift (`push-changes-order-of-mapping`) | Not reached | XF for the first |
 | K45 | After a restore, an erased agent's lost write passes for an image's value (`lost-write-forgotten-with-agent-data`); a revert that ran at the migration counts for all hosts | Not reached | XF for the first |
 | K46 | A revert misses a new host after a pure unset (`revert-leaves-new-host-without-unset-key`), and an empty mapping beside a dotted member | Partly fixed | The mapping: `TestRemovalOfTheLastMemberKeepsASectionThatWasEmpty`. The unset shows only for a key without a default: XF. |
@@ -140,8 +140,6 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Area | Lead | From |
 |---|---|---|
 | Access | Of the serial numbers that 0.5.0 issued, only an enrollment's latest identifies its key, for 48 hours. | Developer |
-| Config files | A revert restores no YAML anchor. Since reproduced: XF `revert-loses-yaml-anchor`. | Tester |
-| Config files | The reverts of a member and its parent delete an empty section. Since reproduced: XF `reverts-of-parent-delete-empty-section`. | Tester |
 | Console | The origin `found` has no description. | Developer |
 | Console | The table of workers does not show `disk_stalled`. | Developer |
 | Kubernetes | A catch-up of a host rollout can list a replica; `TestReplicaIsAHostOfItsOwnRolloutOnly` shows it without its condition on the rollout. The check of a stage's hold reaches only one of several API servers. | Developer |

@@ -1,4 +1,4 @@
-# adopted-yaml-boolean-becomes-string (open)
+# adopted-yaml-boolean-becomes-string
 
 Also `adoption-changes-yaml-value`.
 
@@ -11,5 +11,6 @@ Also `adoption-changes-yaml-value`.
 - Cause: internal/push/configfile/json.go, `appendScalar` reports the plain scalar as the JSON string `"no"`, adoption commits that, and `convertJSON` writes strings in quotes. It shares the root with pushed-string-stays-unquoted. The case also accepts a refused adoption.
 - Control: the edit is `debug: false`.
 - Repeats: 2 of 2.
-- Attempt: Only on paper; [pushed-string-stays-unquoted](pushed-string-stays-unquoted.md) has it. A second tester found the same for tags, such as `!ENV X`.
-- Expected failure: `test/knownbugs/cases/adopted-yaml-boolean-becomes-string`.
+- Fix: Agents report the [styles](../value-styles.md) of such values. A capture stores those of most hosts with the value, and a permit carries them.
+- Tests: `TestNewHostGetsTheTypeOfAnAdoptedValue` and `TestNewHostGetsTheStyleOfMostHosts` of `test/pushsim`.
+- Cost: a field of requests, permits and leaves, which is empty for other values. Both agents and the leader need 0.6.0.

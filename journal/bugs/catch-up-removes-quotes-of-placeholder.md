@@ -10,7 +10,9 @@
   - Always quoting gives every host the wrong type for each unquoted variable in an edited list.
   - Quotes in the permit do not reach that host: it already has the equal value, and gets no permit.
   - The leader knows the hosts' earlier values but not their quotes, so it would also refuse every undo in a JSON file or of a quoted variable.
-- Limit: The refusal needs a staged host whose agent replaced the unquoted spelling. If all of those have since been reimaged without it, none remembers it.
 - Test: `TestTemplateKeepsItsQuotesOrIsRefused`, `TestTemplateCannotReturnInOtherQuotes`, and `TestHostThatSkipsTheRemovalOfAPlaceholderKeepsTheQuotesOfTheOthers` in `test/gate`,
   which replaces the expected failure.
-- Expected failure of what remains: `TestPlaceholderHasTheSameQuotesOnAHostWithAnOlderImage` of `test/gate`.
+- Remainder: The refusal needs a staged host whose agent replaced the unquoted spelling. Without one, a host with an older image kept other quotes than the rest.
+- Fix: A completion stores the [styles](../value-styles.md) of its hosts. A new or reimaged host gets those, also if its image has the value in other quotes.
+- Tests: `TestPlaceholderHasTheSameQuotesOnAHostWithAnOlderImage` of `test/gate`, and `TestNewHostGetsThePlaceholderQuotesOfTheStagedHosts` of `test/pushsim`.
+- Limit: A host that was away for both pushes, while every staged host was reimaged between them, keeps its quotes.

@@ -1,4 +1,4 @@
-# managed-parent-nests-leading-dot (open)
+# managed-parent-nests-leading-dot
 
 - Found by: a tester (a model). Commit: c80464cd.
 - Severity: wrong value on every host (rare trigger).
@@ -8,5 +8,5 @@
 - Cause: `CheckEdit` (internal/push/configfile/check.go) predicts the agent's write of the key `mime..webp`. For an empty segment, `findAddressablePath` (internal/push/plan/assignments.go) instead sends the managed mapping, whose text `FormatJSON` nests at every dot of a pushed leaf.
 - Control: no earlier rollout.
 - Repeats: 3 of 3.
-- Attempt: none yet.
-- Expected failure: `test/knownbugs/cases/managed-parent-nests-leading-dot`.
+- Fix: `ParseValues` marks a dot that follows another one as part of a name, which is how an agent reads the key.
+- Tests: `TestRevertsInAnyOrderRestoreAYAMLFile` of `test/pushsim` ([the search](../file-outline.md)). Cost: none.

@@ -1,4 +1,4 @@
-# reverts-in-push-order-swap-names (open)
+# reverts-in-push-order-swap-names
 
 - Found by: a tester (a model). Commit: 863d700a.
 - Severity: wrong config on every host where order matters (first-match rules); otherwise cosmetic.
@@ -9,5 +9,6 @@
 - Cause: `describeEntry` (internal/push/configfile/original.go) saves only the successors that a name has at its removal, and `moveLastEntry` appends it if none is left. It uses neither predecessors nor the other key's saved position. K44 is another case: a host whose image never had the name.
 - Control: the later rollout is reverted first.
 - Repeats: 3 of 3.
-- Attempt: none yet.
-- Expected failure: `test/knownbugs/cases/reverts-in-push-order-swap-names`.
+- Fix: The agent's [outline](../file-outline.md) keeps removed names at their positions, with their comments. The successors of a name include those.
+- Tests: `TestRevertsInAnyOrderRestoreAYAMLFile` of `test/pushsim` ([the search](../file-outline.md)) and `TestRevertsInPushOrderKeepTheOrderOfNames`.
+- Limit: If removals have emptied a section, its members' comments can also stay on the next entry after the reverts.

@@ -29,19 +29,6 @@ func TestTokenThatWasRevokedAfterTheBackupIsRefusedBeforeARelayConnects(t *testi
 	knownbug.Expect(t, "revoked-token-works-after-restore", revoked.newCommand("history").Run() == nil, "the revoked token reads the history")
 }
 
-func TestPlaceholderHasTheSameQuotesOnAHostWithAnOlderImage(t *testing.T) {
-	c := startCluster(t, localcluster.Options{})
-	hosts := listHosts("api")
-	// These images have the result of a push that replaced the unquoted placeholder, so no agent has saved its spelling.
-	c.startAgentsWithFile("config.yaml", "mode: 1\n", hosts...)
-	c.completeChange(`set: {mode: "${MODE}"}`)
-	c.startAgentsWithFile("config.yaml", "mode: ${MODE}\n", "api-new")
-	c.completeChange("set: {marker: 1}")
-	c.waitUntil("the new host is current", func() bool { return strings.Contains(c.readHostFile("api-new", "config.yaml"), "marker") })
-	testsupport.AssertEqual(t, "file of a staged host", c.readHostFile(hosts[0], "config.yaml"), "mode: \"${MODE}\"\nmarker: 1\n")
-	knownbug.Expect(t, "catch-up-removes-quotes-of-placeholder", c.readHostFile("api-new", "config.yaml") == "mode: ${MODE}\nmarker: 1\n", "the host with the older image has no quotes")
-}
-
 func TestExportHasTheValueOfAZone(t *testing.T) {
 	c := startCluster(t, localcluster.Options{}, "api")
 	c.completeChange("zones: [east-1], set: {threads: 137}")

@@ -140,3 +140,25 @@ func TestLaterDeclarationHidesTheOrderOfAValue(t *testing.T) {
 		}
 	}
 }
+
+func TestPlaceholderHasTheSameQuotesOnAHostWithAnOlderImage(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	hosts := listHosts("api")
+	// These images have the result of a push that replaced the unquoted placeholder, so no agent has saved its spelling.
+	c.startAgentsWithFile("config.yaml", "mode: 1\n", hosts...)
+	c.completeChange(`set: {mode: "${MODE}"}`)
+	c.startAgentsWithFile("config.yaml", "mode: ${MODE}\n", "api-new")
+	c.completeChange("set: {marker: 1}")
+	c.waitUntil("the new host is current", func() bool { return strings.Contains(c.readHostFile("api-new", "config.yaml"), "marker") })
+	testsupport.AssertEqual(t, "file of a staged host", c.readHostFile(hosts[0], "config.yaml"), "mode: \"${MODE}\"\nmarker: 1\n")
+	testsupport.AssertEqual(t, "file of the new host", c.readHostFile("api-new", "config.yaml"), c.readHostFile(hosts[0], "config.yaml"))
+}
+
+func TestDiffNestsANewSectionWithABuiltInKey(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	const content = "threads: 16\nautoscaler:\n  max_hosts: 80\n"
+	hosts := listHosts("api")
+	c.startAgentsWithFile("config.yaml", "threads: 16\n", hosts...)
+	c.completeDiff("threads: 16\n", content)
+	testsupport.AssertEqual(t, "file", c.readHostFile(hosts[0], "config.yaml"), content)
+}

@@ -7,11 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 	"google.golang.org/protobuf/proto"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	hostagent "github.com/kobaltline/twin/internal/push/agent"
 	"github.com/kobaltline/twin/internal/push/configfile"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"
@@ -30,6 +32,7 @@ var errReadOnly = errors.New("read-only file system")
 // agent drives the agent's state machine and a real config file, in the order of package agent but without its goroutines.
 type agent struct {
 	dottedNames map[string]uint64
+	styles      map[string]string
 	*checker.Host
 	world *world
 	path  string
@@ -41,7 +44,7 @@ type agent struct {
 	// These are the data directory.
 	diskID    string
 	stored    *twinv1.HostState
-	originals map[string][]configfile.Original
+	spellings map[string][]byte
 
 	isConnected, isHealthy, isReadOnly, needsRead bool
 	// isRecorded is true once a recording has the host's zone. isTracked is true once the ledger has had a report from this data directory.
@@ -116,7 +119,7 @@ func (a *agent) reimage(image checker.Document) {
 }
 
 func (a *agent) eraseDataDirectory() {
-	a.diskID, a.stored, a.originals, a.isTracked = a.world.allocateName("disk-"), &twinv1.HostState{}, map[string][]configfile.Original{}, false
+	a.diskID, a.stored, a.spellings, a.isTracked = a.world.allocateName("disk-"), &twinv1.HostState{}, map[string][]byte{}, false
 	a.world.check.RecordNewIdentity(a.Host)
 	a.restart()
 }
@@ -181,7 +184,7 @@ func (a *agent) readValues(keys []string) map[string]string {
 		values[key] = testsupport.RequireValue(a.readDocument().GetValue(key))
 	}
 	if len(keys) > 0 {
-		a.dottedNames = a.readDocument().IndexDottedNames(keys)
+		a.dottedNames, a.styles = a.readDocument().IndexDottedNames(keys), a.readDocument().IndexStyles(keys)
 	}
 	return values
 }
@@ -217,7 +220,7 @@ func (a *agent) step() {
 	}
 	a.nextPollAt = w.now + pollInterval/2 + w.random.IntN(pollInterval/2)
 	request.Host, request.Service, request.Controller, request.Unavailable = a.Name, a.Service, a.IsController, !a.isHealthy
-	request.DottedNames = a.dottedNames
+	request.DottedNames, request.Styles = a.dottedNames, a.styles
 	if request.DiskId = a.diskID; a.isConnected {
 		w.sendMessage(func() { w.servers[w.random.IntN(len(w.servers))].answerRequest(a, request) })
 	}
@@ -246,6 +249,19 @@ func (a *agent) receiveReply(request *twinv1.PermitRequest, reply *twinv1.Permit
 	})
 }
 
+func (a *agent) openSpellingStore() hostagent.SpellingStore {
+	return hostagent.SpellingStore{
+		GetValue: func(key string) ([]byte, error) { return a.spellings[key], nil },
+		PutValue: func(key string, value []byte) error {
+			a.spellings[key] = value
+			return nil
+		},
+		ListKeys: func(prefix string) ([]string, error) {
+			return slices.DeleteFunc(slices.Sorted(maps.Keys(a.spellings)), func(key string) bool { return !strings.HasPrefix(key, prefix) }), nil
+		},
+	}
+}
+
 func (a *agent) applyPermit(permit *twinv1.Permit) {
 	w, keys := a.world, slices.Sorted(maps.Keys(permit.GetValues()))
 	if a.lastPermit = permit; a.beforeApply != nil {
@@ -255,14 +271,8 @@ func (a *agent) applyPermit(permit *twinv1.Permit) {
 		return
 	}
 	w.check.CheckConfig(convertPermit(permit))
-	var originals []configfile.Original
-	for _, key := range configfile.ListOriginalKeys(keys...) {
-		a.originals[key] = testsupport.RequireValue(a.readDocument().AddOriginal(a.originals[key], key, a.Service))
-		originals = append(originals, a.originals[key]...)
-	}
-	originals = slices.DeleteFunc(originals, func(original configfile.Original) bool {
-		return !rollout.IsRevert(permit) && !original.IsEmptySection()
-	})
+	document := a.readDocument()
+	originals, prepareError := a.openSpellingStore().PrepareDocument(document, permit, a.Service)
 	a.machine.CommitApply(permit, a.isHealthy)
 	if a.storeState(); w.random.Float64() < w.lossRate/4 {
 		w.recordEvent("crash before write", a.Name)
@@ -273,13 +283,9 @@ func (a *agent) applyPermit(permit *twinv1.Permit) {
 		return
 	}
 	if a.writeError = errReadOnly; !a.isReadOnly {
-		document := a.readDocument()
-		document.IsRevert = rollout.IsRevert(permit)
-		document.NestedKeys, document.DottedNames, document.Order = permit.GetNestedKeys(), permit.GetDottedNames(), map[string][]string{}
-		for pointer, names := range permit.GetOrders() {
-			document.Order[pointer] = names.GetNames()
+		if a.writeError = prepareError; prepareError == nil {
+			a.writeError = document.WriteValues(permit.GetValues(), originals...)
 		}
-		a.writeError = document.WriteValues(permit.GetValues(), originals...)
 	}
 	if a.document = nil; a.writeError != nil {
 		w.recordEvent("write error", a.Name, permit.GetValues(), errors.Unwrap(a.writeError))

@@ -1,26 +1,12 @@
 package pushsim
 
 import (
-	"os"
 	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
-
-// addHostWithContent turns the checker off, because its documents have no order, spelling or empty sections.
-func (f fleet) addHostWithContent(name, content string) *agent {
-	f.isUnchecked = true
-	a := f.addWebHost(name, "")
-	a.path = strings.TrimSuffix(strings.TrimSuffix(a.path, ".json"), ".yaml") + ".yaml"
-	testsupport.RequireNoError(f.t, os.WriteFile(a.path, []byte(content), 0o600))
-	f.advanceTime(2 * pollInterval)
-	f.waitUntilIdle()
-	return a
-}
-
-func (a *agent) readContent() string { return string(testsupport.RequireValue(os.ReadFile(a.path))) }
 
 // hasKnownResult fails the test unless actual is either the correct result or that of the known bug.
 func hasKnownResult(t *testing.T, actual, correct, known string) bool {
@@ -29,28 +15,6 @@ func hasKnownResult(t *testing.T, actual, correct, known string) bool {
 		t.Fatalf("the result is %q; expected %q, or %q with the known bug", actual, correct, known)
 	}
 	return actual == known
-}
-
-func TestRevertsOfAParentAndItsMemberKeepAnEmptySection(t *testing.T) {
-	for _, content := range []string{"db: {}\nsize: old\n", "db: null\nsize: old\n"} {
-		t.Run(strings.Fields(content)[1], func(t *testing.T) {
-			f := newFleet(t, "", 0)
-			a := f.addHostWithContent("h0", content)
-			f.pushValues("A", "db.pool=first", atOnce)
-			f.pushValues("B", "db=second", atOnce)
-			f.revertRollouts("B", "A")
-			knownbug.Expect(t, "reverts-of-parent-delete-empty-section", hasKnownResult(t, a.readContent(), content, "size: old\n"), "the section db is gone")
-		})
-	}
-}
-
-func TestRevertRestoresAYAMLAlias(t *testing.T) {
-	const content = "mode: &shared old\nsize: *shared\n"
-	f := newFleet(t, "", 0)
-	a := f.addHostWithContent("h0", content)
-	f.pushValues("A", "mode=new", atOnce)
-	f.revertRollouts("A")
-	knownbug.Expect(t, "revert-loses-yaml-anchor", hasKnownResult(t, a.readContent(), content, "mode: old\nsize: old\n"), "size no longer follows mode")
 }
 
 func TestRevertRestoresThePositionOfANameThatAnImageLacks(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/scenarioset"
 	"github.com/kobaltline/twin/internal/cluster/secrets"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/push/configfile"
 	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"
@@ -206,13 +207,13 @@ func (a *startAttempt) listServices() (services []string) {
 // defineLayout fills in where the rollout's keys belong in the hosts' files.
 func (a *startAttempt) defineLayout(view *ledger.View, fleet *spec.FleetConfig) (err error) {
 	a.queued.Layout = plan.Layout{}
+	a.queued.Layout.Orders, err = secrets.UnsealOrder(view, a.change.Order)
 	upgraded := fleet.UpgradeControllers(a.change)
 	for _, key := range a.change.ListKeys() {
-		if spec.IsBuiltInKey(key) && upgraded.IsControllerSetting(key) {
+		if spec.IsBuiltInKey(key) && (upgraded.IsControllerSetting(key) || configfile.IsNestedInOrder(a.queued.Layout.Orders, key)) {
 			a.queued.Layout.NestedPaths = a.queued.Layout.NestedPaths.Add(revision.Path(key))
 		}
 	}
-	a.queued.Layout.Orders, err = secrets.UnsealOrder(view, a.change.Order)
 	return err
 }
 

@@ -27,8 +27,8 @@ type hostMessage = *twinv1.AgentMessage
 type target interface {
 	// readValues returns the JSON text of those of keys that the config has.
 	readValues(keys []string) (map[string]string, error)
-	// getDottedNames returns PermitRequest.DottedNames for the last readValues.
-	getDottedNames() map[string]uint64
+	// getSpelling returns that of the keys of the last readValues.
+	getSpelling() fileSpelling
 	// prepareWrite saves what a restart or a revert needs to know about the write of permit.
 	prepareWrite(permit *twinv1.Permit) error
 	readWriteConditions() configfile.WriteConditions
@@ -149,7 +149,8 @@ func (h *host) pollRequest(now time.Duration) *twinv1.PermitRequest {
 	}
 	if request != nil {
 		request.Controller, request.Unavailable = h.agent.config.IsController, !h.isHealthy(now)
-		request.DottedNames = h.target.getDottedNames()
+		spelling := h.target.getSpelling()
+		request.DottedNames, request.Styles = spelling.dottedNames, spelling.styles
 		request.DiskId, request.Positions = h.agent.store.diskID, h.agent.positions.List()
 		h.nextPollAt = now + minPollInterval + rand.N(rollout.MaxPollInterval-minPollInterval)
 	}

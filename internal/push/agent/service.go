@@ -3,18 +3,13 @@ package agent
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
-	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -26,7 +21,6 @@ import (
 	"github.com/kobaltline/twin/api/spec"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/push/configfile"
-	"github.com/kobaltline/twin/internal/push/rollout"
 )
 
 // Keys of the store.
@@ -36,8 +30,6 @@ const (
 	activationKey = "activation"
 	// writtenDigestKey holds the digest of the config file after the last write.
 	writtenDigestKey = "written_digest"
-	// spellingKeyPrefix precedes a config key, whose configfile.Original values it holds.
-	spellingKeyPrefix = "spelling/"
 )
 
 const (
@@ -70,9 +62,9 @@ type fileTarget struct {
 	cpu         cpuMeter
 	cpuWarnings rate.Sometimes
 	// The next write requires that the file still has the content of document, unless that is nil, and restores the spellings of originals.
-	document    *configfile.Document
-	originals   []configfile.Original
-	dottedNames atomic.Pointer[map[string]uint64]
+	document  *configfile.Document
+	originals []configfile.Original
+	spelling  atomic.Pointer[fileSpelling]
 	// isReloadFailed makes the host unhealthy until the next successful reload.
 	isReloadFailed, isCheckFailed atomic.Bool
 	// ownValuesMutex guards storedOwnValues, which mirrors ownValuesKey.
@@ -111,14 +103,12 @@ func (t *fileTarget) readValues(keys []string) (map[string]string, error) {
 		}
 	}
 	if err == nil {
-		t.dottedNames.Store(new(document.IndexDottedNames(keys)))
+		t.spelling.Store(newFileSpelling(document, keys))
 	}
 	return values, err
 }
 
-func (t *fileTarget) getDottedNames() map[string]uint64 {
-	return *cmp.Or(t.dottedNames.Load(), new(map[string]uint64))
-}
+func (t *fileTarget) getSpelling() fileSpelling { return *cmp.Or(t.spelling.Load(), &fileSpelling{}) }
 
 func (t *fileTarget) writeValues(values map[string]string) (err error) {
 	document := t.document
@@ -131,6 +121,8 @@ func (t *fileTarget) writeValues(values map[string]string) (err error) {
 	if err := t.file.WriteValues(document, values, t.originals...); err != nil {
 		return err
 	}
+	// The next request has the written values, and may precede the next read.
+	t.spelling.Store(newFileSpelling(document, t.getSpelling().keys))
 	if err := t.store.bufferValue(writtenDigestKey, t.file.GetDigest()); err != nil {
 		t.logger.Error("cannot store the digest of the config file", "error", err)
 	}
@@ -143,30 +135,9 @@ func (t *fileTarget) prepareWrite(permit *twinv1.Permit) error {
 	if err != nil {
 		return err
 	}
-	t.document, t.originals = document, nil
-	document.IsRevert = rollout.IsRevert(permit)
-	document.NestedKeys, document.DottedNames, document.Order = permit.GetNestedKeys(), permit.GetDottedNames(), map[string][]string{}
-	for pointer, names := range permit.GetOrders() {
-		document.Order[pointer] = names.GetNames()
-	}
-	for _, key := range configfile.ListOriginalKeys(slices.Collect(maps.Keys(permit.GetValues()))...) {
-		originals, err := t.saveOriginal(document, key)
-		if err != nil {
-			return fmt.Errorf("save the value of key %q: %w", key, err)
-		}
-		// Once a mapping is managed, its permit restores members whose own permits have saved them.
-		memberOriginals, err := t.loadMemberOriginals(key)
-		if err != nil {
-			return fmt.Errorf("load the values of the members of key %q: %w", key, err)
-		}
-		for _, original := range append(originals, memberOriginals...) {
-			// A host that has moved gets back what it had before its previous service's rollouts.
-			if rollout.IsRevert(permit) || original.IsEmptySection() || original.Service != t.service {
-				t.originals = append(t.originals, original)
-			}
-		}
-	}
-	if err := t.checkTemplateQuotes(permit); err != nil {
+	t.document = document
+	spellings := SpellingStore{GetValue: t.store.getValue, PutValue: t.store.bufferValue, ListKeys: t.store.listKeys}
+	if t.originals, err = spellings.PrepareDocument(document, permit, t.service); err != nil {
 		return err
 	}
 	encoded, err := proto.Marshal(&twinv1.Permit{Stages: permit.GetStages()})
@@ -174,63 +145,6 @@ func (t *fileTarget) prepareWrite(permit *twinv1.Permit) error {
 		return err
 	}
 	return t.store.bufferValue(activationKey, encoded)
-}
-
-// checkTemplateQuotes applies only to a forward stage, which the refusal reverses. Any other permit has values that hosts already hold.
-func (t *fileTarget) checkTemplateQuotes(permit *twinv1.Permit) error {
-	if !slices.ContainsFunc(permit.GetStages(), func(stage *twinv1.PermitStage) bool { return !stage.GetReverse() && !stage.GetCatchUp() }) {
-		return nil
-	}
-	for key, value := range permit.GetValues() {
-		var originals []configfile.Original
-		for end := len(key); end > 0; end = strings.LastIndexByte(key[:end], '.') {
-			stored, err := t.loadOriginals(key[:end])
-			if err != nil {
-				return err
-			}
-			originals = append(stored, originals...)
-		}
-		if err := t.document.CheckTemplateQuotes(key, value, originals); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (t *fileTarget) loadOriginals(key string) (originals []configfile.Original, err error) {
-	encoded, err := t.store.getValue(spellingKeyPrefix + key)
-	if encoded != nil {
-		err = json.Unmarshal(encoded, &originals)
-	}
-	return originals, err
-}
-
-func (t *fileTarget) loadMemberOriginals(key string) (originals []configfile.Original, err error) {
-	storeKeys, err := t.store.listKeys(spellingKeyPrefix + key + ".")
-	for _, storeKey := range storeKeys {
-		loaded, err := t.loadOriginals(strings.TrimPrefix(storeKey, spellingKeyPrefix))
-		if err != nil {
-			return nil, err
-		}
-		originals = append(originals, loaded...)
-	}
-	return originals, err
-}
-
-// saveOriginal adds the current spelling of key to the stored ones, and returns them all.
-func (t *fileTarget) saveOriginal(document *configfile.Document, key string) ([]configfile.Original, error) {
-	originals, err := t.loadOriginals(key)
-	if err != nil {
-		return nil, err
-	}
-	if originals, err = document.AddOriginal(originals, key, t.service); err != nil {
-		return nil, err
-	}
-	encoded, err := json.Marshal(originals)
-	if err != nil {
-		return nil, err
-	}
-	return originals, t.store.bufferValue(spellingKeyPrefix+key, encoded)
 }
 
 func (t *fileTarget) readWriteConditions() configfile.WriteConditions {

@@ -154,4 +154,4 @@ func (t *standInTarget) finishWrite() error { return nil }
 
 func (t *standInTarget) readWriteConditions() (none configfile.WriteConditions) { return none }
 
-func (t *standInTarget) getDottedNames() map[string]uint64 { return nil }
+func (t *standInTarget) getSpelling() (none fileSpelling) { return none }

@@ -14,7 +14,7 @@ import (
 )
 
 // CheckEdit returns an error unless writing values, as WriteValues does with the result of ListOrder, to a file with oldContent gives it the names
-// and values of newContent. It ignores built-in keys, which have a position and a spelling of their own, and content
+// and values of newContent. It checks only the names of built-in keys, whose values have a spelling of their own. It ignores content
 // that Read refuses, which no agent edits.
 func CheckEdit(oldContent, newContent []byte, values map[string]string) error {
 	document, oldErr := parseContent(guessFileName(oldContent), oldContent)
@@ -22,9 +22,12 @@ func CheckEdit(oldContent, newContent []byte, values map[string]string) error {
 	if oldErr != nil || newErr != nil {
 		return nil //nolint:nilerr // See the function's comment.
 	}
+	document.Order = listOrder(document.root.Content[0], expected.root.Content[0])
+	if err := document.checkBuiltInNames(expected, values); err != nil {
+		return err
+	}
 	values = maps.Clone(values)
 	maps.DeleteFunc(values, func(key, _ string) bool { return spec.IsBuiltInKey(key) })
-	document.Order = listOrder(document.root.Content[0], expected.root.Content[0])
 	respelledKeys := listRespelledKeys(document.root.Content[0], expected.root.Content[0], "")
 	written, err := document.applyValues(document.omitPresentValues(values), nil)
 	if err == nil {
@@ -60,6 +63,19 @@ func CheckEdit(oldContent, newContent []byte, values map[string]string) error {
 		return fmt.Errorf("a change cannot hold this edit, because hosts would keep the key %q", slices.Min(slices.Collect(maps.Keys(actualLeaves))))
 	}
 	return checkOrder(document.root.Content[0], expected.root.Content[0])
+}
+
+// checkBuiltInNames returns an error if a write would add one of the built-in keys of values under other names than expected has.
+func (d *Document) checkBuiltInNames(expected *Document, values map[string]string) error {
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(values)), func(key string) bool { return !spec.IsBuiltInKey(key) })
+	d.NestedKeys = slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !IsNestedInOrder(d.Order, key) })
+	for _, key := range keys {
+		path, expectedPath := d.resolvePath(key), expected.resolvePath(key)
+		if d.findNode(path) == nil && expected.findNode(expectedPath) != nil && !slices.Equal(path, expectedPath) {
+			return fmt.Errorf("a change cannot hold the key %q, because hosts would receive it in another spelling: nested as %q instead of %q", key, path, expectedPath)
+		}
+	}
+	return nil
 }
 
 // omitPresentValues returns values without the scalars and sequences that the file has already, which no host is given to write.

@@ -28,6 +28,10 @@ type Document struct {
 	NestedKeys []string
 	// DottedNames says how the next write spells keys that the file lacks, in the form of IndexDottedNames.
 	DottedNames map[string]uint64
+	// Styles holds the revision.Styles of leaves that the next write sets.
+	Styles map[string]string
+	// Outline is the result of UpdateOutline before the previous write.
+	Outline Outline
 	// IsRevert is true if the next write undoes earlier ones. It then removes no dotted name beside a key's value.
 	IsRevert bool
 
@@ -185,7 +189,9 @@ func (d *Document) applyValues(values map[string]string, originals []Original) (
 	if err := d.restoreEmptySections(values, originals); err != nil {
 		return nil, fmt.Errorf("restore an empty mapping of %s: %w", d.path, err)
 	}
-	d.applyOrder(previous.root.Content[0])
+	if d.applyOrder(previous.root.Content[0]); d.IsRevert {
+		d.restoreAnchors()
+	}
 	data, err := d.encodeContent()
 	if err != nil {
 		return nil, fmt.Errorf("encode %s: %w", d.path, err)
@@ -207,6 +213,7 @@ func (d *Document) setValue(key, text string) error {
 		keepEqualMembers(value, previous)
 		value = addItemComments(value, previous)
 	}
+	d.applyStyles(key, value)
 	if err := d.setMember(d.root.Content[0], d.resolvePath(key), value); err != nil || value.Kind != yaml.MappingNode {
 		return err
 	}

@@ -121,11 +121,17 @@ func (d *Document) findMissingPrefix(path []string) []string {
 }
 
 // restorePosition moves the entry at path, which was just appended, to its position in previous. An entry is in previous
-// if an earlier key of the same write removed it, or its last member.
+// if an earlier key of the same write removed it, or its last member. Otherwise a revert takes the position from the outline.
 func (d *Document) restorePosition(path []string, previous *Document) {
 	parentPath, name := path[:len(path)-1], path[len(path)-1]
 	mapping, oldMapping := d.findNode(parentPath), previous.findNode(parentPath)
-	if d.findNode(path) == nil || previous.findNode(path) == nil {
+	if d.findNode(path) == nil {
+		return
+	}
+	if previous.findNode(path) == nil {
+		if d.IsRevert && d.findOutlineName(parentPath, name) != nil && findOwnIndex(mapping, name) == len(mapping.Content)-2 {
+			moveLastEntry(mapping, d.listOutlineSuccessors(parentPath, name))
+		}
 		return
 	}
 	index, lastIndex := findOwnIndex(oldMapping, name), len(mapping.Content)-2

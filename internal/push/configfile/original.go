@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v4"
+
+	"github.com/kobaltline/twin/internal/push/revision"
 )
 
 // maxOriginalCount bounds the originals of one key.
@@ -30,6 +32,8 @@ type originalEntry struct {
 	Successors [][]string `json:"successors"`
 	// ParentComments holds the comments of the entries that contain this one. Removing their last member removes those too.
 	ParentComments []entryComments `json:"parent_comments,omitempty"`
+	// RemovedNames holds, for each name of Path, the names that writes had removed from its mapping, and whose comments it may have taken over.
+	RemovedNames [][]outlineName `json:"removed_names,omitempty"`
 	// MergedDepth is the length of the shortest prefix of Path that came from a merge key, or 0.
 	MergedDepth int `json:"merged_depth,omitempty"`
 	// Text is a document with only this entry. It is YAML unless IsJSON is true.
@@ -73,15 +77,18 @@ func (d *Document) AddOriginal(originals []Original, key, service string) ([]Ori
 
 func (d *Document) describeEntry(path []string) (originalEntry, error) {
 	entry, node := originalEntry{Path: path, Successors: make([][]string, len(path))}, d.root.Content[0]
-	var key *yaml.Node
+	var key, own *yaml.Node
 	for depth, name := range path {
-		key = newName(name)
+		key, own = newName(name), nil
 		if index := findOwnIndex(node, name); index >= 0 {
-			key = copyNode(node.Content[index])
-			entry.Successors[depth] = listOwnNames(node.Content[index+2:])
+			key, own = copyNode(node.Content[index]), node.Content[index+1]
+			entry.Successors[depth] = d.listSuccessors(path[:depth], index)
 		} else if entry.MergedDepth == 0 {
 			entry.MergedDepth = depth + 1
 		}
+		entry.RemovedNames = append(entry.RemovedNames, slices.DeleteFunc(d.listRemovedNames(path[:depth]), func(removed outlineName) bool {
+			return !strings.Contains(key.HeadComment+"\n"+key.FootComment, removed.Comment)
+		}))
 		if node = findMember(node, name); depth < len(path)-1 {
 			entry.ParentComments = append(entry.ParentComments, entryComments{key.HeadComment, cmp.Or(key.LineComment, node.LineComment), key.FootComment})
 		}
@@ -90,7 +97,11 @@ func (d *Document) describeEntry(path []string) (originalEntry, error) {
 	if entry.IsJSON = !d.isYAML(); entry.IsJSON {
 		formatDocument = formatJSON
 	}
-	text, err := formatDocument(newDocumentNode(key, copyNode(node)))
+	value := copyNode(node)
+	if own != nil { // An alias has its own comments.
+		value.HeadComment, value.LineComment, value.FootComment = own.HeadComment, own.LineComment, own.FootComment
+	}
+	text, err := formatDocument(newDocumentNode(key, value))
 	entry.Text = string(text)
 	return entry, err
 }
@@ -129,27 +140,44 @@ func (d *Document) isRestoredMember(key string, values map[string]string, origin
 	})
 }
 
-// setValueFromOriginals is setValue, but the members of a mapping that the key's latest original has too keep its spellings.
+// setValueFromOriginals is setValue, but the members of a mapping that the key's closest original has too keep its spellings.
 func (d *Document) setValueFromOriginals(key, text string, originals []Original) error {
-	for _, original := range slices.Backward(originals) {
-		// A merged mapping is restored as a reference to its anchor, which other keys share.
-		isOwnMapping := strings.HasPrefix(original.Value, "{") && len(original.Entries) == 1 && original.Entries[0].MergedDepth == 0
-		if original.Key != key || !isOwnMapping || !strings.HasPrefix(text, "{") {
-			continue
-		}
-		value, err := parseJSON([]byte(text))
-		if err = cmp.Or(err, d.restoreOriginal(original)); err != nil {
-			return err
-		}
-		if mapping := d.findNode(d.resolvePath(key)); mapping != nil && mapping.Kind == yaml.MappingNode {
-			d.updateMembers(mapping, value)
-		}
-		if current, err := d.GetValue(key); err == nil && isEqualValue(current, text) {
-			return nil
-		}
-		break
+	original := findClosestOriginal(originals, key, text)
+	if original == nil {
+		return d.setValue(key, text)
+	}
+	value, err := parseJSON([]byte(text))
+	if err = cmp.Or(err, d.restoreOriginal(*original)); err != nil {
+		return err
+	}
+	d.applyStyles(key, value)
+	if mapping := d.findNode(d.resolvePath(key)); mapping != nil && mapping.Kind == yaml.MappingNode {
+		d.updateMembers(mapping, value)
+	}
+	if current, err := d.GetValue(key); err == nil && isEqualValue(current, text) {
+		return nil
 	}
 	return d.setValue(key, text)
+}
+
+// findClosestOriginal returns the latest of key's mappings in originals with the most leaves of the mapping text, or nil.
+func findClosestOriginal(originals []Original, key, text string) (closest *Original) {
+	if !strings.HasPrefix(text, "{") {
+		return nil
+	}
+	leaves, _ := revision.ParseValues(revision.Path(key), text) // The write fails for invalid text.
+	maxEqualCount := 0
+	for index, original := range originals {
+		// A merged mapping is restored as a reference to its anchor, which other keys share.
+		if original.Key != key || !strings.HasPrefix(original.Value, "{") || len(original.Entries) != 1 || original.Entries[0].MergedDepth != 0 {
+			continue
+		}
+		saved, _ := revision.ParseValues(revision.Path(key), original.Value) // It is a result of GetValue.
+		if equalCount := len(saved.Select(func(path revision.Path) bool { return saved.GetValue(path) == leaves.GetValue(path) })); equalCount >= maxEqualCount {
+			closest, maxEqualCount = &originals[index], equalCount
+		}
+	}
+	return closest
 }
 
 // updateMembers gives mapping the members of value, and leaves those that it already has as they are.
@@ -187,13 +215,40 @@ func (d *Document) restoreMemberOriginals(key string, originals []Original, prev
 	})
 	// Only an entry that is added again takes its position, and so does a mapping that the removals have emptied.
 	var err error
+	var besideEntries []originalEntry
+	for index, original := range restored {
+		// The dotted names beside a value are no part of it, so each has a value of its own to compare.
+		if path := d.resolvePath(original.Key); !strings.HasPrefix(original.Value, "{") && len(original.Entries) > 1 {
+			isBeside := func(entry originalEntry) bool { return strings.Join(entry.Path, ".") != strings.Join(path, ".") }
+			restored[index].Entries = slices.DeleteFunc(slices.Clone(original.Entries), isBeside)
+			for _, entry := range original.Entries {
+				if isBeside(entry) && d.hasEntry(entry) && !previous.hasEntry(entry) {
+					besideEntries = append(besideEntries, entry)
+				}
+			}
+		}
+	}
 	for _, original := range restored {
 		err = cmp.Or(err, d.removePaths([][]string{d.resolvePath(original.Key)}))
 	}
 	for _, original := range restored {
-		err = cmp.Or(err, d.restoreOriginal(original))
+		if strings.HasPrefix(original.Value, "{") || len(original.Entries) != 1 {
+			err = cmp.Or(err, d.restoreOriginal(original))
+		} else {
+			err = cmp.Or(err, d.restoreEntry(original.Entries[0]))
+		}
+	}
+	for _, entry := range besideEntries {
+		err = cmp.Or(err, d.removePaths([][]string{entry.Path}), d.restoreEntry(entry))
 	}
 	return err
+}
+
+// hasEntry reports whether the file has the value of entry at its path.
+func (d *Document) hasEntry(entry originalEntry) bool {
+	parsed, err := entry.parseText()
+	node := d.findNode(entry.Path)
+	return err == nil && node != nil && hasEqualJSON(node, parsed.Content[0].Content[1])
 }
 
 func (d *Document) restoreOriginal(original Original) error {
@@ -253,11 +308,25 @@ func (d *Document) restoreEntry(entry originalEntry) error {
 			break
 		}
 		if depth < existingDepth {
+			d.moveReaddedName(entry.Path[:depth], name, entry.Successors[depth])
 			continue
 		}
-		moveLastEntry(mapping, entry.Successors[depth])
+		if depth < len(entry.RemovedNames) {
+			removeReturnedComments(mapping, entry.RemovedNames[depth])
+		}
+		moveLastEntry(mapping, d.omitReturnedNames(entry.Path[:depth], name, entry.Successors[depth]))
 	}
 	return nil
+}
+
+// removeReturnedComments takes from the last entry of mapping the comments of those of removed that mapping has again.
+func removeReturnedComments(mapping *yaml.Node, removed []outlineName) {
+	key := mapping.Content[len(mapping.Content)-2]
+	for _, entry := range removed {
+		if findOwnIndex(mapping, entry.Name) >= 0 && !removeCommentLines(&key.HeadComment, entry.Comment) {
+			removeCommentLines(&key.FootComment, entry.Comment)
+		}
+	}
 }
 
 // moveLastEntry moves the last entry of mapping before the first of successors. Its neighbours lose
@@ -267,13 +336,17 @@ func moveLastEntry(mapping *yaml.Node, successors []string) {
 	for index < lastIndex && !slices.Contains(successors, mapping.Content[index].Value) {
 		index += 2
 	}
+	// The entry that has taken over its comments may no longer be the neighbour.
+	var holders []*string
+	for next := index; next < lastIndex; next += 2 {
+		holders = append(holders, &mapping.Content[next].HeadComment, &mapping.Content[next].FootComment)
+	}
+	for previous := index - 2; previous >= 0; previous -= 2 {
+		holders = append(holders, &mapping.Content[previous].FootComment)
+	}
 	for _, comment := range listOrphanedComments(mapping.Content[lastIndex], mapping.Content[lastIndex+1]) {
-		if comment != "" && index < lastIndex {
-			next := mapping.Content[index]
-			next.HeadComment = strings.TrimSuffix(strings.TrimPrefix(next.HeadComment+"\n", comment+"\n"), "\n")
-		} else if comment != "" && index > 0 {
-			previous := mapping.Content[index-2]
-			previous.FootComment = strings.TrimPrefix(strings.TrimSuffix("\n"+previous.FootComment, "\n"+comment), "\n")
+		if slices.ContainsFunc(holders, func(holder *string) bool { return removeCommentLines(holder, comment) }) {
+			break
 		}
 	}
 	mapping.Content = slices.Concat(mapping.Content[:index], mapping.Content[lastIndex:], mapping.Content[index:lastIndex])

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v4"
+
+	"github.com/kobaltline/twin/api/spec"
 )
 
 var pointerEscaper = strings.NewReplacer("~", "~0", "/", "~1")
@@ -24,11 +26,21 @@ func ListOrder(oldContent, newContent []byte) map[string][]string {
 func listOrder(previous, expected *yaml.Node) map[string][]string {
 	order := map[string][]string{}
 	visitNewNames(expected, previous, "", func(pointer string, mapping *yaml.Node, _ []string) {
-		if len(mapping.Content) > 2 {
+		if len(mapping.Content) > 2 || pointer == "" && slices.ContainsFunc(listMembers(mapping), isBuiltInSection) {
 			order[pointer] = listOwnNames(mapping.Content)
 		}
 	})
 	return order
+}
+
+func isBuiltInSection(entry member) bool {
+	return entry.value.Kind == yaml.MappingNode && slices.ContainsFunc(listNames(entry.value), func(name string) bool { return spec.IsBuiltInKey(entry.name + "." + name) })
+}
+
+// IsNestedInOrder reports whether the file that a result of ListOrder describes has a mapping for the section of a built-in key.
+func IsNestedInOrder(order map[string][]string, key string) bool {
+	section, _, hasSection := strings.Cut(key, ".")
+	return hasSection && slices.Contains(order[""], section) && !slices.Contains(order[""], key)
 }
 
 // visitNewNames calls visit for each mapping within node that has names which its version in old lacks. old may be nil.

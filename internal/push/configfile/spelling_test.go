@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func TestWriteKeepsTheQuotesOfOtherScalars(t *testing.T) {
@@ -59,9 +58,27 @@ func TestCheckEditRefusesAnEditOfOnlyQuotesOrATag(t *testing.T) {
 	}
 }
 
-func TestPlainScalarOfAnotherTypeDiffersFromItsString(t *testing.T) {
-	value := testsupport.RequireValue(testsupport.RequireValue(parseContent("a.yaml", []byte("country: NO\n"))).GetValue("country"))
-	knownbug.Expect(t, "pushed-string-stays-unquoted", value == `"NO"`, "a host with the plain NO reports the pushed string, so it gets no write")
+func TestStylesTellAScalarOfAnotherTypeFromItsString(t *testing.T) {
+	document := testsupport.RequireValue(parseContent("a.yaml", []byte("a: NO\nb: \"NO\"\nc:\n  d.e: !ENV X\n  f: [1, true, x, {z: on, 5: $X}]\ng: !!str 1\n")))
+	expected := map[string]string{"a": "0=plain", "c.d.e": "0=!ENV", "c.f": "5=plain 6=template-plain 8=plain"}
+	testsupport.AssertEqual(t, "styles", document.IndexStyles([]string{"a", "b", "c", "g"}), expected)
+}
+
+func TestCheckEditRequiresTheNamesOfANewBuiltInKey(t *testing.T) {
+	values := map[string]string{"autoscaler.max_hosts": "80"}
+	for _, test := range []struct {
+		oldText, newText         string
+		isNested, expectsRefusal bool
+	}{
+		{"mode: old\n", "autoscaler: {max_hosts: 80}\n", true, false},
+		{"", "autoscaler: {max_hosts: 80}\n", true, false},
+		{"mode: old\n", "autoscaler.max_hosts: 80\n", false, false},
+		{"autoscaler: {own: 1}\n", "autoscaler.max_hosts: 80\n", false, true},
+	} {
+		oldContent, newContent := []byte(test.oldText), []byte(test.oldText+test.newText)
+		testsupport.AssertEqual(t, "refusal of "+string(newContent), CheckEdit(oldContent, newContent, values) != nil, test.expectsRefusal)
+		testsupport.AssertEqual(t, "nesting of "+string(newContent), IsNestedInOrder(ListOrder(oldContent, newContent), "autoscaler.max_hosts"), test.isNested)
+	}
 }
 
 func TestRevertKeepsEditsOfADottedNameBesideItsKey(t *testing.T) {

@@ -331,7 +331,7 @@ func (d *Document) expandAliases(removed *yaml.Node) {
 		}
 		visitNodes(d.root, func(node *yaml.Node) {
 			if node.Alias == anchored {
-				*node = *copyNode(anchored)
+				replaceKeepingComments(node, copyNode(anchored))
 			}
 		})
 	})

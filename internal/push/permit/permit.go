@@ -96,7 +96,7 @@ func newReport(request Request) *plan.Report {
 	report.Identity, report.Instance, report.DiskID = request.Identity, request.GetInstance(), request.GetDiskId()
 	report.RequestID, report.Challenge, report.Error = request.GetId(), request.GetChallenge(), cmp.Or(report.Error, request.GetError())
 	report.IsUpgradedDisk, report.WasAnswered = strings.HasPrefix(report.DiskID, twinv1.UpgradedDiskIDPrefix), request.GetWasAnswered()
-	report.IsUnavailable, report.IsUnhealthy = request.GetUnavailable(), request.GetUnhealthy()
+	report.IsUnavailable, report.IsUnhealthy, report.Styles = request.GetUnavailable(), request.GetUnhealthy(), request.GetStyles()
 	for _, key := range slices.Sorted(maps.Keys(request.GetDottedNames())) {
 		report.DottedNames = append(report.DottedNames, revision.Leaf{Path: revision.Path(key), DottedNames: request.GetDottedNames()[key]})
 	}
@@ -112,7 +112,7 @@ func listKeys(paths revision.Paths) (keys []string) {
 
 // newPermit returns nil if one of halts stops a source of the write.
 func newPermit(state *plan.State, view *ledger.View, answer *plan.Answer, halts []heldHalt, wallTime time.Time) *twinv1.Permit {
-	permit := &twinv1.Permit{Values: map[string]string{}, IssuedUnixMs: wallTime.UnixMilli(), DottedNames: answer.DottedNames}
+	permit := &twinv1.Permit{Values: map[string]string{}, IssuedUnixMs: wallTime.UnixMilli(), DottedNames: answer.DottedNames, Styles: answer.Styles}
 	for _, path := range slices.Sorted(maps.Keys(answer.Values)) {
 		permit.Values[string(path)] = answer.Values[path]
 	}

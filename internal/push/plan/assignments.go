@@ -29,13 +29,22 @@ func (v *hostView) listAssignments(write *Write) (keys revision.Paths, values ma
 		for parent := key.GetParent(); v.service.Committed.Paths.Covers(parent); parent = parent.GetParent() {
 			if isAmbiguous(parent) {
 				hasAmbiguousMember = true
-			} else if hasAmbiguousMember || !hasMember(origin, parent) || !hasMember(target, parent) {
+			} else if hasAmbiguousMember || !hasMember(origin, parent) || !hasMember(target, parent) && v.isRemovedAsMapping(write, change.Path, parent) {
 				key = parent
 			}
 		}
 		keys, values[key] = append(keys, key), spelled.FormatJSON(key)
 	}
 	return revision.NewPaths(keys...), values
+}
+
+// isRemovedAsMapping reports whether the key of parent removes its member path, of which write leaves none. A value of parent would leave
+// the dotted names beside it. A rollback that only takes back added members leaves it to the agent whether the file had the empty mapping.
+func (v *hostView) isRemovedAsMapping(write *Write, path, parent revision.Path) bool {
+	if value := write.Target.GetValue(parent); value != "" {
+		return !v.observed.GetLeaf(path).StaysBeside(parent, value)
+	}
+	return !write.IsReverse || v.committed.FindSource(parent).Rollout != ""
 }
 
 // indexAddedNames returns Answer.DottedNames: how the hosts spelled those of keys that write adds, when their values were captured.

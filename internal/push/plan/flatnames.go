@@ -37,7 +37,7 @@ func (s *State) listFlatNameParents(target *Target) (parents revision.Paths) {
 		for _, leaf := range leaves {
 			if leaf.IsFlatName() && leaf.Path != edit.Path && leaf.Path.Contains(edit.Path) {
 				addParent(leaf.Path, leaf)
-			} else if leaf.SplitsName(edit.Path) {
+			} else if leaf.SplitsName(edit.Path) || leaf.Path == edit.Path && leaf.HasNamesBeside() && !isScalar(edit) {
 				addParent(edit.Path, leaf)
 			}
 		}

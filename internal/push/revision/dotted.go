@@ -1,6 +1,7 @@
 package revision
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -25,18 +26,37 @@ func (l Leaf) SplitsName(path Path) bool {
 // keepsDottedNames reports whether an agent that writes v leaves the dotted names which extend its key. A mapping or a removal replaces them.
 func (v Value) keepsDottedNames() bool { return v != "" && v != "{}" }
 
+// HasNamesBeside reports whether the leaf is a value that dotted names extend.
+func (l Leaf) HasNamesBeside() bool { return l.Value != "" && l.hasDotInName(l.Path) }
+
 // HidesDottedNames reports whether the leaf is a value at the top level that dotted names extend. No report has those.
 func (l Leaf) HidesDottedNames() bool {
-	return l.Value != "" && l.Path.GetParent() == "" && l.hasDotInName(l.Path)
+	return l.Path.GetParent() == "" && l.HasNamesBeside()
 }
 
 // liesBeside reports whether the leaf stays when path gets a value. At the top level, no report would have both.
 func (l Leaf) liesBeside(path Path) bool { return path.GetParent() != "" && l.SplitsName(path) }
 
+// StaysBeside reports whether the leaf stays in the file when an agent gives path value.
+func (l Leaf) StaysBeside(path Path, value Value) bool {
+	return value.keepsDottedNames() && l.liesBeside(path)
+}
+
+// hasNameBeside reports whether c has a value under a dotted name that extends path.
+func (c Config) hasNameBeside(path Path) bool {
+	return slices.ContainsFunc(c, func(other Setting) bool { return other.Value != "" && other.liesBeside(path) })
+}
+
+// hasMemberSetting reports whether c states the value or the removal of a path that extends path.
+func (c Config) hasMemberSetting(path Path) bool {
+	index, _ := slices.BinarySearchFunc(c, path+".", func(setting Setting, path Path) int { return cmp.Compare(setting.Path, path) })
+	return index < len(c) && path.Contains(c[index].Path)
+}
+
 // hasFlatName is Leaf.IsFlatName for the value of path. A pushed leaf may lack its spelling, which a leaf beside it shows.
 func (c Config) hasFlatName(path Path) bool {
 	setting, _ := c.findSetting(path)
-	return setting.IsFlatName() || setting.Value != "" && slices.ContainsFunc(c, func(other Setting) bool { return other.Value != "" && other.liesBeside(path) })
+	return setting.IsFlatName() || setting.Value != "" && c.hasNameBeside(path)
 }
 
 // newCopyTest is Paths.NewCoverTest for a copy from origin to c. A flat name that has a value in both covers no longer path.

@@ -41,6 +41,8 @@ type Leaf struct {
 	Value Value `json:"value,omitempty"`
 	// DottedNames has bit i set if dot i of Path is part of a name, as in {"db": {"pool.max": 1}}. No comparison reads it.
 	DottedNames uint64 `json:"dotted_names,omitempty"`
+	// Styles belongs to Value. No comparison of values reads it.
+	Styles Styles `json:"styles,omitempty"`
 }
 
 // Values holds the leaves of a config file that have a value, sorted by path.
@@ -70,8 +72,21 @@ func ParseValues(path Path, text string) (Values, error) {
 	if !json.Valid([]byte(text)) {
 		return nil, fmt.Errorf("the value of %q is not JSON", path)
 	}
-	leaves, err := appendLeaves(nil, Leaf{Path: path}, []byte(strings.TrimSpace(text)))
+	leaves, err := appendLeaves(nil, Leaf{Path: path, DottedNames: markLeadingDots(path)}, []byte(strings.TrimSpace(text)))
 	return NewValues(leaves...), err
+}
+
+// markLeadingDots returns Leaf.DottedNames for the dots of path that follow another one. As for an agent, "mime..webp" has the name ".webp".
+func markLeadingDots(path Path) (dottedNames uint64) {
+	if !strings.Contains(string(path), "..") {
+		return 0
+	}
+	for index, segment := range strings.Split(string(path), ".") {
+		if segment == "" && index > 0 {
+			dottedNames |= 1 << index
+		}
+	}
+	return dottedNames
 }
 
 func appendLeaves(leaves []Leaf, leaf Leaf, text []byte) ([]Leaf, error) {
@@ -244,11 +259,14 @@ func (v Values) SetLeaves(leaves ...Leaf) Values {
 	parents := members.Select(func(path Path) bool { return !added.GetLeaf(path).IsFlatName() && !v.GetLeaf(path).IsFlatName() })
 	return selectElements(v, func(leaf Leaf) bool {
 		for path := leaf.Path; path != ""; path = path.GetParent() {
-			if parents.Has(path) && (!leaf.liesBeside(path) || !added.GetValue(path).keepsDottedNames()) {
+			if parents.Has(path) && !leaf.StaysBeside(path, added.GetValue(path)) {
 				return false
 			}
 		}
-		return leaf.IsFlatName() || !members.hasMember(leaf.Path)
+		return leaf.IsFlatName() || !members.hasMember(leaf.Path) ||
+			!slices.ContainsFunc(added, func(member Leaf) bool {
+				return leaf.Path.Contains(member.Path) && !member.StaysBeside(leaf.Path, leaf.Value)
+			})
 	}).ReplaceLeaves(leaves...)
 }
 
