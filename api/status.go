@@ -15,6 +15,8 @@ type Status struct {
 	QueuedTasks  int      `json:"queued_tasks"`
 	RunningTasks int      `json:"running_tasks"`
 	Workers      []Worker `json:"workers"`
+	// NeededTasks is the part of QueuedTasks that does not wait for idle cores, as speculative runs and prewarming do.
+	NeededTasks int `json:"needed_tasks"`
 	// CPUSeconds is cumulative over every worker process that the leader has seen.
 	CPUSeconds  float64      `json:"cpu_seconds"`
 	Alarms      []Alarm      `json:"alarms"`

@@ -137,7 +137,7 @@ func writeTimeTable(output io.Writer, table loadbench.TimeTable) {
 	}
 	for _, phase := range table.Phases {
 		fmt.Fprintf(output, "%s until P90:", phase.Name)
-		for _, activity := range loadbench.Activities {
+		for _, activity := range append(slices.Clone(loadbench.Activities), loadbench.WaitNeeded) {
 			if share := phase.Shares[activity]; share >= 0.0005 {
 				fmt.Fprintf(output, " %s %.1f%%", activity, 100*share)
 			}

@@ -40,7 +40,10 @@ const (
 	waitInRun Activity = "wait_in_run"
 )
 
-// Activities lists the keys of Phase.Shares.
+// WaitNeeded is the key of Phase.Shares for the part of waitPlacement in which a needed task is queued.
+const WaitNeeded Activity = "of_placement_needed"
+
+// Activities lists the other keys of Phase.Shares.
 var Activities = []Activity{
 	activityComputing, activityCollecting, activityKernel, activitySending, activityDisk, waitSnapshot, waitSubmission, waitPlacement, waitOthers, waitInRun,
 }
@@ -110,6 +113,8 @@ type interval struct {
 	absentSeconds float64
 	// wait is what its idle cores wait for.
 	wait Activity
+	// hasNeededTasks reports that a needed task was queued.
+	hasNeededTasks bool
 }
 
 func (i interval) getCPUSeconds() float64 { return max(0, i.after.CPUSeconds-i.before.CPUSeconds) }
@@ -128,6 +133,7 @@ func listIntervals(samples []sample, snapshotID string, start, end time.Time) (i
 				intervals = append(intervals, interval{
 					start: samples[last.sampleIndex].time, end: current.time, before: last.worker, after: worker,
 					absentSeconds: current.time.Sub(samples[last.sampleIndex+1].time).Seconds(), wait: classifyWait(&current.status, worker, snapshotID),
+					hasNeededTasks: current.status.NeededTasks > 0,
 				})
 			}
 			sightings[worker.Address] = observation{worker, sampleIndex}
@@ -227,6 +233,9 @@ func computeShares(intervals []interval) map[Activity]float64 {
 		diskSeconds := min(coreSeconds, float64(i.after.Cores)*max(0, after.DiskWaitSeconds-before.DiskWaitSeconds))
 		waits[activityDisk] += (1 - load) * diskSeconds
 		waits[i.wait] += (1 - load) * (coreSeconds - diskSeconds)
+		if i.wait == waitPlacement && i.hasNeededTasks {
+			waits[WaitNeeded] += (1 - load) * (coreSeconds - diskSeconds)
+		}
 	}
 	// Most of a write's CPU time is in the kernel. Its wall-clock time also has that of the goroutines that preempt it.
 	seconds[activitySending] = min(seconds[activitySending], seconds[activityKernel])

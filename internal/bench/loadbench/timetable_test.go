@@ -49,3 +49,13 @@ func TestTimeTableAttributesTheTailAndTheWaits(t *testing.T) {
 		t.Errorf("last workers are %+v, expected %+v", table.LastWorkers, expectedWorkers)
 	}
 }
+
+func TestTimeTableSeparatesTheWaitBesideNeededTasks(t *testing.T) {
+	worker := &api.Worker{Cores: 1}
+	idle := interval{start: time.Unix(0, 0), end: time.Unix(1, 0), before: worker, after: worker, wait: waitPlacement}
+	besideNeeded := idle
+	besideNeeded.hasNeededTasks = true
+	if shares := computeShares([]interval{idle, idle, idle, besideNeeded}); shares[waitPlacement] != 1 || shares[WaitNeeded] != 0.25 {
+		t.Errorf("shares are %v, expected 1 for %s, and 0.25 for %s", shares, waitPlacement, WaitNeeded)
+	}
+}

@@ -36,6 +36,7 @@ func (s *Scheduler) GetStatus() api.Status {
 		}
 		for _, j := range f.jobs {
 			status.QueuedTasks += len(j.queues[neededQueue]) + len(j.queues[speculativeQueue])
+			status.NeededTasks += len(j.queues[neededQueue])
 		}
 	}
 	status.RunningTasks = len(s.tasks) - status.QueuedTasks
