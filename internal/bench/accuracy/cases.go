@@ -78,6 +78,9 @@ func drawCase(fleet *rehearsal.Fleet, random *rand.Rand, class string, isCommonS
 			return Case{}, false
 		}
 		service := &target{config: new(*config), hostCount: len(fleet.Snapshot.Services[example].Slots), addableHostCount: len(fleet.Snapshot.Spares) / 5}
+		if len(fleet.Snapshot.ListServiceEdits(fleet.Snapshot.Services[example].Name)) > 0 { // A size below a pushed one is a cut.
+			service.hostCount = max(service.hostCount, getMinimumSize(config))
+		}
 		for _, span := range fleet.Prepared.GetRecordedSpans(example) {
 			service.peakUtilization = max(service.peakUtilization, span.Utilization.Float64())
 		}

@@ -63,6 +63,13 @@ func drawOverload(random *rand.Rand, service *target) spec.Edit {
 	return setKeys("autoscaler.enabled", false).Override(multiplyKey("cpu_cost", drawUniform(random, 1.05, 1.5)/max(service.peakUtilization, 0.01)))
 }
 
+func getMinimumSize(config *spec.Config) int {
+	if config.Autoscaler.Enabled {
+		return config.Autoscaler.MinHosts
+	}
+	return config.Replicas
+}
+
 // addHosts returns an empty edit if the fleet has too few spares.
 func addHosts(service *target, count int) spec.Edit {
 	size := service.hostCount + min(count, service.addableHostCount)
