@@ -54,6 +54,20 @@ func TestReferenceRunsAreSharedByFaultsAndConfigs(t *testing.T) {
 	}
 }
 
+func TestOnlyAReferenceOfFewServicesHasCones(t *testing.T) {
+	base := newConeFleet(t, "")
+	change, source := parseInput(t, "services: [batch], multiply: {cpu_cost: 1.15}", "")
+	for pushCount, expectedCount := range map[int]int{16: 3, 17: 0} {
+		coneCount := 0
+		for _, pair := range testsupport.RequireValue(Executor{}.Evaluate(t.Context(), derivePushedFleet(t, base, pushCount), change, source)).Pairs {
+			if pair.Kind == "baseline" && pair.ConeSize > 0 {
+				coneCount++
+			}
+		}
+		testsupport.AssertEqual(t, fmt.Sprintf("cones of the baseline after %d pushes", pushCount), coneCount, expectedCount)
+	}
+}
+
 func TestAVersionNeedsNoFurtherPairsAfterPushes(t *testing.T) {
 	base := newConeFleet(t, "")
 	change, source := parseInput(t, "services: [batch], set: {image: v2}, envelope: {cpu_cost: 1.05, startup_time: 1.1}", "")

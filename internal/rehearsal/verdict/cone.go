@@ -265,7 +265,8 @@ func (e *Evaluation) addCone(cone plannedCone) int {
 
 // buildCone returns the Cone of the run of a key, or nil if that pair is exact. It removes the faults of an isolated run.
 func (e *Evaluation) buildCone(key PairKey, run *model.RunSpec) *model.Cone {
-	if key.Cone == exactCone {
+	// The cone of a reference has all pushed services beside the change's own. It costs about a full run, and no other change can share it.
+	if key.Cone == exactCone || run.Reference != "" {
 		return nil
 	}
 	planned := &e.plannedCones[key.Cone-1]
