@@ -16,7 +16,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 |---|---|---|---|
 | K1 | An agent's data is erased before it reports a first write; a move then loses the host's own value (`erased-agent-data-restores-pushed-value`) | Fixed | `TestMovedHostLosesNoValueAfterAnErasureBeforeTheReportOfAWrite`. The file stays, and drift names the own value. |
 | K2 | After 256 pushed values, new hosts lose keys without a default (`many-pushes-lose-host-specific-values`) | Fixed | `TestANewHostKeepsItsOwnValueAfterManyPushesOfAnotherKeyWithoutADefault` |
-| K3 | Another program's edit is lost without `RENAME_EXCHANGE`, or with two edits around one exchange (`concurrent-edit-is-overwritten`) | Not reached | XF for the first |
+| K3 | Another program's edit is lost without `RENAME_EXCHANGE`, or with two edits around one exchange (`concurrent-edit-is-overwritten`) | Partly fixed | The first: `TestEditOfTheCopyIsKeptWithoutRenameExchange`. No system call prevents the second. |
 | K4 | A power loss tears a config file that is a mount point (`known-7`) | No fix | No rename can replace it. |
 | K5 | Old disks on a majority lose the last commands without an alarm (`known-34-all-disks-rolled-back`) | No fix | No process has seen the lost position. |
 | K6 | The upgrade from 0.4.0 gives a host with a just replaced disk the default (7 of 1,500 histories), refused one revert, and keeps only 1,000 rollouts revertible | Not reached | |
@@ -55,14 +55,14 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K39 | A merged catch-up has one member's error limit, a revert releases a failed one's other members, and a second disconnection does not hold it (`catch-up-group-skips-longer-bake`) | Partly fixed | The limit: `TestCatchUpHasTheLowestErrorLimitOfItsRollouts`. The rest seems gone, only by reading. |
 | K40 | An aborted rollout's values become defaults (`start-makes-aborted-value-default`, `adoption-makes-aborted-value-default`) | Fixed | `TestRulesOfVotes` |
 | K41 | After an agent's data is erased, a revert nests a dotted name (`erased-agent-data-nests-dotted-name`) | Fixed | `TestRollbackRestoresADottedNameAfterTheAgentsDataWasErased` |
-| K42 | A moved host that lost its agent's data keeps its previous service's values (`moved-host-with-erased-data-keeps-values`) | Not reached | XF |
+| K42 | A moved host that lost its agent's data keeps its previous service's values (`moved-host-with-erased-data-keeps-values`) | Fixed | The values show as drift, except secret ones: `TestHostThatMovesAndLosesItsAgentsDataShowsDrift` |
 | K43 | A placeholder stays unquoted on a host that skipped two pushes (`catch-up-removes-quotes-of-placeholder`) | Fixed | `TestPlaceholderHasTheSameQuotesOnAHostWithAnOlderImage`. [A limit](bugs/catch-up-removes-quotes-of-placeholder.md) remains for a host that was away. |
 | K44 | A revert appends a name that a host's image lacked, and order is no drift (`push-changes-order-of-mapping`) | Not reached | XF for the first |
-| K45 | After a restore, an erased agent's lost write passes for an image's value (`lost-write-forgotten-with-agent-data`); a revert that ran at the migration counts for all hosts | Not reached | XF for the first |
+| K45 | After a restore, an erased agent's lost write passes for an image's value (`lost-write-forgotten-with-agent-data`); a revert that ran at the migration counts for all hosts | Partly fixed | The first, once another host has reported that value: `TestLostWriteOutlastsAnErasureBeforeTheFirstReportAfterARestore` |
 | K46 | A revert misses a new host after a pure unset (`revert-leaves-new-host-without-unset-key`), and an empty mapping beside a dotted member | Partly fixed | The mapping: `TestRemovalOfTheLastMemberKeepsASectionThatWasEmpty`. The unset shows only for a key without a default: XF. |
-| K47 | After a restore, a host that misses a revert keeps the value, as drift (`host-misses-revert-after-restore`) | Not reached | XF |
-| K48 | A rollback also withdraws other running rollouts' values, unrehearsed (`rollback-withdraws-other-rollout`) | Not reached | XF |
-| K49 | A reverted key stays managed (`reverted-key-overwrites-new-host`); a host gets no zone value before a recording has its zone | Not reached | XF for a new host. A reimaged one kept its value in that test. |
+| K47 | After a restore, a host that misses a revert keeps the value, as drift (`host-misses-revert-after-restore`) | Fixed | `TestHostThatMissesARevertAfterARestoreRollsBack` |
+| K48 | A rollback also withdraws other running rollouts' values, unrehearsed (`rollback-withdraws-other-rollout`) | Partly fixed | One rollout that was rehearsed alone stays: `TestRollbackKeepsARunningRolloutThatWasRehearsedAlone`. Keeping all gave unrehearsed configs. XF |
+| K49 | A reverted key stays managed (`reverted-key-overwrites-new-host`); a host gets no zone value before a recording has its zone | Partly fixed | The first: `TestImageKeepsItsOwnValueOfARevertedKey` |
 | K50 | `twin config export` omits zone and host values, so `--local` rehearses another config (`export-omits-zone-values`) | Not reached | XF for a zone. It needs a level for zones in `fleet.yaml`. |
 | K51 | A paused virtual machine applies on an expired permit (`known-32`) | No fix | Its expected failure was removed; the manual states the assumption. |
 | K52 | A request that 0.3.0 served acts again if retried after the upgrade (`retry-across-upgrade-acts-twice`) | No fix | |
@@ -142,7 +142,7 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Access | Of the serial numbers that 0.5.0 issued, only an enrollment's latest identifies its key, for 48 hours. | Developer |
 | Console | The origin `found` has no description. | Developer |
 | Console | The table of workers does not show `disk_stalled`. | Developer |
-| Kubernetes | A catch-up of a host rollout can list a replica; `TestReplicaIsAHostOfItsOwnRolloutOnly` shows it without its condition on the rollout. The check of a stage's hold reaches only one of several API servers. | Developer |
+| Kubernetes | The check of a stage's hold reaches only one of several API servers. | Developer |
 | Kubernetes | While no replica of the controller runs, a scale-up gets only the old ReplicaSet's share, or waits. | Developer |
 | Outcomes | `prune --ended-rollouts` under a day may remove an outcome's baseline. | Tester |
 | Push | A retried `start --queue` may print "Started" for a refused rollout. | Tester |

@@ -29,7 +29,7 @@ The gate starved too: in a compressed day, a quarter of the changes never starte
 2. **Copy** (`commitTargets`). A commit copies the rollout's paths from `After`, a revert from `Before`, and an abort from `After` for the hosts that it has [reached](bugs/abort-keeps-value-of-host-that-is-behind.md) and that hold them. A revert is refused if those paths have changed since.
 3. **Desired config** (`resolveHost`). It is the committed config plus each forward rollout whose values the host holds.
 4. **One write path** (`planWrite`). The sources of the differing leaves decide which halts, budgets and bakes apply. A value without a rollout has the limits of its path's last one.
-5. **A write without verdicts has exactly the committed config** (`convertToRollback`). These are rollbacks and joins. Neither gives a host a stopped value that it has not had.
+5. **A write without verdicts has exactly the committed config** (`convertToRollback`). These are rollbacks and joins. A rollback may [keep one rollout](bugs/rollback-withdraws-other-rollout.md). Neither gives a host a stopped value that it has not had.
 6. **Two mixes** (`ListRequiredMixes`). A stage and a commit need the live mix after them, and the committed mix with only their rollout. A catch-up needs the first, and a start the second.
    So does the revert of an ended rollout, unless the related services have the config and the `fleet.yaml` of its end.
 7. **Permits are planned again** (`replanWrite`). An assignment holds only while the host's generation and the planned changes are the same. The reply waits until the ledger has the values that the write replaces.

@@ -4,6 +4,7 @@
 - Symptom: After a restore, an agent lost its data directory. The revert of a push over its lost write then gave the host the backup's value.
 - Cause: Each report derived anew from the agent's disk that the value was a lost write.
 - Fix: The ledger keeps that mark until the value changes.
-- Limit: If the agent loses its disk before its first report, nothing tells the value from an image's.
 - Test: `TestLostWriteOutlastsTheAgentsDiskButNoEdit`
-- Expected failure of what remains: `TestLostWriteOutlastsAnErasureBeforeTheFirstReportAfterARestore` of `test/pushsim`.
+- Remainder: If the agent lost its disk before its first report, the value passed for an image's.
+- Fix: A new file's value is drift if another host of the service has it from a lost rollout. `TestLostWriteOutlastsAnErasureBeforeTheFirstReportAfterARestore` of `test/pushsim` shows it.
+- Limit: That host must have reported first. Until then nothing in the cluster knows the value.

@@ -17,3 +17,4 @@
 - Test: `TestItemsOfAListKeepTheOrderOfTheirMembers`, `TestWriteKeepsTheOrderOfExistingNames`, `TestWriteGivesNewNamesThePositionsOfTheNewVersion`, and `TestEveryHostGetsTheOrderOfTheNewFile` in `test/gate`.
   The last two replace the expected failure, and four refusals of the diff's tests, whose edits now give hosts the right order.
 - Expected failure of what remains: `TestRevertRestoresThePositionOfANameThatAnImageLacks` of `test/pushsim`.
+- Attempt, on paper: only the agents that removed the name know its position. Reporting it needs a field in every host's record for a key without a value, and a vote among hosts.

@@ -7,3 +7,4 @@
 - Limit: For a rollout that only unsets keys, nothing tells its image from one that never had them.
 - Test: `TestRevertRestoresAKeyThatAnImageLacksBecauseOfAnUnfinishedRollout`
 - Expected failure of what remains: `TestRevertOfARunningRemovalReachesAnImageThatHasIt` of `test/pushsim`.
+- No fix is known: the key has no default, so the ledger has no value to write, and an image that never had it reports the same. Drift would block starts for every such image.

@@ -203,6 +203,7 @@ func TestNewHostGetsTheDottedNamesOfAManagedMappingAndLosesOnlyItsEmptyOne(t *te
 	}
 	c.revertRollout(c.completeChange("unset: [loggers]"))
 	c.waitForValue("loggers", original, listHosts("api")...)
+	c.pushHaltedCanary("unset: [loggers]") // Without a rollout of the key, an image would keep its own members.
 	c.writeHostConfig("api-new", `{"loggers": {"": "warn", "app": "debug"}}`)
 	c.startAgent("api-new", "api")
 	c.waitForValue("loggers", original, "api-new")

@@ -514,8 +514,8 @@ var restoreBugs = map[string]func(*testing.T){
 		f.revertRollouts("A")
 		f.resumeRollout("")
 		f.connectAgents()
-		f.requireFiles("mode=old", "h5", "mode=new")
-		f.requireDriftedHosts("h5")
+		f.requireFiles("mode=old")
+		f.requireDriftedHosts("")
 	},
 	"rollback-after-restore-writes-replaced-secret": func(t *testing.T) {
 		f := prepareBackup(t, true)

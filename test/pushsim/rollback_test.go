@@ -25,3 +25,17 @@ func TestCompletionWaitsForTheHostsOfAnotherRolloutsRollback(t *testing.T) {
 		f.requireHolders("mode=old size=new", 8)
 	}
 }
+
+func TestRollbackKeepsARunningRolloutThatWasRehearsedAlone(t *testing.T) {
+	f := newFleet(t, "mode=old size=old", 1)
+	f.startValues("A", "mode=new", observableSerial)
+	f.waitForHolders("mode=new", 1)
+	f.advanceTime(2)
+	f.haltRollout("A")
+	f.startValues("B", "size=new", observableSerial)
+	f.waitForHolders("mode=new size=new", 1)
+	f.advanceTime(2)
+	f.haltRollout("B")
+	f.revertRollouts("A")
+	f.requireFiles("mode=old size=new")
+}

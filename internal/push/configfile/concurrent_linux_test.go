@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func openForWriting(t *testing.T, path string, flags int) *os.File {
@@ -153,5 +152,5 @@ func TestEditOfTheCopyIsKeptWithoutRenameExchange(t *testing.T) {
 	testsupport.WaitUntil(t, "the inode has the name", func() bool { return hasInode(path, inode) })
 	writeAndClose(t, editor, "b: 1\n")
 	<-done
-	knownbug.Expect(t, "concurrent-edit-is-overwritten", string(testsupport.RequireValue(os.ReadFile(path))) == "a: 2\n", "the other program's edit is lost")
+	requireContent(t, path, "a: 2\nb: 1\n")
 }

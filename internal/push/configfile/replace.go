@@ -127,7 +127,8 @@ func FinishWrite(path string) error {
 // If checkInode is not nil and rejects the inode's content, the inode gets its name back with that content.
 func restoreInode(target string, checkInode func(content []byte) error) error {
 	inodePath := getInodePath(target)
-	_ = os.Remove(inodePath + exchangeSuffix) // Only a crash leaves it.
+	// Only a crash leaves these.
+	_, _ = os.Remove(inodePath+exchangeSuffix), os.Remove(inodePath+exchangeSuffix+exchangeSuffix)
 	inode, err := os.Lstat(inodePath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -183,7 +184,7 @@ func replaceCopy(target string, copied []byte) error {
 		err = os.Rename(inodePath, exchangePath)
 	}
 	if err == nil {
-		err = exchangeFiles(exchangePath, target)
+		err = swapNames(exchangePath, target)
 	}
 	switch {
 	case errors.Is(err, errors.ErrUnsupported):
@@ -193,7 +194,7 @@ func replaceCopy(target string, copied []byte) error {
 		// The copy becomes the file, because whatever its writer has yet to write would otherwise be lost.
 		err = errors.Join(os.Rename(exchangePath, target), os.RemoveAll(inodePath))
 	case checkContent(exchangePath, copied) != nil:
-		if err = exchangeFiles(exchangePath, target); err == nil {
+		if err = swapNames(exchangePath, target); err == nil {
 			err = os.Rename(exchangePath, inodePath)
 		}
 	}
@@ -201,6 +202,23 @@ func replaceCopy(target string, copied []byte) error {
 		return err
 	}
 	return restoreInode(target, nil) // It removes the temporary names, or copies the edit.
+}
+
+// swapNames is exchangeFiles, which it emulates with a hard link where the file system lacks it. target always exists. The emulation
+// loses only a file that another program renames to target between two consecutive system calls.
+func swapNames(exchangePath, target string) error {
+	err := exchangeFiles(exchangePath, target)
+	if !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	displacedPath := exchangePath + exchangeSuffix
+	if linkError := os.Link(target, displacedPath); linkError != nil {
+		return err
+	}
+	if err := os.Rename(exchangePath, target); err != nil {
+		return errors.Join(err, os.Remove(displacedPath))
+	}
+	return os.Rename(displacedPath, exchangePath)
 }
 
 // installCopy durably replaces the file at path by one with the content data and the same access rights, if it still has previous.

@@ -23,6 +23,9 @@ func (d *Decision) recordLastPush(target *Target, rollout *Rollout, status Statu
 		if status == StatusReverted {
 			push = d.AddRevert(push, rollout, target.After, path)
 		}
+		if status != StatusComplete {
+			service.addPushedLeaves(listOwnedLeaves(target.After, rollout.ID, path))
+		}
 		for _, earlier := range service.findLastPush(path).listReverts() {
 			earlier.SupersededBy = slices.DeleteFunc(slices.Clone(earlier.SupersededBy), func(id string) bool { return id == rollout.ID && status == StatusReverted })
 			if status == StatusComplete {
@@ -88,7 +91,7 @@ func (v *hostView) hasWithdrawnValue(withdrawn []revision.Leaf, change revision.
 // AddRevert returns the push of path with the revert of rollout, which had given the hosts the values of after.
 func (d *Decision) AddRevert(push LastPush, rollout *Rollout, after revision.Revision, path revision.Path) LastPush {
 	push.Reverted, push.Withdrawn = newReverseSource(rollout.ID), listOwnedLeaves(after, rollout.ID, path)
-	push.Reverted.Limits = d.state.computeReverseLimits(rollout)
+	push.Reverted.Limits, push.RestoreCount = d.state.computeReverseLimits(rollout), rollout.RevertRestoreCount
 	return push
 }
 

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/kobaltline/twin/api"
 )
 
 // A replica stands for one pod of a workload during the rollout that updates it, whose ID is its DiskID. It ignores the keys of all others.
@@ -25,6 +27,16 @@ func (h *Host) isReplica() bool { return IsReplicaName(h.Name, h.Service) }
 
 // excludesHost reports whether host is a replica of another rollout.
 func (r *Rollout) excludesHost(host *Host) bool { return host.isReplica() && host.DiskID != r.ID }
+
+// ignoresWrite reports whether the host is a replica in whose pod write changes nothing. No stage lists such a write, because it is no evidence.
+func (v *hostView) ignoresWrite(write *Write) bool {
+	return v.isReplica() && !write.HasRollout(v.DiskID) && v.observed.GetValue(api.WorkloadRolloutKey) == write.Target.GetValue(api.WorkloadRolloutKey)
+}
+
+// needsNoStage reports whether the host takes a write without a stage's rollout at once.
+func (v *hostView) needsNoStage(write *Write) bool {
+	return (v.isJoining() || v.ignoresWrite(write)) && !write.isPartial
+}
 
 // addAbsentReplicas adds the replicas of rollout to hosts if none of them is connected. Their controller is then down, and would have to
 // update the remaining ones after the completion, when no failure reverses them.

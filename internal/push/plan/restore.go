@@ -44,6 +44,32 @@ func (h *Host) hasRecordedWrite(path revision.Path, value revision.Value) bool {
 	return slices.ContainsFunc(h.LastChanges, isEqual) || slices.ContainsFunc(h.Permitted, isEqual)
 }
 
+// isRevertedSinceRestore reports whether change has given the host a value of a rollout whose revert began after a restore that its record predates.
+// The ledger has lost that permit, and the revert is the decision on the value.
+func (v *hostView) isRevertedSinceRestore(change revision.Change) bool {
+	if reversing := v.findReversingRollout(revision.Change{Path: change.Path, From: change.To}); reversing != nil {
+		return reversing.RevertRestoreCount > v.RestoreCount
+	}
+	return slices.ContainsFunc(v.service.findLastPush(change.Path).listReverts(), func(revert Revert) bool {
+		return revert.RestoreCount > v.RestoreCount && slices.Contains(revert.Withdrawn, revision.Leaf{Path: change.Path, Value: change.To})
+	})
+}
+
+// listCopiedLostValues returns the drift of a new file: its values that another host has from a lost rollout. Its agent may have lost
+// the record of that write, or its image may be a copy of such a host.
+func (s *State) listCopiedLostValues(view *hostView) (drift []revision.Leaf) {
+	for _, change := range view.observed.ListChanges(view.desired.ListValues()) {
+		isLost := func(lost revision.Change) bool { return lost.Path == change.Path && lost.From == change.From }
+		hasLostValue := func(other *hostState) bool {
+			return other.Name != view.Name && s.IsInFleet(other.Name) && slices.ContainsFunc(s.listLostValues(other), isLost)
+		}
+		if change.From != "" && slices.ContainsFunc(view.service.hosts, hasLostValue) {
+			drift = append(drift, revision.Leaf{Path: change.Path, Value: change.To})
+		}
+	}
+	return drift
+}
+
 // listUnmanagedWrites returns the unmanaged part of Host.Unexplained, and Host.Released. The ledger explains the writes of every path
 // that it has managed for the host. In the first report after a restore, it explains only the values that it has recorded.
 func (s *State) listUnmanagedWrites(report *Report, previous *Host, values revision.Values, managed revision.Paths) (unexplained []revision.Leaf, released revision.Paths) {
@@ -79,7 +105,8 @@ func (s *State) addLostDrift(host, previous *Host, report *Report) {
 	}
 	written := revision.NewPaths(slices.Sorted(maps.Keys(report.Replaced))...)
 	host.Unexplained = sortLeaves(slices.Concat(host.Unexplained, revision.Values(host.Drift).Select(func(path revision.Path) bool {
-		return written.Covers(path) && (s.predatesRestore(previous) || known.Has(path))
+		return written.Covers(path) && s.predatesRestore(previous) ||
+			known.Has(path) && (written.Covers(path) || host.Observed.GetValue(path) == previous.Observed.GetValue(path))
 	})))
 }
 
