@@ -157,6 +157,8 @@ func TestConesGiveTheResultOfExactPairsOnAnyExecutor(t *testing.T) {
 			if !hasCones || actual.HasNote(verdict.NoteTargetsOnly) == test.hasExactPair || test.hasExactPair && actual.ConePairs == actual.Replicates {
 				t.Errorf("%d of %d pairs are cones, with the notes %v", actual.ConePairs, actual.Replicates, actual.Notes)
 			}
+			lookahead, _ := evaluateInRounds(t, test.fleet, change, source, true)
+			testsupport.AssertEqual(t, "verdict with later pairs", *lookahead, actual)
 			for _, executor := range []Executor{ReferenceExecutor, (&fakeCluster{}).newExecutor(t, test.fleet), {Options: engine.Options{Settings: engine.Settings{Partitions: 3}}}} {
 				testsupport.AssertEqual(t, "verdict", testsupport.RequireValue(executor.Evaluate(t.Context(), test.fleet, change, source)).Verdict, actual)
 			}

@@ -10,6 +10,9 @@ import (
 // A differential run whose cost is unknown, and the cones of a change that spreads, cost these shares of a full run.
 const differentialCostShare, spreadingConeCostShare = 0.1, 0.05
 
+// minLongControlSeconds is the cost of a control from which a verdict requests the pairs of all its later rounds.
+const minLongControlSeconds = 1
+
 // maxCosts holds the highest costs of some pairs. It is safe for concurrent use.
 type maxCosts struct {
 	mutex sync.Mutex
@@ -51,6 +54,9 @@ func (e *evaluation) isShort(request verdict.PairRequest) bool {
 	return e.Cache.contains(e.computeKey(verdict.ControlOf(request.Run), true))
 }
 
+// hasLongRuns reports whether one round fewer is worth the runs that a wrong prediction wastes.
+func (e *evaluation) hasLongRuns() bool { return e.predictControlSeconds() >= minLongControlSeconds }
+
 // resemblesFirstPair reports whether the first pair has measured an exact run of the services that request changes.
 func (e *evaluation) resemblesFirstPair(request verdict.PairRequest) bool {
 	return e.hasExactCosts && !request.Key.IsPartAlone
@@ -61,7 +67,7 @@ func (e *evaluation) predictFullRuns(request verdict.PairRequest) FullRuns {
 	if request.Run.Cone != nil {
 		return FullRuns{}
 	}
-	full := FullRuns{Candidate: !e.isDifferential(request.Run) || e.isOversized[request.Key]}
+	full := FullRuns{Candidate: !e.isDifferential(request.Run)}
 	if !request.Key.IsPartAlone {
 		full.Control = e.costs.Control.IsFull || e.FullRuns.Control
 		full.Candidate = full.Candidate || request.Key.Kind == verdict.PairChange && (e.costs.Candidate.IsFull || e.FullRuns.Candidate)
@@ -80,7 +86,7 @@ func (e *evaluation) predictCosts(request verdict.PairRequest) PairCosts {
 		if cone.IsWide {
 			costs.Control.Seconds += max(e.costs.Candidate.Seconds, controlSeconds)
 		}
-	case e.isOversized[request.Key] || !e.isDifferential(request.Run):
+	case !e.isDifferential(request.Run):
 		costs.Candidate.Seconds = max(e.costs.Candidate.Seconds, controlSeconds)
 	case e.resemblesFirstPair(request):
 		costs.Candidate.Seconds = e.costs.Candidate.Seconds

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal"
@@ -18,32 +20,49 @@ import (
 // requestPairs is the task's rehearsal.Executor.RequestPairs.
 func (t *task) requestPairs(pairs []*rehearsal.RemotePair, isExecuting bool) {
 	var requests []*twinv1.RunRequest
-	pairsByID := map[string][]*rehearsal.RemotePair{}
+	pairsByID, builtRequests := map[string][]*rehearsal.RemotePair{}, map[*rehearsal.RemotePair][]*twinv1.RunRequest{}
 	for _, pair := range pairs {
-		request := t.newRunRequest(twinv1.TaskKind_TASK_KIND_PAIR, pair.Run, pair)
-		// The run of the control is no larger than that of the pair.
-		if size := len(request.GetRun()); 2*size > workerlink.MaxPayloadBytes {
-			pair.Finish(nil, verdict.Stats{}, fmt.Errorf("a run has %d compressed bytes: expected at most %d", size, workerlink.MaxPayloadBytes/2))
-			continue
+		built, isBuilt := t.builtRequests[pair]
+		if !isBuilt {
+			built = t.buildRunRequests(pair)
 		}
-		// The result of a divided fleet cannot be fetched, so its pair executes both runs.
-		if request.GetReuse() != nil && pair.FullRuns.Candidate && !t.isDivided.Load() {
-			requests = append(requests, t.newRunRequest(twinv1.TaskKind_TASK_KIND_CONTROL, pair.FullRuns.SelectSharedControl(pair.Run), pair))
+		builtRequests[pair] = built
+		for _, request := range built {
+			request = proto.CloneOf(request) // An earlier message may be in transit.
+			request.Probability = pair.Probability
+			requests = append(requests, request)
+			if request.GetKind() == twinv1.TaskKind_TASK_KIND_PAIR {
+				pairsByID[request.GetId()] = append(pairsByID[request.GetId()], pair)
+			}
 		}
-		requests = append(requests, request)
-		pairsByID[request.GetId()] = append(pairsByID[request.GetId()], pair)
 	}
+	t.builtRequests = builtRequests
 	t.mutex.Lock()
 	t.requestedPairs = pairsByID
 	t.mutex.Unlock()
 	t.RequestRuns(requests, isExecuting)
 }
 
+// buildRunRequests returns the request for pair, after that for its control if it has one. It fails a pair that is too large.
+func (t *task) buildRunRequests(pair *rehearsal.RemotePair) (requests []*twinv1.RunRequest) {
+	request := t.newRunRequest(twinv1.TaskKind_TASK_KIND_PAIR, pair.Run, pair)
+	// The run of the control is no larger than that of the pair.
+	if size := len(request.GetRun()); 2*size > workerlink.MaxPayloadBytes {
+		pair.Finish(nil, verdict.Stats{}, fmt.Errorf("a run has %d compressed bytes: expected at most %d", size, workerlink.MaxPayloadBytes/2))
+		return nil
+	}
+	// The result of a divided fleet cannot be fetched, so its pair executes both runs.
+	if request.GetReuse() != nil && pair.FullRuns.Candidate && !t.isDivided.Load() {
+		requests = append(requests, t.newRunRequest(twinv1.TaskKind_TASK_KIND_CONTROL, pair.FullRuns.SelectSharedControl(pair.Run), pair))
+	}
+	return append(requests, request)
+}
+
 func (t *task) newRunRequest(kind twinv1.TaskKind, run model.RunSpec, pair *rehearsal.RemotePair) *twinv1.RunRequest {
 	encoded := encodeRun(run)
 	request := &twinv1.RunRequest{
 		Kind: kind, Run: encoded, FaultFree: len(pair.Run.Faults) == 0,
-		Probability: pair.Probability, PredictedCosts: convertCosts(pair.PredictedCosts),
+		PredictedCosts: convertCosts(pair.PredictedCosts),
 	}
 	// Runs with the default options are shared between tasks.
 	scope, content := t.Assignment.GetTask().GetId(), encoded
