@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/bench/accuracy/oracle"
 	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/model"
@@ -126,7 +127,8 @@ func (f *agedFleet) countObjections() (failureCount, approvalCount float64) {
 	for _, outcome := range f.rehearseCases(cases) {
 		if name := fmt.Sprint(len(f.pushes), " pushes, ", outcome.Template, outcome.Change.Services.Names); outcome.BlockedBy != "" {
 			failureCount++
-			fmt.Printf("%s fails %s: %+v\n", name, outcome.BlockedBy, *outcome.Violation)
+			finding := testsupport.RequireValue(f.labelCase(f.t.Context(), &oracle.Oracle{Fleet: f.fleet, Executor: f.executor}, &outcome))
+			fmt.Printf("%s fails %s: %+v; the oracle finds %+v\n", name, outcome.BlockedBy, *outcome.Violation, finding)
 		} else if len(outcome.Unverified) > 0 {
 			approvalCount++
 			fmt.Printf("%s needs an approval: %.160s\n", name, outcome.Unverified[0].Reason)
