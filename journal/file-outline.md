@@ -19,7 +19,9 @@ and the file must return byte for byte, without drift. The simulator's agent now
 | An empty mapping | 13 | 0 |
 | Names with a leading dot | 21 | 0 |
 
-The seventh section has plain and tagged scalars. The search also found three new bugs of dotted names, of which one [lost a pushed value](bugs/revert-of-prefix-undoes-later-dotted-name.md).
+The seventh section has plain and tagged scalars. A host that joins before the reverts must get the same values; that check came after this table.
+The search found five new bugs of dotted names. One [lost a pushed value](bugs/revert-of-prefix-undoes-later-dotted-name.md), and [one is open](bugs/new-host-keeps-removed-dotted-names.md).
+With the new host, 1 of 3,500 seeds fails (3185): two comments appear twice after a removed name was added again.
 
 ## What failed
 

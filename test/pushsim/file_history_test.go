@@ -95,6 +95,12 @@ func runFileHistory(t *testing.T, seed uint64) *specifiedHistory {
 		steps = append(steps, edit)
 		h.pushAndCheck(a, edit)
 	}
+	// A host that joins skips all versions but the last.
+	added := fleet{h.world}.addHostWithContent("new", content)
+	// TestNewHostLosesTheDottedNamesThatARolloutHasRemoved has the exception.
+	if !maps.Equal(added.parseFile(), a.parseFile()) && (a.parseFile()["level.org"] == "" || !slices.Contains(steps, "level.org=")) {
+		h.recordFailure("a new host has %q; expected the values of %q", added.readContent(), a.readContent())
+	}
 	for previousCount := -1; previousCount != len(h.listUnrevertedRollouts()) && h.failure == ""; {
 		ids := h.listUnrevertedRollouts()
 		previousCount = len(ids)
@@ -109,6 +115,10 @@ func runFileHistory(t *testing.T, seed uint64) *specifiedHistory {
 	}
 	if actual := a.readContent(); actual != content || len(h.getState().ListDrift("web")) > 0 {
 		h.recordFailure("after all reverts, the drift is %v, and the file is %q", h.getState().ListDrift("web"), actual)
+	}
+	// The default lacks an empty mapping that only the first host's agent has saved.
+	if !maps.Equal(added.parseFile(), a.parseFile()) && added.readContent() != strings.Replace(content, "db: {}\n", "", 1) {
+		h.recordFailure("after all reverts, a new host has %q", added.readContent())
 	}
 	if h.failure != "" {
 		h.failure += "; steps: " + strings.Join(steps, ", ")
@@ -142,7 +152,7 @@ func TestRevertRestoresAYAMLAlias(t *testing.T) {
 
 // TestFileHistoriesThatFailedOnce has the seeds of faults that the default seeds miss.
 func TestFileHistoriesThatFailedOnce(t *testing.T) {
-	for _, seed := range []uint64{204, 260, 283, 316, 330, 596, 701, 709, 918, 988, 1864} {
+	for _, seed := range []uint64{204, 260, 283, 316, 330, 477, 596, 701, 709, 918, 956, 988, 1864} {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
 			testsupport.AssertEqual(t, "failure", runFileHistory(t, seed).failure, "")

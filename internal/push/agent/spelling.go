@@ -69,6 +69,15 @@ func (s SpellingStore) PrepareDocument(document *configfile.Document, permit *tw
 			}
 		}
 	}
+	// A write of a mapping may have replaced the member that this one restores.
+	for index := 0; document.IsRevert && index < len(keys); index++ {
+		parents, err := s.loadParentOriginals(keys[index])
+		extracted, extractError := document.ExtractOriginal(keys[index], permit.GetValues()[keys[index]], restored, parents)
+		if err := cmp.Or(err, extractError); err != nil {
+			return nil, fmt.Errorf("load the values of the parents of key %q: %w", keys[index], err)
+		}
+		restored = append(restored, extracted...)
+	}
 	return restored, s.checkTemplateQuotes(document, permit)
 }
 
@@ -78,15 +87,9 @@ func (s SpellingStore) checkTemplateQuotes(document *configfile.Document, permit
 		return nil
 	}
 	for key, value := range permit.GetValues() {
-		var originals []configfile.Original
-		for end := len(key); end > 0; end = strings.LastIndexByte(key[:end], '.') {
-			stored, err := s.loadOriginals(key[:end])
-			if err != nil {
-				return err
-			}
-			originals = append(stored, originals...)
-		}
-		if err := document.CheckTemplateQuotes(key, value, originals); err != nil {
+		parents, err := s.loadParentOriginals(key)
+		originals, ownError := s.loadOriginals(key)
+		if err := cmp.Or(err, ownError, document.CheckTemplateQuotes(key, value, append(parents, originals...))); err != nil {
 			return err
 		}
 	}
@@ -121,6 +124,15 @@ func (s SpellingStore) saveOutline(document *configfile.Document, keys []string)
 
 func (s SpellingStore) loadOriginals(key string) (originals []configfile.Original, err error) {
 	err = s.loadJSON(spellingKeyPrefix+key, &originals)
+	return originals, err
+}
+
+// loadParentOriginals returns those of the outermost parent first.
+func (s SpellingStore) loadParentOriginals(key string) (originals []configfile.Original, err error) {
+	for end := strings.LastIndexByte(key, '.'); end > 0; end = strings.LastIndexByte(key[:end], '.') {
+		loaded, loadError := s.loadOriginals(key[:end])
+		originals, err = append(loaded, originals...), cmp.Or(err, loadError)
+	}
 	return originals, err
 }
 

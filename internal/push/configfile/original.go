@@ -106,6 +106,37 @@ func (d *Document) describeEntry(path []string) (originalEntry, error) {
 	return entry, err
 }
 
+// ExtractOriginal returns the spelling that key has with value in the latest such one of parents, which belong to mappings that contain it.
+// It returns none if one of originals has that value.
+func (d *Document) ExtractOriginal(key, value string, originals, parents []Original) ([]Original, error) {
+	if value == "" || findOriginal(originals, key, value) >= 0 {
+		return nil, nil
+	}
+	for _, parent := range slices.Backward(parents) {
+		earlier := &Document{path: d.path, root: newDocumentNode(), Outline: d.Outline}
+		if err := earlier.restoreOriginal(parent); err != nil {
+			return nil, err
+		}
+		extracted, err := earlier.AddOriginal(nil, key, parent.Service)
+		if err != nil {
+			return nil, err
+		}
+		if findOriginal(extracted, key, value) < 0 {
+			continue
+		}
+		// earlier lacks the names beside the parent.
+		for _, entry := range extracted[0].Entries {
+			for _, outer := range parent.Entries {
+				if len(outer.Path) <= len(entry.Path) && slices.Equal(outer.Path, entry.Path[:len(outer.Path)]) {
+					copy(entry.Successors, outer.Successors)
+				}
+			}
+		}
+		return extracted, nil
+	}
+	return nil, nil
+}
+
 func (e *originalEntry) parseText() (*yaml.Node, error) {
 	if e.IsJSON {
 		return parseJSONWithComments([]byte(e.Text))

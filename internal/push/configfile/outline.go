@@ -69,13 +69,18 @@ func (d *Document) UpdateOutline(keys []string) {
 // updateNames stores the current names of the mapping at path, and keeps each removed one before the first of its successors.
 func (d *Document) updateNames(path []string, writtenName string) {
 	mapping, stored := d.findNode(path), d.Outline.Names[formatPointer(path)]
-	indexes, storedEntries := indexNames(mapping), map[string]outlineName{}
-	removedBefore, removed := map[string][]outlineName{}, []outlineName(nil)
-	for _, entry := range stored {
-		if storedEntries[entry.Name] = entry; indexes[entry.Name] != 0 {
-			removedBefore[entry.Name], removed = removed, nil
+	indexes, storedEntries := map[string]int{}, map[string]outlineName{}
+	for index, name := range listOwnNames(mapping.Content) {
+		indexes[name] = index + 1
+	}
+	// The names without a successor in the file have the index 0.
+	removedBefore, nextIndex := map[int][]outlineName{}, 0
+	for _, entry := range slices.Backward(stored) {
+		storedEntries[entry.Name] = entry
+		if index := indexes[entry.Name]; index != 0 {
+			nextIndex = min(index, cmp.Or(nextIndex, index))
 		} else if entry.IsWritten {
-			removed = append(removed, entry)
+			removedBefore[nextIndex] = slices.Insert(removedBefore[nextIndex], 0, entry)
 		}
 	}
 	inherited := d.listRemovedNames(path)
@@ -88,9 +93,9 @@ func (d *Document) updateNames(path []string, writtenName string) {
 				removeCommentLines(&entry.Comment, other.Comment)
 			}
 		}
-		names = append(append(names, removedBefore[entry.Name]...), entry)
+		names = append(append(names, removedBefore[indexes[entry.Name]]...), entry)
 	}
-	d.Outline.Names[formatPointer(path)] = append(names, removed...)
+	d.Outline.Names[formatPointer(path)] = append(names, removedBefore[0]...)
 }
 
 func (d *Document) findOutlineName(path []string, name string) *outlineName {
