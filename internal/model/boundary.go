@@ -25,9 +25,15 @@ func (b *boundaryRequests) appendOutside(buffer, messages []message) []message {
 	return buffer
 }
 
-// needsReply is false for a service outside the scope, which gets the logged replies.
-func (p *platform) needsReply(service int32) bool {
+// answersService is false for a service outside the scope of a scoped run, which has the replies of the boundary.
+func (p *platform) answersService(service int32) bool {
 	return p.boundary == nil || p.boundary.isInScope[service]
+}
+
+func (p *platform) addReply(reply message) {
+	if p.answersService(reply.service) {
+		p.replies = append(p.replies, reply)
+	}
 }
 
 // addBoundaryRequests adds the logged requests that may get a spare. The others would change no state.

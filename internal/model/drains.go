@@ -95,7 +95,7 @@ func (p *platform) advanceWave(zone int, config *spec.PlatformConfig) {
 		isBusy[cause] = make([]bool, laneCount)
 	}
 	var waiting []int
-	for position := range state.machines {
+	for position := range state.waveSet.listPositions() {
 		m := &state.machines[position]
 		if m.state > machineReady {
 			if lanes := isBusy[m.cause]; m.state >= machineDraining && len(lanes) > 0 {

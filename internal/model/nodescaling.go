@@ -87,7 +87,7 @@ func (p *platform) launchMachines(zone, count int, config *spec.PlatformConfig) 
 			state.machines = append(state.machines, machine{})
 			state.machineCounts[groupAbsent]++
 		}
-		if state.machines[position].state != machineAbsent {
+		if state.readySet.contains(position) || state.machines[position].state != machineAbsent {
 			continue
 		}
 		deadline := max(p.now+provisioner.getDelay(p.now), p.getZoneLossEnd(zone)) + scaleDuration(config.LaunchTime, slowdown)
@@ -104,8 +104,8 @@ func (p *platform) removeMachines(zone, count int, config *spec.PlatformConfig) 
 	state, random := &p.poolStates[zone], p.getPoolRandomSource(zone)
 	isProtected := p.markProtectedMachines(zone)
 	candidates := make(removalQueue, 0, state.machineCounts[groupReady])
-	for position := range state.machines {
-		if m := &state.machines[position]; m.getGroup() == groupReady && !isProtected[position] {
+	for position := range state.readySet.listPositions() {
+		if m := &state.machines[position]; !isProtected[position] {
 			next := removalCandidate{launchedAt: m.launchedAt, draw: int32(random.drawFraction(position, purposeMachine, 0)), position: int32(position)}
 			if m.launchedAt == 0 {
 				next.recordedCount = p.layout.pools[zone].instanceCounts[position]

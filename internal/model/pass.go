@@ -33,6 +33,7 @@ type passBuffers struct {
 	// These hold the logged requests of the pass's services, and of all others.
 	ownRequests, otherRequests timeline
 	requests                   []message
+	pools                      pools
 }
 
 // The shard of a pass has the index passShard. All other services belong to loggedShard, which never executes.
@@ -50,6 +51,7 @@ func newPass(run *differential, services []int32) *pass {
 	}
 	p.packing = run.getPacking(services, maxCopiedBytes)
 	p.shard = newShard(run.plan, p.packing.getWiring(run.plan), true, run.options.Options)
+	p.shard.platform.pools = &p.pools
 	p.shard.allShards, p.shard.answerRequests = []uint16{passShard}, p.answerRequests
 	p.sent, p.replies = p.sent[:0], p.replies[:0]
 	p.shard.transcript, p.shard.platform.transcript = &p.sent, &p.replies

@@ -6,6 +6,7 @@ import (
 	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/base/fixed"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/model/vec"
 	"github.com/kobaltline/twin/internal/sim"
 )
 
@@ -89,12 +90,32 @@ func (p *platform) countInstance(service int32, at placement, delta int32) {
 	}
 	zone, position := at.split()
 	state, counts, rule := &p.poolStates[zone], p.getInstanceCounts(service, zone), p.getChargeRule(service, zone)
-	state.totalCharge += spec.Ratio(delta) * rule.computeAddedCharge(counts.total+min(delta, 0))
-	counts.total += delta
+	charge := rule.computeAddedCharge(counts.total + min(delta, 0))
+	state.totalCharge += spec.Ratio(delta) * charge
 	if at > 0 {
-		state.placedCharge += spec.Ratio(delta) * rule.computeAddedCharge(counts.placed+min(delta, 0))
+		if counts.placed != counts.total {
+			charge = rule.computeAddedCharge(counts.placed + min(delta, 0))
+		}
+		state.placedCharge += spec.Ratio(delta) * charge
 		counts.placed += delta
 		state.machines[position].instanceCount += delta
+	}
+	counts.total += delta
+}
+
+// prefetchInstances starts to load what the messages of a tick read of their services, which a large fleet has in no cache.
+func (p *platform) prefetchInstances() {
+	for index := range p.inbox {
+		if service := int(p.inbox[index].service); index == 0 || int32(service) != p.inbox[index-1].service {
+			vec.Prefetch(p.placements[service : service+1])
+			vec.Prefetch(p.instanceCounts[service*len(p.poolStates):][:len(p.poolStates)])
+			vec.Prefetch(p.layout.requests[service : service+1])
+		}
+	}
+	for _, m := range p.inbox {
+		if own := p.placements[m.service]; m.kind != messagePushRequest && int(m.first) < len(own) && m.first >= 0 {
+			vec.Prefetch(own[m.first : m.first+1])
+		}
 	}
 }
 
@@ -112,9 +133,15 @@ func (p *platform) receiveReleases(config *spec.PlatformConfig) {
 		p.setPlacement(m.service, m.first, 0)
 		if previous > 0 {
 			zone, position := previous.split()
-			needsRepair := &p.poolStates[zone].machines[position].needsReimage[causeRepair]
-			*needsRepair = *needsRepair || m.kind == messageInstanceRelease && m.second == releaseFaulty
-			p.finishDrain(zone, position, config)
+			state := &p.poolStates[zone]
+			if m.kind == messageInstanceRelease && m.second == releaseFaulty {
+				faulty := state.machines[position]
+				faulty.needsReimage[causeRepair] = true
+				state.setMachine(position, faulty)
+			}
+			if state.waveSet.contains(position) {
+				p.finishDrain(zone, position, config)
+			}
 		}
 	}
 }
@@ -144,7 +171,7 @@ func (p *platform) servePendingInstances(zone int) {
 			p.grantInstance(request, zone, true)
 		case p.now >= pending.since+timeout:
 			p.setPlacement(request.service, request.first, 0)
-			p.replies = append(p.replies, message{request.service, messageDenial, uint16(zone) << 1, request.first, int32(p.now + 1)})
+			p.addReply(message{request.service, messageDenial, uint16(zone) << 1, request.first, int32(p.now + 1)})
 		default:
 			return
 		}
@@ -170,9 +197,12 @@ func (p *platform) placeRequestedInstances() {
 func (p *platform) placeInstance(request *message) {
 	const noPool = -1
 	poolCount, queueZone := len(p.poolStates), noPool
-	start := p.getRandomSource(request.service).drawIndex(int(request.first), purposeZoneChoice, p.now, max(poolCount-1, 1))
+	start := 0
 	for attempt := range min(poolCount, maxZoneAttempts) {
 		zone := int(request.index)
+		if attempt == 1 {
+			start = p.getRandomSource(request.service).drawIndex(int(request.first), purposeZoneChoice, p.now, poolCount-1)
+		}
 		if attempt > 0 {
 			zone = (zone + 1 + (start+attempt)%(poolCount-1)) % poolCount
 		}
@@ -187,12 +217,12 @@ func (p *platform) placeInstance(request *message) {
 	}
 	if queueZone == noPool {
 		timeout := p.now + ceilTicks(p.getDistributorConfig().RequestTimeout)
-		p.replies = append(p.replies, message{request.service, messageDenial, request.index << 1, request.first, int32(timeout)})
+		p.addReply(message{request.service, messageDenial, request.index << 1, request.first, int32(timeout)})
 		return
 	}
 	p.setPlacement(request.service, request.first, placeInQueue(queueZone, p.now))
 	p.poolStates[queueZone].queue = append(p.poolStates[queueZone].queue, pendingInstance{*request, p.now})
-	p.replies = append(p.replies, message{request.service, messagePending, uint16(queueZone), request.first, 0})
+	p.addReply(message{request.service, messagePending, uint16(queueZone), request.first, 0})
 }
 
 // isDegraded reports whether over a third of the pool is lost, so that launches are unlikely to succeed.
@@ -221,12 +251,12 @@ func (p *platform) selectMachine(request *message, zone int, hasWaited bool) int
 		} else {
 			position = random.drawIndex(probe, purposeMachine, p.now, p.layout.pools[zone].countPositions())
 		}
-		if position < len(state.machines) && state.machines[position].getGroup() == groupReady &&
+		if state.readySet.contains(position) &&
 			(probe >= antiAffinityProbeCount || len(own) > maxAntiAffinitySlotCount || !slices.Contains(own, placeOnMachine(zone, position))) {
 			return position
 		}
 	}
-	for position %= len(state.machines); state.machines[position].getGroup() != groupReady; {
+	for position %= len(state.machines); !state.readySet.contains(position); {
 		position = (position + 1) % len(state.machines)
 	}
 	return position

@@ -30,6 +30,8 @@ type pools struct {
 	instanceCounts []instanceCounts
 	// isProtected is true for a service whose disruption budget permits no eviction.
 	isProtected []bool
+	// placementMemory holds the elements of placements until they outgrow it.
+	placementMemory []placement
 }
 
 // pool is the machines of one zone.
@@ -37,6 +39,9 @@ type pool struct {
 	poolState
 	// machines is indexed by position. The positions past its end are absent.
 	machines []machine
+	// These spare most reads of machines. readySet has those of groupReady, timedSet those with a timer, and waveSet those
+	// that drain, are reimaged or need that.
+	readySet, timedSet, waveSet positionSet
 	// queue lists the pending instances in order. An element is obsolete unless its slot still has its placement.
 	queue           []pendingInstance
 	controllerState []byte
@@ -127,36 +132,47 @@ func (p *pool) setMachine(position int, next machine) {
 		p.arrivals = append(p.arrivals, int32(position))
 	}
 	*previous, p.nextTimer = next, min(p.nextTimer, next.getNextTimer())
+	p.readySet.assign(position, isReady)
+	p.timedSet.assign(position, next.getNextTimer() != neverTick)
+	p.waveSet.assign(position, next.state > machineReady || next.needsReimage != [causeCount]bool{})
 }
 
 func (m *machine) getNextTimer() tick { return 1 + min(m.deadline-1, m.lostUntil-1, neverTick-1) }
 
 func (p *pool) countMachines() int32 { return int32(len(p.machines)) - p.machineCounts[groupAbsent] }
 
-// startPools gives the pools their recorded state.
+// startPools gives the pools their recorded state. It reuses their memory, which a pass inherits from an earlier one.
 func (p *platform) startPools() {
 	layout := p.layout
-	p.pools = pools{
-		poolStates: make([]pool, len(layout.pools)), placements: make([][]placement, len(layout.placements)),
-		instanceCounts: make([]instanceCounts, len(layout.instanceCounts)), isProtected: make([]bool, len(layout.placements)),
-	}
-	memory := make([]placement, layout.slotCount)
+	p.poolStates, p.placements = resizeSlice(p.poolStates, len(layout.pools)), resizeSlice(p.placements, len(layout.placements))
+	p.instanceCounts, p.isProtected = resizeSlice(p.instanceCounts, len(layout.instanceCounts)), resizeSlice(p.isProtected, len(layout.placements))
+	clear(p.isProtected)
+	p.placementMemory = resizeSlice(p.placementMemory, addSlotReserve(layout.slotCount, len(layout.placements)))
+	memory := p.placementMemory
 	for service, recorded := range layout.placements {
-		p.placements[service] = append(cutCapacity(&memory, len(recorded)), recorded...)
+		p.placements[service] = append(cutCapacity(&memory, addSlotReserve(len(recorded), 1)), recorded...)
 	}
 	for index, count := range layout.instanceCounts {
 		p.instanceCounts[index] = instanceCounts{count, count}
 	}
 	for zone := range layout.pools {
 		recorded, state := &layout.pools[zone], &p.poolStates[zone]
-		state.poolState = poolState{capacity: recorded.capacity, placedCharge: recorded.placedRequests, totalCharge: recorded.placedRequests, nextTimer: neverTick}
+		count := recorded.countPositions()
+		*state = pool{
+			poolState: poolState{capacity: recorded.capacity, placedCharge: recorded.placedRequests, totalCharge: recorded.placedRequests, nextTimer: neverTick},
+			machines:  resizeSlice(state.machines, len(recorded.machines)),
+			readySet:  newPositionSet(count), timedSet: newPositionSet(count), waveSet: newPositionSet(count),
+		}
 		state.machineCounts[groupReady], state.controller.isForced = int32(len(recorded.machines)), true
-		state.machines = slices.Grow(state.machines, len(recorded.machines))
-		for position, source := range recorded.machines {
-			state.machines = append(state.machines, machine{capacity: int32(source.Capacity), instanceCount: recorded.instanceCounts[position], state: machineReady})
+		for position := range recorded.machines {
+			state.machines[position] = machine{capacity: int32(recorded.machines[position].Capacity), instanceCount: recorded.instanceCounts[position], state: machineReady}
+			state.readySet.assign(position, true)
 		}
 	}
 }
+
+// resizeSlice returns a slice of length elements, which may have any values.
+func resizeSlice[T any](values []T, length int) []T { return slices.Grow(values[:0], length)[:length] }
 
 // stepPools replaces answerRequests in a fleet with machines.
 func (p *platform) stepPools() error {
@@ -164,6 +180,7 @@ func (p *platform) stepPools() error {
 		p.startPools()
 	}
 	config := p.getDistributorConfig()
+	p.prefetchInstances()
 	p.receiveReleases(config)
 	for zone := range p.poolStates {
 		p.poolStates[zone].arrivals = p.poolStates[zone].arrivals[:0]
@@ -187,7 +204,8 @@ func (p *platform) advanceMachines(zone int) {
 		return
 	}
 	state.nextTimer = neverTick
-	for position, m := range state.machines {
+	for position := range state.timedSet.listPositions() {
+		m := state.machines[position]
 		if m.getNextTimer() > p.now {
 			state.nextTimer = min(state.nextTimer, m.getNextTimer())
 			continue
@@ -208,6 +226,9 @@ func (p *pools) copyState(c *stateCopier) {
 		state := &p.poolStates[index]
 		copyValue(c, &state.poolState)
 		copySlice(c, &state.machines)
+		copySlice(c, &state.readySet)
+		copySlice(c, &state.timedSet)
+		copySlice(c, &state.waveSet)
 		copySlice(c, &state.queue)
 		copySlice(c, &state.controllerState)
 	}

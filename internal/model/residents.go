@@ -27,11 +27,6 @@ type slotKey uint64
 
 func (k slotKey) split() (service, slot int32) { return int32(k >> 32), int32(k) }
 
-// answersService is false for a service outside the scope of a scoped run, which has the replies of the boundary.
-func (p *platform) answersService(service int32) bool {
-	return p.boundary == nil || p.boundary.isInScope[service]
-}
-
 // addResident must follow every change to a slot's placement.
 func (p *platform) addResident(service, slot int32) {
 	index := &p.residentIndex

@@ -36,7 +36,7 @@ type scaleDownCandidate struct {
 // interchangeable, because the others have received notices.
 func (p *platform) findReadyMachine(at placement) (zone, position int, isReady bool) {
 	zone, position = at.split()
-	return zone, position, at > 0 && p.poolStates[zone].machines[position].getGroup() == groupReady
+	return zone, position, at > 0 && p.poolStates[zone].readySet.contains(position)
 }
 
 // selectFreedMachines precedes the releases of a tick.
@@ -83,13 +83,13 @@ func (p *platform) exchangeMachines(releases []readyRelease) {
 // listScaleDownCandidates returns the released instances, and those that share a ready machine of the pool.
 func (p *platform) listScaleDownCandidates(releases []readyRelease) []scaleDownCandidate {
 	buffers, service, ownZone := &p.scaleDown, releases[0].service, int(releases[0].zone)
-	machines := p.poolStates[ownZone].machines
+	machines, readySet := p.poolStates[ownZone].machines, p.poolStates[ownZone].readySet
 	if len(buffers.countByPosition) < len(machines) {
 		buffers.countByPosition = make([]int32, 2*len(machines))
 	}
 	candidates := buffers.candidates[:0]
 	for slot, at := range p.placements[service] {
-		if zone, position := at.split(); at > 0 && zone == ownZone && machines[position].getGroup() == groupReady {
+		if zone, position := at.split(); zone == ownZone && at > 0 && readySet.contains(position) {
 			isReleased := len(releases) > 0 && int(releases[0].slot) == slot
 			releases = releases[encodeBool(isReleased):]
 			candidates = append(candidates, scaleDownCandidate{slot: int32(slot), position: int32(position), isReleased: isReleased})

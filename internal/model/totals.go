@@ -77,7 +77,10 @@ type slotMemory struct {
 }
 
 // estimateSlotCount returns a count that a service exceeds in few runs.
-func estimateSlotCount(service *reference) int { return len(service.slots) + len(service.slots)/4 + 2 }
+func estimateSlotCount(service *reference) int { return addSlotReserve(len(service.slots), 1) }
+
+// addSlotReserve adds the slots that serviceCount services with slotCount recorded ones are likely to need.
+func addSlotReserve(slotCount, serviceCount int) int { return slotCount + slotCount/4 + 2*serviceCount }
 
 // cutCapacity removes count elements from unused, and returns them as an empty slice.
 func cutCapacity[T any](unused *[]T, count int) (empty []T) {
