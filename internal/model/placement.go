@@ -1,6 +1,7 @@
 package model
 
 import (
+	"math"
 	"slices"
 
 	"github.com/kobaltline/twin/api/spec"
@@ -71,36 +72,39 @@ func (p *platform) getInstanceCounts(service int32, zone int) *instanceCounts {
 	return &p.instanceCounts[int(service)*len(p.poolStates)+zone]
 }
 
-// setPlacement moves the instance in a slot, and updates the counts and the charges.
-func (p *platform) setPlacement(service, slot int32, next placement) {
+// setPlacement moves the instance in a slot, and updates the counts and the charges. It returns the changes to those.
+func (p *platform) setPlacement(service, slot int32, next placement) (placedCharge, totalCharge spec.Ratio) {
 	placements := &p.placements[service]
 	if missingCount := int(slot) + 1 - len(*placements); missingCount > 0 {
 		*placements = append(*placements, make([]placement, missingCount)...)
 	}
-	p.countInstance(service, (*placements)[slot], -1)
-	p.countInstance(service, next, 1)
+	freedPlaced, freedTotal := p.countInstance(service, (*placements)[slot], -1)
+	placedCharge, totalCharge = p.countInstance(service, next, 1)
 	(*placements)[slot] = next
 	p.addResident(service, slot)
+	return placedCharge - freedPlaced, totalCharge - freedTotal
 }
 
-// countInstance takes a delta of 1 or -1.
-func (p *platform) countInstance(service int32, at placement, delta int32) {
+// countInstance takes a delta of 1 or -1, and returns the charges of the instance.
+func (p *platform) countInstance(service int32, at placement, delta int32) (placedCharge, totalCharge spec.Ratio) {
 	if at == 0 {
-		return
+		return 0, 0
 	}
 	zone, position := at.split()
 	state, counts, rule := &p.poolStates[zone], p.getInstanceCounts(service, zone), p.getChargeRule(service, zone)
-	charge := rule.computeAddedCharge(counts.total + min(delta, 0))
-	state.totalCharge += spec.Ratio(delta) * charge
+	totalCharge = rule.computeAddedCharge(counts.total + min(delta, 0))
+	state.totalCharge += spec.Ratio(delta) * totalCharge
 	if at > 0 {
+		placedCharge = totalCharge
 		if counts.placed != counts.total {
-			charge = rule.computeAddedCharge(counts.placed + min(delta, 0))
+			placedCharge = rule.computeAddedCharge(counts.placed + min(delta, 0))
 		}
-		state.placedCharge += spec.Ratio(delta) * charge
+		state.placedCharge += spec.Ratio(delta) * placedCharge
 		counts.placed += delta
 		state.machines[position].instanceCount += delta
 	}
 	counts.total += delta
+	return placedCharge, totalCharge
 }
 
 // prefetchInstances starts to load what the messages of a tick read of their services, which a large fleet has in no cache.
@@ -129,20 +133,32 @@ func (p *platform) receiveReleases(config *spec.PlatformConfig) {
 		if m.kind != messageRequest && m.kind != messageInstanceRelease || int(m.first) >= len(p.placements[m.service]) {
 			continue
 		}
-		previous := p.placements[m.service][m.first]
-		p.setPlacement(m.service, m.first, 0)
+		previous, kind := p.placements[m.service][m.first], operationRelease
+		if previous == 0 {
+			continue
+		}
+		if m.kind == messageInstanceRelease && m.second == releaseFaulty {
+			kind = operationFaultyRelease
+		}
+		placedCharge, totalCharge := p.setPlacement(m.service, m.first, 0)
+		p.recordOperation(kind, m.service, 0, previous, -placedCharge, totalCharge)
 		if previous > 0 {
 			zone, position := previous.split()
-			state := &p.poolStates[zone]
-			if m.kind == messageInstanceRelease && m.second == releaseFaulty {
-				faulty := state.machines[position]
-				faulty.needsReimage[causeRepair] = true
-				state.setMachine(position, faulty)
-			}
-			if state.waveSet.contains(position) {
-				p.finishDrain(zone, position, config)
-			}
+			p.leaveMachine(zone, position, kind == operationFaultyRelease, config)
 		}
+	}
+}
+
+// leaveMachine follows the release of an instance from its machine.
+func (p *platform) leaveMachine(zone, position int, isFaulty bool, config *spec.PlatformConfig) {
+	state := &p.poolStates[zone]
+	if isFaulty {
+		faulty := state.machines[position]
+		faulty.needsReimage[causeRepair] = true
+		state.setMachine(position, faulty)
+	}
+	if state.waveSet.contains(position) {
+		p.finishDrain(zone, position, config)
 	}
 }
 
@@ -151,13 +167,40 @@ func (p *platform) fitsMachine(service int32, zone int) bool {
 	return p.layout.requests[service] <= p.layout.pools[zone].maxMachineSize
 }
 
-func (p *platform) hasCapacity(service int32, zone int) bool {
-	state := &p.poolStates[zone]
-	free := state.capacity - state.placedCharge
+// computeNeededCharge returns what a service's next instance in a pool would add to its placed charge. If that fits in any case
+// and no trace needs it, it returns 0.
+func (p *platform) computeNeededCharge(service int32, zone int) spec.Ratio {
 	// Rounding adds less than one machine to a charge.
-	hasSlackCapacity := free >= p.layout.requests[service]+p.layout.pools[zone].machineSize
-	return state.machineCounts[groupReady] > 0 && free >= 0 &&
-		(hasSlackCapacity || p.getChargeRule(service, zone).computeAddedCharge(p.getInstanceCounts(service, zone).placed) <= free)
+	if state := &p.poolStates[zone]; p.recordedTrace == nil && state.hasCapacity(p.layout.requests[service]+p.layout.pools[zone].machineSize) {
+		return 0
+	}
+	return p.getChargeRule(service, zone).computeAddedCharge(p.getInstanceCounts(service, zone).placed)
+}
+
+func (p *pool) hasCapacity(charge spec.Ratio) bool {
+	return p.machineCounts[groupReady] > 0 && charge <= p.capacity-p.placedCharge
+}
+
+// decidePendingInstance takes the needed charge of the first instance in the queue.
+func (p *pool) decidePendingInstance(charge spec.Ratio, hasExpired bool) operationKind {
+	switch {
+	case p.hasCapacity(charge):
+		return operationServed
+	case hasExpired:
+		return operationTimeout
+	}
+	return operationBlocked
+}
+
+// decideRequest takes the needed charge of a request.
+func (p *pool) decideRequest(charge spec.Ratio) operationKind {
+	switch {
+	case len(p.queue) == 0 && p.hasCapacity(charge):
+		return operationGrant
+	case p.isDegraded():
+		return operationDegradedRefusal
+	}
+	return operationRefusal
 }
 
 // servePendingInstances places a pool's pending instances in order, until one does not fit. The others time out after
@@ -165,17 +208,34 @@ func (p *platform) hasCapacity(service int32, zone int) bool {
 func (p *platform) servePendingInstances(zone int) {
 	state, timeout := &p.poolStates[zone], ceilTicks(p.getDistributorConfig().RequestTimeout)
 	for ; len(state.queue) > 0; state.queue = state.queue[1:] {
-		switch pending, request := state.queue[0], &state.queue[0].request; {
-		case p.placements[request.service][request.first] != placeInQueue(zone, pending.since):
-		case p.hasCapacity(request.service, zone):
-			p.grantInstance(request, zone, true)
-		case p.now >= pending.since+timeout:
-			p.setPlacement(request.service, request.first, 0)
-			p.addReply(message{request.service, messageDenial, uint16(zone) << 1, request.first, int32(p.now + 1)})
-		default:
+		pending := &state.queue[0]
+		if hasExpired := p.now >= pending.since+timeout; p.isReplayed(pending.request.service) {
+			if !p.replayPendingInstance(pending.request.service, zone, hasExpired) {
+				return
+			}
+		} else if !p.servePendingInstance(pending, zone, hasExpired) {
 			return
 		}
 	}
+}
+
+func (p *platform) servePendingInstance(pending *pendingInstance, zone int, hasExpired bool) (hasLeftQueue bool) {
+	request, at, kind := &pending.request, placeInQueue(zone, pending.since), operationObsolete
+	var charge, totalCharge spec.Ratio
+	if p.placements[request.service][request.first] == at {
+		charge = p.computeNeededCharge(request.service, zone)
+		kind = p.poolStates[zone].decidePendingInstance(charge, hasExpired)
+	}
+	switch kind {
+	case operationServed:
+		at, totalCharge = p.grantInstance(request, zone, true)
+	case operationTimeout:
+		_, totalCharge = p.setPlacement(request.service, request.first, 0)
+		p.addReply(message{request.service, messageDenial, uint16(zone) << 1, request.first, int32(p.now + 1)})
+	default:
+	}
+	p.recordOperation(kind, request.service, 0, at, charge, totalCharge)
+	return kind != operationBlocked
 }
 
 // placeRequestedInstances serves a tick's requests in the order of sortRequests.
@@ -189,12 +249,15 @@ func (p *platform) placeRequestedInstances() {
 	}
 	p.sortRequests()
 	for _, request := range p.requests {
-		p.placeInstance(&p.inbox[uint32(request)])
+		m, priority := &p.inbox[uint32(request)], uint32(request>>32)
+		p.replayRequests(priority, m.service)
+		p.placeInstance(m, priority)
 	}
+	p.replayRequests(math.MaxUint32, 0)
 }
 
 // placeInstance tries the requested pool and two others. Without capacity, the instance waits in the first that can grow.
-func (p *platform) placeInstance(request *message) {
+func (p *platform) placeInstance(request *message, priority uint32) {
 	const noPool = -1
 	poolCount, queueZone := len(p.poolStates), noPool
 	start := 0
@@ -206,12 +269,21 @@ func (p *platform) placeInstance(request *message) {
 		if attempt > 0 {
 			zone = (zone + 1 + (start+attempt)%(poolCount-1)) % poolCount
 		}
-		switch {
-		case !p.fitsMachine(request.service, zone):
-		case len(p.poolStates[zone].queue) == 0 && p.hasCapacity(request.service, zone):
-			p.grantInstance(request, zone, false)
+		if !p.fitsMachine(request.service, zone) {
+			continue
+		}
+		var charge spec.Ratio // A queue refuses any charge. If a replay has none, a charge of 0 is refused only if all others are.
+		if len(p.poolStates[zone].queue) == 0 {
+			charge = p.computeNeededCharge(request.service, zone)
+		}
+		kind := p.poolStates[zone].decideRequest(charge)
+		if kind == operationGrant {
+			at, totalCharge := p.grantInstance(request, zone, false)
+			p.recordOperation(kind, request.service, priority, at, charge, totalCharge)
 			return
-		case queueZone == noPool || p.poolStates[queueZone].isDegraded() && !p.poolStates[zone].isDegraded():
+		}
+		p.recordOperation(kind, request.service, priority, placeOnMachine(zone, 0), charge, 0)
+		if queueZone == noPool || p.poolStates[queueZone].isDegraded() && kind == operationRefusal {
 			queueZone = zone
 		}
 	}
@@ -220,7 +292,8 @@ func (p *platform) placeInstance(request *message) {
 		p.addReply(message{request.service, messageDenial, request.index << 1, request.first, int32(timeout)})
 		return
 	}
-	p.setPlacement(request.service, request.first, placeInQueue(queueZone, p.now))
+	_, totalCharge := p.setPlacement(request.service, request.first, placeInQueue(queueZone, p.now))
+	p.recordOperation(operationEnqueue, request.service, priority, placeInQueue(queueZone, p.now), 0, totalCharge)
 	p.poolStates[queueZone].queue = append(p.poolStates[queueZone].queue, pendingInstance{*request, p.now})
 	p.addReply(message{request.service, messagePending, uint16(queueZone), request.first, 0})
 }
@@ -228,15 +301,17 @@ func (p *platform) placeInstance(request *message) {
 // isDegraded reports whether over a third of the pool is lost, so that launches are unlikely to succeed.
 func (p *pool) isDegraded() bool { return 3*p.machineCounts[groupUnreachable] > p.countMachines() }
 
-func (p *platform) grantInstance(request *message, zone int, hasWaited bool) {
-	p.setPlacement(request.service, request.first, placeOnMachine(zone, p.selectMachine(request, zone, hasWaited)))
-	if !p.answersService(request.service) {
-		return
+// grantInstance returns the instance's placement, and the change to the pool's total charge.
+func (p *platform) grantInstance(request *message, zone int, hasWaited bool) (at placement, totalCharge spec.Ratio) {
+	at = placeOnMachine(zone, p.selectMachine(request, zone, hasWaited))
+	if _, totalCharge = p.setPlacement(request.service, request.first, at); !p.answersService(request.service) {
+		return at, totalCharge
 	}
 	granted := message{request.service, messageGrant, uint16(zone), request.first, 0}
 	duration := multiplyDuration(p.getConfig(request.second&requestHasChange != 0).ProvisionTime, p.getSlowdown(&granted))
 	granted.second = int32(min(p.now+p.getRandomSource(request.service).drawDuration(int(request.first), purposePlatformTime, p.now, duration, durationSpread), neverTick))
 	p.replies = append(p.replies, granted)
+	return at, totalCharge
 }
 
 // selectMachine returns the first ready position of the instance's hash sequence. An instance that has waited gets one

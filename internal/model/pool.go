@@ -47,6 +47,15 @@ type pool struct {
 	controllerState []byte
 	// arrivals lists the positions that became schedulable in this step.
 	arrivals []int32
+	// readinessChanges is not saved. Only a trace depends on it.
+	readinessChanges []readinessChange
+}
+
+// readinessChange is a change to a machine on which selectMachine or selectFreedMachines depend.
+type readinessChange struct {
+	position int32
+	// flags has a bit for a launch, for a machine that is ready now, and for an arrival.
+	flags uint32
 }
 
 // poolState is the part of a pool that has a fixed size.
@@ -128,8 +137,13 @@ func (p *pool) setMachine(position int, next machine) {
 	p.machineCounts[next.getGroup()]++
 	wasReady, isReady := previous.getGroup() == groupReady, next.getGroup() == groupReady
 	p.capacity += spec.Ratio(next.capacity*encodeBool(isReady) - previous.capacity*encodeBool(wasReady))
-	if isReady && !wasReady && next.instanceCount == 0 {
+	isLaunch, isArrival := previous.state == machineAbsent, isReady && !wasReady && next.instanceCount == 0
+	if isArrival {
 		p.arrivals = append(p.arrivals, int32(position))
+	}
+	if isLaunch || isReady != wasReady {
+		flags := encodeBool(isLaunch) | encodeBool(isReady)<<1 | encodeBool(isArrival)<<2
+		p.readinessChanges = append(p.readinessChanges, readinessChange{int32(position), uint32(flags)})
 	}
 	*previous, p.nextTimer = next, min(p.nextTimer, next.getNextTimer())
 	p.readySet.assign(position, isReady)
@@ -150,10 +164,13 @@ func (p *platform) startPools() {
 	p.placementMemory = resizeSlice(p.placementMemory, addSlotReserve(layout.slotCount, len(layout.placements)))
 	memory := p.placementMemory
 	for service, recorded := range layout.placements {
+		if p.isReplayed(int32(service)) {
+			continue
+		}
 		p.placements[service] = append(cutCapacity(&memory, addSlotReserve(len(recorded), 1)), recorded...)
-	}
-	for index, count := range layout.instanceCounts {
-		p.instanceCounts[index] = instanceCounts{count, count}
+		for index := service * len(layout.pools); index < (service+1)*len(layout.pools); index++ {
+			p.instanceCounts[index] = instanceCounts{layout.instanceCounts[index], layout.instanceCounts[index]}
+		}
 	}
 	for zone := range layout.pools {
 		recorded, state := &layout.pools[zone], &p.poolStates[zone]
@@ -180,8 +197,12 @@ func (p *platform) stepPools() error {
 		p.startPools()
 	}
 	config := p.getDistributorConfig()
+	for zone := range p.poolStates {
+		p.traceReadiness(zone)
+	}
 	p.prefetchInstances()
 	p.receiveReleases(config)
+	p.replayReleases(config)
 	for zone := range p.poolStates {
 		p.poolStates[zone].arrivals = p.poolStates[zone].arrivals[:0]
 		p.injectMachineFaults(zone)
@@ -189,9 +210,13 @@ func (p *platform) stepPools() error {
 		if p.now%waveTicks == 0 {
 			p.advanceWave(zone, config)
 		}
+		p.traceReadiness(zone)
 		p.servePendingInstances(zone)
 	}
 	p.placeRequestedInstances()
+	if err := p.finishReplayedTick(); err != nil {
+		return err
+	}
 	err := p.scalePools(config)
 	p.sendNotices()
 	return err

@@ -33,7 +33,9 @@ func CheckPools(target sim.Shard) error {
 			expected.machineCounts[m.getGroup()]++
 			expected.capacity += spec.Ratio(m.capacity * encodeBool(m.getGroup() == groupReady))
 			isEmpty := m.state == machineAbsent || m.state == machineLaunching || m.state == machineReimaging
-			if m.instanceCount != placedCounts[position] || isEmpty && m.instanceCount > 0 || m.getNextTimer() < state.nextTimer {
+			hasSets := state.readySet.contains(position) == (m.getGroup() == groupReady) && state.timedSet.contains(position) == (m.getNextTimer() != neverTick) &&
+				state.waveSet.contains(position) == (m.state > machineReady || m.needsReimage != [causeCount]bool{})
+			if !hasSets || m.instanceCount != placedCounts[position] || isEmpty && m.instanceCount > 0 || m.getNextTimer() < state.nextTimer {
 				return fmt.Errorf("machine %d of pool %d is %+v, and has %d instances", position, zone, m, placedCounts[position])
 			}
 		}
@@ -98,4 +100,22 @@ func (p *platform) computeWholeCharge(service int32, zone int, count int32) spec
 func MarkPlatformStale(log *Log) *Log {
 	log.common.upgradeDigest = "other"
 	return log
+}
+
+// DescribeScopedPools executes a scoped run with or without the trace of its boundary. It returns its records, its replies and the
+// final state of its pools, and whether it has used the trace until its end.
+func DescribeScopedPools(prepared *Prepared, runSpec RunSpec, boundary *Log, scope []int, usesTrace bool) (description []byte, isReplayed bool, err error) {
+	boundary.traceSource.runCount.Store(minTracedRunCount * encodeBool(usesTrace))
+	p, err := newScopedPass(prepared, runSpec, boundary, scope, DifferentialOptions{})
+	if err == nil {
+		err = p.execute()
+	}
+	if err != nil || !p.hasPlatform {
+		return nil, false, err
+	}
+	description = fmt.Append(p.output.Records, p.replies)
+	for _, state := range p.pools.poolStates {
+		description = fmt.Append(description, state.poolState, state.machines, len(state.queue))
+	}
+	return description, p.shard.platform.replay.poolTrace != nil, nil
 }

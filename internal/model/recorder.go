@@ -69,6 +69,9 @@ func (l *Log) addStreams(compiled *plan, transcripts []transcript, eventCount in
 	}
 	l.runParameters, l.eventCount = compiled.runParameters, eventCount
 	l.ownSizeBytes = int64(cap(streams.events)+requestCount)*eventSizeBytes + int64(len(l.services))*serviceLogSizeBytes
+	if l.common.hasMachines {
+		l.ownSizeBytes += int64(requestCount) * traceBytesPerRequest
+	}
 }
 
 // streamTable holds messages by stream.
