@@ -160,7 +160,8 @@ func (x *execution) loadBoundary(ctx context.Context, run model.RunSpec) (_ *sto
 	}
 	var stored *storedControl
 	if x.usesLogs() {
-		stored, err = x.getControl(ctx, x.Ticket, run, controlPlan{needsLog: true})
+		// Executing a missing base first would take longer than a full run.
+		stored, err = x.getControl(ctx, x.Ticket, run, controlPlan{needsLog: true, isFull: x.findLatestLog(removeFaults(run)) == nil})
 	} else {
 		stored, err = x.Cache.getOrRun(ctx, x.Ticket, x.computeKey(run, true), execute)
 	}

@@ -165,3 +165,12 @@ func TestConesGiveTheResultOfExactPairsOnAnyExecutor(t *testing.T) {
 		})
 	}
 }
+
+func TestABoundaryWithoutAStoredBaseIsOneFullRun(t *testing.T) {
+	fleet, runCount := newConeFleet(t, ""), 0
+	change, source := parseInput(t, "services: [db], multiply: {cpu_cost: 1.02}", "faults: [{kind: traffic_surge, services: [batch], factor: 3, at: 2h, duration: 2h}]")
+	control := verdict.ControlOf(testsupport.RequireValue(fleet.PlanCandidate(change, source)).RunSpec)
+	executor := Executor{Cache: NewControlCache(1 << 30), OnRun: func(model.RunSpec, verdict.Stats, error) { runCount++ }}
+	testsupport.RequireValue(executor.newExecution(fleet).loadBoundary(t.Context(), control))
+	testsupport.AssertEqual(t, "runs", runCount, 1)
+}

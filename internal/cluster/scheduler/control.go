@@ -83,6 +83,13 @@ func (c *control) addHolder(w *worker) {
 	}
 }
 
+// isReportedBy reports whether w has finished the log.
+func (c *control) isReportedBy(w *worker) bool {
+	return slices.Contains(w.heartbeat.GetControlKeys(), c.key)
+}
+
+func (c *control) isFinished() bool { return slices.ContainsFunc(c.holders, c.isReportedBy) }
+
 // findHolder returns the oldest holder that takes tasks, which is the most likely to have finished the run, or nil.
 func (c *control) findHolder() *worker {
 	if index := slices.IndexFunc(c.holders, (*worker).takesTasks); index >= 0 {
@@ -110,7 +117,7 @@ func (c *control) selectSource() *worker {
 	for range c.holders {
 		c.fetchCount++
 		w := c.holders[c.fetchCount%len(c.holders)]
-		if w.takesTasks() && slices.Contains(w.heartbeat.GetControlKeys(), c.key) {
+		if w.takesTasks() && c.isReportedBy(w) {
 			return w
 		}
 	}

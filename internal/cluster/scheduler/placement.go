@@ -183,6 +183,9 @@ func (p *placement) addHolders(waiting []*task) {
 		c := t.control
 		// The holders' tasks may be far longer than predicted.
 		stalledSeconds := min(p.now.Sub(t.readyAt), p.now.Sub(c.lastStart)).Seconds()
+		if !c.isFinished() { // So may the control, on any worker.
+			stalledSeconds = 0
+		}
 		if stalledSeconds+c.queuedSeconds/float64(max(1, c.holderCoreCount)) <= t.predictControlSeconds() {
 			continue
 		}

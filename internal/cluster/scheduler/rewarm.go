@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -68,7 +67,7 @@ func (p *placement) placeOnFinishedHolder(t *task, needsIdleCore bool) (isPlaced
 	for range holders {
 		t.control.fetchCount++ // The idle holders take turns.
 		w := holders[t.control.fetchCount%len(holders)]
-		if !w.takesTasks() || !slices.Contains(w.heartbeat.GetControlKeys(), t.control.key) {
+		if !w.takesTasks() || !t.control.isReportedBy(w) {
 			continue
 		}
 		finishedCount, finishedCoreCount = finishedCount+1, finishedCoreCount+w.countCores()

@@ -40,6 +40,8 @@ type simulatedWorker struct {
 	isDivided        bool
 	isDiskStalled    bool
 	memoryLimitBytes uint64
+	// reportsOnlyFinishedLogs omits from the heartbeats the controls that the worker still computes.
+	reportsOnlyFinishedLogs bool
 
 	session                 SessionID
 	assignmentsReceived     uint64
@@ -94,6 +96,9 @@ func (s *simulation) reportState(w *simulatedWorker) {
 		Address: w.address, BootId: w.bootID, Cores: uint32(w.coreCount), Draining: w.isDraining, AssignmentsReceived: w.assignmentsReceived,
 		CpuSeconds: w.cpuSeconds, BusyCoreSeconds: w.busySeconds, ControlKeys: slices.Collect(maps.Keys(w.controlSeconds)),
 		DiskStalled: w.isDiskStalled, MemoryLimitBytes: w.memoryLimitBytes,
+	}
+	if w.reportsOnlyFinishedLogs {
+		heartbeat.ControlKeys = slices.DeleteFunc(heartbeat.ControlKeys, func(key uint64) bool { return w.controlSeconds[key] > 0 })
 	}
 	if !s.now.Before(w.loadedAt) {
 		heartbeat.SnapshotIds = []string{w.preloadID}

@@ -115,10 +115,16 @@ func (a *attempt) hasLostMoreThanItsCost(meanRatio float64) bool {
 	t := a.task
 	// An attempt on a divided fleet may be waiting for its group, and its second attempt needs an idle group.
 	waitsForPeers := (t.input.Options.Partitions > 0 || a.progress.GetWaitsForPeers()) && !a.worker.dividesFleet(t)
-	if a.usage == noUsage || t.isPaced() || waitsForPeers {
+	if a.usage == noUsage || t.isPaced() || waitsForPeers || a.awaitsFirstLog() {
 		return false
 	}
 	cpuSeconds := a.progress.GetCpuSeconds()
 	lostSeconds := a.progress.GetElapsedSeconds()/meanRatio - cpuSeconds
 	return lostSeconds > cpuSeconds+t.predictControlSeconds()+t.predictCandidateSeconds()+silenceMargin.Seconds()
+}
+
+// awaitsFirstLog reports whether a waits for a control that no worker has finished. Its second attempt would compute that
+// again, and attract further tasks that wait. The attempt that computes the control can itself be late.
+func (a *attempt) awaitsFirstLog() bool {
+	return a.usage == shortUsage && a.holdsControl && !a.task.control.isFinished()
 }

@@ -92,3 +92,17 @@ func TestSlowWorkerGetsTasksOnlyUnderOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestTasksThatWaitForALongControlDoNotRepeatIt(t *testing.T) {
+	s := newSimulation(t, 40, 1)
+	for _, w := range s.workers {
+		w.reportsOnlyFinishedLogs = true
+	}
+	s.setPlan(taskPlan{control: 12, candidate: 0.05}) // The prediction for the control is 3 s.
+	s.submitBacklog("alice", 4, 1, func(r *Rehearsal) { r.HostCount = largeInput.HostCount })
+	s.drainQueue()
+	s.requireWaitBelow("alice-3", 13*time.Second)
+	if s.controlCount != 1 {
+		t.Errorf("%d control runs; expected 1", s.controlCount)
+	}
+}
