@@ -94,7 +94,7 @@ type expressLimit struct {
 func (s *Scheduler) limitExpressShare(elapsed time.Duration) {
 	for priority := range priorityCount {
 		limit, share := &s.expressLimits[priority], 0.0
-		if s.hasRegularRehearsal(priority) {
+		if s.hasRegularJob(priority) {
 			share = s.measureLevelShare(getLevel(priority, true))
 		}
 		limit.debt = max(0, limit.debt+time.Duration((share-expressCoreShare)*float64(elapsed)))
@@ -113,9 +113,9 @@ func (s *Scheduler) limitExpressShare(elapsed time.Duration) {
 	}
 }
 
-func (s *Scheduler) hasRegularRehearsal(priority int) bool {
+func (s *Scheduler) hasRegularJob(priority int) bool {
 	return slices.ContainsFunc(s.flows, func(f *flow) bool {
-		return f.priority == priority && f.kind == rehearsalJob && slices.ContainsFunc(f.jobs, func(j *job) bool { return !j.isExpress || j.isWide })
+		return f.priority == priority && f.hasClients() && slices.ContainsFunc(f.jobs, func(j *job) bool { return !j.isExpress || j.isWide })
 	})
 }
 

@@ -208,7 +208,9 @@ func (p *placement) mayExecute(t *task, w *worker) bool {
 	}
 	risk := t.rankFailureRisk(w)
 	return risk == 0 || !slices.ContainsFunc(p.workers, func(other *worker) bool {
-		return other.takesTasks() && p.mayLoad(other, recordingID) && t.findAttempt(other) == nil && t.rankFailureRisk(other) < risk
+		// One failure may be transient, and a load may take minutes.
+		isAwaited := t.failureCount > 1 || !other.isPreloading(recordingID)
+		return isAwaited && other.takesTasks() && p.mayLoad(other, recordingID) && t.findAttempt(other) == nil && t.rankFailureRisk(other) < risk
 	})
 }
 

@@ -201,7 +201,7 @@ func (s *Scheduler) finishTask(t *task, incompleteReason string) {
 	// A rehearsal that ends removes its promotion from t.jobs.
 	for _, j := range slices.Clone(t.jobs) {
 		j.pending = removeElement(j.pending, t)
-		if t.analysis != nil {
+		if t.analysis != nil && j.promoted == nil {
 			s.output.Analyses = append(s.output.Analyses, AnalysisResult{ID: j.id, Result: t.result})
 		}
 		if j.flow.kind == rehearsalJob && (len(j.pending) == 0 || incompleteReason != "") {

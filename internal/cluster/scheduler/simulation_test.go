@@ -39,6 +39,7 @@ type simulation struct {
 	unfinished map[string]Rehearsal
 	saveCounts map[string]int
 	saves      []Save
+	analyses   []AnalysisResult
 	completed  map[string]completedRehearsal
 	// assignments holds every assignment in order, and controlCount counts the control runs started.
 	assignments  []*twinv1.Assignment
@@ -169,6 +170,7 @@ func (s *simulation) performOutput(output Output) {
 			s.deliverMessage(w, message.Response)
 		}
 	}
+	s.analyses = append(s.analyses, output.Analyses...)
 	for _, session := range output.SupersededSessions {
 		if w := s.sessions[session]; w.session == session {
 			w.session = 0

@@ -5,10 +5,10 @@ import (
 	"time"
 )
 
-// starvationTimeout is how long more urgent work may keep the oldest rehearsal of a priority without a verdict.
+// starvationTimeout is how long more urgent work may keep the oldest job of a priority without a result.
 const starvationTimeout = time.Minute
 
-// starvationTimer tracks the oldest rehearsal of one priority.
+// starvationTimer tracks the oldest job of one priority.
 type starvationTimer struct {
 	oldest       *job
 	pendingCount int
@@ -20,7 +20,7 @@ type starvationTimer struct {
 func (s *Scheduler) promoteStarvedTasks(now time.Time) {
 	runningPriority := s.findRunningPriority()
 	for priority := urgentPriority; priority < priorityCount; priority++ {
-		timer, oldest := &s.starvationTimers[priority], s.findOldestRehearsal(priority)
+		timer, oldest := &s.starvationTimers[priority], s.findOldestJob(priority)
 		switch {
 		case oldest == nil || priority <= runningPriority:
 			*timer = starvationTimer{}
@@ -33,6 +33,11 @@ func (s *Scheduler) promoteStarvedTasks(now time.Time) {
 	}
 }
 
+// hasClients reports whether clients wait for the flow's jobs, which therefore must not starve.
+func (f *flow) hasClients() bool {
+	return slices.Contains([]jobKind{rehearsalJob, playbackJob, ablationJob, pusherJob, searchJob}, f.kind)
+}
+
 // findRunningPriority returns the most urgent priority that occupies a core, or priorityCount.
 func (s *Scheduler) findRunningPriority() (priority int) {
 	for priority < priorityCount && !slices.ContainsFunc(s.workers, func(w *worker) bool { return w.computeLoad(getLevel(priority, false)) > 0 }) {
@@ -41,10 +46,10 @@ func (s *Scheduler) findRunningPriority() (priority int) {
 	return priority
 }
 
-// findOldestRehearsal returns nil if no rehearsal of priority waits for a task.
-func (s *Scheduler) findOldestRehearsal(priority int) (oldest *job) {
+// findOldestJob returns nil if no client's job of priority waits for a task.
+func (s *Scheduler) findOldestJob(priority int) (oldest *job) {
 	for _, f := range s.flows {
-		if f.kind != rehearsalJob || f.priority != priority {
+		if !f.hasClients() || f.priority != priority {
 			continue
 		}
 		index := slices.IndexFunc(f.jobs, func(j *job) bool { return len(j.pending) > 0 })

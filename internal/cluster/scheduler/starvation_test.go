@@ -247,3 +247,47 @@ func TestFloodAtMostDoublesAnotherSubmittersWait(t *testing.T) {
 	s.drainQueue()
 	s.requireWaitBelow("other", 12*time.Second)
 }
+
+func TestStepOfAScanEndsUnderSustainedLoad(t *testing.T) {
+	for _, priority := range []api.Priority{api.PriorityNormal, api.PriorityBatch} {
+		s := newSimulation(t, 1, 1)
+		s.setCandidateSeconds(nil)
+		step := Analysis{ID: "step", Caller: "scanner", Request: &twinv1.Analysis{SearchTaskJson: []byte("{}")}}
+		testsupport.RequireNoError(t, s.scheduler.AddAnalysis(s.now, step))
+		for index := range 100 {
+			s.mustSubmit(fmt.Sprint("change-", index), fmt.Sprint("submitter-", index), 2, withPriority(priority))
+			s.advance(time.Second)
+		}
+		testsupport.AssertEqual(t, "results under the load of priority "+string(priority), len(s.analyses), 1)
+	}
+}
+
+func TestRetryDoesNotWaitForAWorkerThatStillLoads(t *testing.T) {
+	s := newSimulation(t, 2, 1)
+	s.workers[1].loadDuration = 10 * time.Minute
+	s.prewarm(0)
+	s.getFailure = func(*simulatedWorker, *twinv1.TaskIdentity) *twinv1.TaskFailure {
+		if len(s.assignments) > 1 {
+			return nil
+		}
+		return &twinv1.TaskFailure{Kind: twinv1.FailureKind_FAILURE_KIND_RETRYABLE}
+	}
+	s.mustSubmit("change", "alice", 1)
+	s.drainQueue()
+	s.requireWaitBelow("change", 10*time.Second)
+}
+
+func TestTaskThatKeepsFailingWaitsForAWorkerThatStillLoads(t *testing.T) {
+	s := newSimulation(t, 2, 1)
+	s.workers[1].loadDuration = 10 * time.Minute
+	s.prewarm(0)
+	s.getFailure = func(w *simulatedWorker, _ *twinv1.TaskIdentity) *twinv1.TaskFailure {
+		if w == s.workers[1] {
+			return nil
+		}
+		return &twinv1.TaskFailure{Kind: twinv1.FailureKind_FAILURE_KIND_CONTROLLER_FAULT}
+	}
+	s.mustSubmit("change", "alice", 1)
+	s.drainQueue()
+	s.requireWaitBelow("change", 11*time.Minute)
+}
