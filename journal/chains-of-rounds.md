@@ -47,11 +47,11 @@ With unlimited cores, the three verdicts of `TestLaterPairsSaveRoundsAndKeepTheV
 
 | Change | Without: waits | With | Without: core-seconds | With |
 |---|---|---|---|---|
-| 1.5% more CPU for a hub | 4.0, 6.1 s | 4.0, 4.8 s | 32; 41 | 35; 41 |
-| 30% more | 4.0, 7.0 s | 4.0, 4.3 s | 24; 38 | 35; 39 |
-| A version of the largest hub that fails its envelope | 42.3, 41.8 s | 24.6, 22.3 s | 756; 838 | 1,219; 1,415 |
-| A release of 50 services | 46.0, 46.7 s | 28.7, 31.4 s | 1,492; 1,599 | 1,715; 1,714 |
-| 1.2% more CPU for all | 13.7, 18.5 s | 15.3, 14.3 s | 386; 457 | 570; 552 |
+| 1.5% more CPU for a hub | 4.0, 6.1, 4.3 s | 4.0, 4.8, 4.4 s | 32; 41; 34 | 35; 41; 37 |
+| 30% more | 4.0, 7.0, 3.9 s | 4.0, 4.3, 4.5 s | 24; 38; 26 | 35; 39; 54 |
+| A version of the largest hub that fails its envelope | 42.3, 41.8, 40.3 s | 24.6, 22.3, 26.6 s | 756; 838; 757 | 1,219; 1,415; 1,311 |
+| A release of 50 services | 46.0, 46.7, 42.9 s | 28.7, 31.4, 24.0 s | 1,492; 1,599; 1,401 | 1,715; 1,714; 1,608 |
+| 1.2% more CPU for all | 13.7, 18.5, 12.6 s | 15.3, 14.3, 11.9 s | 386; 457; 379 | 570; 552; 475 |
 
 It applies only if a control costs at least a second, so most scenarios of the reference size do not use it.
 

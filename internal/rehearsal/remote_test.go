@@ -239,6 +239,7 @@ func TestAnEvaluationThatStartsWithAConeExecutesNoOtherBoundary(t *testing.T) {
 	change, source := parseInput(t, "services: [db], set: {crash: always}", "faults: [{kind: host_loss, services: [db], fraction: 0.3, at: 1h, duration: 10m}]")
 	var laterRunCount atomic.Int64
 	executor := cluster.newExecutor(t, fleet)
+	executor.Options.Account = newDilatedAccount()
 	executor.Cache, executor.OnRun = NewControlCache(1<<30), func(run model.RunSpec, _ verdict.Stats, _ error) { laterRunCount.Add(int64(min(run.Replicate, 1))) }
 	outcome := testsupport.RequireValue(executor.Evaluate(t.Context(), fleet, change, source))
 	testsupport.AssertEqual(t, "first pair is a cone", outcome.Verdict.HasNote(verdict.NoteTargetsOnly), true)

@@ -96,3 +96,16 @@ func TestSpeculativeRunsFillAShareOfTheCoresThatGrowsWithTheirProbability(t *tes
 		testsupport.AssertEqual(t, "pairs", s.countAssignments(twinv1.TaskKind_TASK_KIND_PAIR), test.pairCount)
 	}
 }
+
+// The result of a pair has no version of its own, and an earlier release would take an oversized cone for a pair without harm.
+func TestAWorkerOfAnotherModelVersionGetsNoVerdictOrPair(t *testing.T) {
+	s := newSimulation(t, 4, 1)
+	s.scheduler.config.ModelVersion++
+	s.advance(time.Second)
+	s.mustSubmit("change", "alice", 1, makeWide)
+	s.advance(time.Second)
+	testsupport.AssertEqual(t, "assignments to other versions", len(s.assignments), 0)
+	s.scheduler.config.ModelVersion--
+	s.drainQueue()
+	testsupport.AssertEqual(t, "verdict attempts", s.countAssignments(twinv1.TaskKind_TASK_KIND_EVALUATE), 1)
+}
