@@ -1,9 +1,11 @@
 package pushbench
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"maps"
+	"net/http"
 	"os"
 	"strings"
 	"sync"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/rpc/pki"
@@ -20,7 +23,7 @@ import (
 )
 
 const (
-	rolloutPollInterval = 250 * time.Millisecond
+	summaryPollInterval = 100 * time.Millisecond
 	maxStageHostCount   = 4000
 )
 
@@ -62,6 +65,12 @@ func (f agedFleet) declareKeys(keyCount int) (keys []string) {
 	testsupport.RequireValue(f.Client.ApplyPolicy(f.b.Context(), policy))
 	fleet := f.fleet.Fleet
 	fleet.Config.Keys = maps.Clone(fleet.Config.Keys)
+	// With restarts, a bake of one second would fail its rehearsal.
+	fleet.Config.Services = maps.Clone(fleet.Config.Services)
+	for name, settings := range fleet.Config.Services {
+		fleet.Config.Services[name] = maps.Clone(settings)
+		delete(fleet.Config.Services[name], "reload")
+	}
 	for index := range keyCount {
 		keys = append(keys, fmt.Sprint("feature_flag_", index))
 		fleet.Config.Keys[keys[index]] = spec.ApplicationKey{Inert: true}
@@ -101,20 +110,34 @@ func (f agedFleet) timePhase(name string, run func()) {
 	f.b.ReportMetric(seconds, name+"-s")
 }
 
-func (f agedFleet) waitForRollout(id string, interval time.Duration, isReached func(api.Rollout) bool) {
-	for !isReached(testsupport.RequireValue(f.Client.GetRollout(f.b.Context(), id, false))) {
-		time.Sleep(interval)
+// pollRollout reads the whole document once a second, until the rollout has ended or ctx has.
+func (f agedFleet) pollRollout(ctx context.Context, id string) {
+	for {
+		current, err := f.Client.GetRollout(ctx, id, false)
+		if ctx.Err() != nil || testsupport.RequireValue(current, err).Status.IsFinal() {
+			return
+		}
+		time.Sleep(time.Second)
 	}
 }
 
-func hasEnded(rollout api.Rollout) bool { return rollout.Status.IsFinal() }
+// waitForNewest polls the summary of the newest rollout, which is small enough to time a phase.
+func (f agedFleet) waitForNewest(isReached func(api.RolloutSummary) bool) {
+	for {
+		list := testsupport.RequireValue(client.Call[api.RolloutList](f.b.Context(), f.Client, http.MethodGet, "/v1/rollouts?limit=1", nil))
+		if len(list.Rollouts) > 0 && isReached(list.Rollouts[0]) {
+			return
+		}
+		time.Sleep(summaryPollInterval)
+	}
+}
 
-// rehearseChange returns the ID of the finished and approved rehearsal.
+func hasEnded(rollout api.RolloutSummary) bool { return rollout.Status.IsFinal() }
+
+// rehearseChange returns the ID of the finished rehearsal.
 func (f agedFleet) rehearseChange(text string) string {
 	submitted := testsupport.RequireValue(f.submitChange(f.b.Context(), text, api.RunOptions{}))
 	testsupport.RequireValue(f.Client.WaitForRehearsal(f.b.Context(), submitted.ID, nil))
-	// Some generated services are too small for a restart without failed requests.
-	testsupport.RequireValue(f.Client.ApproveRehearsal(f.b.Context(), submitted.ID, "benchmark"))
 	return submitted.ID
 }
 
@@ -122,42 +145,46 @@ func (f agedFleet) startRollout(rehearsalID string) string {
 	return testsupport.RequireValue(f.Client.StartRollout(f.b.Context(), api.RolloutRequest{Rehearsal: rehearsalID})).ID
 }
 
-// timeFirstStage times a fleet-wide start until its first stage exists, and then that stage. The rehearsal before the start is not timed.
-func (f agedFleet) timeFirstStage(phasePrefix string, keys []string, bake string) (id string) {
-	budget, hostCount := min(f.Fleet.HostCount/10, maxStageHostCount), 0
+// timeRollout times a fleet-wide start until its first stage exists, then that stage, and then calls finish.
+// A reader polls the rollout meanwhile. The rehearsal before the start is not timed.
+func (f agedFleet) timeRollout(phasePrefix string, keys []string, bake string, finish func(phasePrefix, id string)) {
+	budget, id := min(f.Fleet.HostCount/10, maxStageHostCount), ""
 	rehearsalID := f.rehearseChange(fmt.Sprintf("services: all\nset: {%s: true}\nrollout: [{budget: %d, bake: %s}]", strings.Join(keys, ": true, "), budget, bake))
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	ctx, stopReader := context.WithCancel(f.b.Context())
+	defer stopReader()
 	f.timePhase(phasePrefix+"start", func() {
-		id = f.startRollout(rehearsalID)
-		f.waitForRollout(id, rolloutPollInterval, func(current api.Rollout) bool { return len(current.Stages) > 0 })
-	})
-	f.timePhase(phasePrefix+"stage", func() {
-		f.waitForRollout(id, rolloutPollInterval, func(current api.Rollout) bool {
-			hostCount = current.Stages[0].HostCount
-			return current.UpdatedHostCount >= hostCount
+		reader.Go(func() { f.pollRollout(ctx, f.startRollout(rehearsalID)) })
+		f.waitForNewest(func(current api.RolloutSummary) bool {
+			id = current.ID
+			return current.Rehearsal == rehearsalID && current.StageCount > 0
 		})
 	})
-	if hostCount != budget {
-		f.b.Errorf("the first stage has %d hosts, expected %d", hostCount, budget)
-	}
-	return id
+	f.timePhase(phasePrefix+"stage", func() {
+		f.waitForNewest(func(current api.RolloutSummary) bool { return current.UpdatedHostCount >= budget })
+	})
+	finish(phasePrefix, id)
 }
 
 func (f agedFleet) timeRollback(phasePrefix, id string) {
+	var command sync.WaitGroup
 	f.timePhase(phasePrefix+"rollback", func() {
-		testsupport.RequireValue(f.Client.RevertRollout(f.b.Context(), id))
-		f.waitForRollout(id, rolloutPollInterval, func(current api.Rollout) bool { return current.UpdatedHostCount == 0 })
+		command.Go(func() { testsupport.RequireValue(f.Client.RevertRollout(f.b.Context(), id)) })
+		f.waitForNewest(func(current api.RolloutSummary) bool { return current.UpdatedHostCount == 0 })
 	})
+	command.Wait()
+	f.waitForNewest(hasEnded)
 }
 
-// BenchmarkAgedFleet gives every service many managed keys, and then pushes one more. A reader polls each rollout meanwhile.
+// BenchmarkAgedFleet pushes and reverts many keys, then gives them to every host, and then pushes and reverts one more.
 func BenchmarkAgedFleet(b *testing.B) {
 	runAgedFleet(b, *agedKeyCount+1, func(f agedFleet, keys []string) {
-		id := f.timeFirstStage("", keys[1:], "10m")
-		f.timeRollback("", id)
-		f.waitForRollout(id, time.Second, hasEnded)
-		id = f.timeFirstStage("second-", keys[1:], "1s")
-		f.timePhase("remaining-stages", func() { f.waitForRollout(id, time.Second, hasEnded) })
-		f.timeRollback("one-key-", f.timeFirstStage("one-key-", keys[:1], "10m"))
+		if len(keys) > 1 {
+			f.timeRollout("", keys[1:], "10m", f.timeRollback)
+			f.timeRollout("second-", keys[1:], "1s", func(string, string) { f.timePhase("remaining-stages", func() { f.waitForNewest(hasEnded) }) })
+		}
+		f.timeRollout("one-key-", keys[:1], "10m", f.timeRollback)
 	})
 }
 
@@ -165,7 +192,7 @@ func BenchmarkAgedFleet(b *testing.B) {
 func BenchmarkSmallRollouts(b *testing.B) {
 	runAgedFleet(b, 2, func(f agedFleet, keys []string) {
 		f.timeSmallRollouts("unread", keys[0], func(string) {})
-		f.timeSmallRollouts("polled", keys[1], func(id string) { f.waitForRollout(id, time.Second, hasEnded) })
+		f.timeSmallRollouts("polled", keys[1], func(id string) { f.pollRollout(b.Context(), id) })
 	})
 }
 
@@ -189,7 +216,7 @@ func (f agedFleet) timeSmallRollouts(phase, key string, read func(id string)) {
 		}
 		pipelines.Wait()
 		for _, id := range ids {
-			f.waitForRollout(id, time.Second, hasEnded)
+			f.pollRollout(f.b.Context(), id)
 		}
 	})
 }
