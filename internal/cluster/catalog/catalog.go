@@ -6,7 +6,10 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/kobaltline/twin/internal/cluster/replica"
+	"github.com/kobaltline/twin/internal/push/mix"
 	"github.com/kobaltline/twin/internal/push/recordstore"
 	"github.com/kobaltline/twin/internal/store/blobstore"
 )
@@ -30,13 +33,14 @@ type Catalog struct {
 	isRecordingLost *atomic.Bool
 
 	*topologyCache
-	current currentConfig
+	current       currentConfig
+	resolvedEdits *lru.Cache[editsKey, mix.Edits]
 }
 
 // New starts no goroutine.
 func New(config Config) *Catalog {
 	return &Catalog{
 		ledger: config.Ledger, blobs: config.Blobs, push: config.Push, logger: config.Logger, isRecordingLost: config.IsRecordingLost,
-		topologyCache: newTopologyCache(config.Blobs.Get),
+		topologyCache: newTopologyCache(config.Blobs.Get), resolvedEdits: newEditsCache(),
 	}
 }

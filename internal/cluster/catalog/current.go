@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/push/migration"
 	"github.com/kobaltline/twin/internal/push/mix"
@@ -169,16 +168,4 @@ func (c *Catalog) SelectRehearsedSnapshot(ctx context.Context, reference string,
 	}
 	named.ID, named.BaseID, named.ModelVersion = selected.ID, selected.Manifest.BaseID, selected.Manifest.ModelVersion
 	return named, nil
-}
-
-// ResolveEdits returns the old and new values of change on a snapshot.
-func (c *Catalog) ResolveEdits(ctx context.Context, pinned *snapshot.Snapshot, change *spec.Change) (edits mix.Edits, err error) {
-	var inferred mix.Inferred
-	if mix.NeedsInferred(change) {
-		inferred, err = c.GetInferred(ctx, pinned)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return mix.ResolveEdits(&pinned.Fleet, inferred, change)
 }

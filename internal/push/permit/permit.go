@@ -38,7 +38,7 @@ type Grant struct {
 func AnswerRequest(mirror *records.Mirror, view *ledger.View, request Request, wallTime time.Time) (grant Grant, err error) {
 	reply := &twinv1.PermitReply{RequestId: request.GetId(), Generation: request.GetGeneration()}
 	grant.Reply = reply
-	halts := grant.resolveHalts(view, request)
+	halts := grant.resolveHalts(mirror, view, request)
 	// An agent of an older release has no instance. It obeys halts, and gets no permit.
 	if request.GetInstance() == "" {
 		return grant, nil
@@ -46,9 +46,9 @@ func AnswerRequest(mirror *records.Mirror, view *ledger.View, request Request, w
 	report := newReport(request)
 	report.Time = wallTime
 	answer := mirror.State.AnswerReport(report)
-	reply.Keys, reply.SecretKeys, reply.Challenge, reply.Behind = listKeys(answer.Keys), listKeys(answer.Secrets), answer.Challenge, answer.IsBehind
+	reply.Keys, reply.SecretKeys, reply.Challenge, reply.Behind = listKeys(report.OmitReportedKeys(answer.Keys)), listKeys(answer.Secrets), answer.Challenge, answer.IsBehind
 	if answer.Write != nil {
-		reply.Permit = newPermit(mirror.State, view, &answer, halts, wallTime)
+		reply.Permit = newPermit(mirror, view, &answer, halts, wallTime)
 	}
 	if answer.Host != nil {
 		report, err := mirror.EncodeAnswer(&answer)
@@ -65,9 +65,9 @@ type heldHalt struct {
 }
 
 // resolveHalts tells the agent which of its halts are cleared or overridden, and returns all halts that a permit must pass.
-func (g *Grant) resolveHalts(view *ledger.View, request Request) (halts []heldHalt) {
-	for _, record := range view.ListHalts() {
-		halts = append(halts, heldHalt{Halt: records.ConvertHalt(record)})
+func (g *Grant) resolveHalts(mirror *records.Mirror, view *ledger.View, request Request) (halts []heldHalt) {
+	for _, halt := range mirror.Halts {
+		halts = append(halts, heldHalt{Halt: halt})
 	}
 	for index, halt := range slices.Concat(request.GetHalts(), request.PathHalts) {
 		record, found := view.GetHalt(halt.GetId())
@@ -111,7 +111,7 @@ func listKeys(paths revision.Paths) (keys []string) {
 }
 
 // newPermit returns nil if one of halts stops a source of the write.
-func newPermit(state *plan.State, view *ledger.View, answer *plan.Answer, halts []heldHalt, wallTime time.Time) *twinv1.Permit {
+func newPermit(mirror *records.Mirror, view *ledger.View, answer *plan.Answer, halts []heldHalt, wallTime time.Time) *twinv1.Permit {
 	permit := &twinv1.Permit{Values: map[string]string{}, IssuedUnixMs: wallTime.UnixMilli(), DottedNames: answer.DottedNames, Styles: answer.Styles}
 	for _, path := range slices.Sorted(maps.Keys(answer.Values)) {
 		permit.Values[string(path)] = answer.Values[path]
@@ -123,14 +123,14 @@ func newPermit(state *plan.State, view *ledger.View, answer *plan.Answer, halts 
 			permit.Orders[pointer] = &twinv1.NameList{Names: answer.Layout.Orders[pointer]}
 		}
 	}
-	listed := cmp.Or(state.GetStage(answer.Stage), &plan.Stage{})
+	listed := cmp.Or(mirror.State.GetStage(answer.Stage), &plan.Stage{})
 	owner := cmp.Or(listed.Rollout, answer.Write.GetFirstRollout())
 	for _, source := range answer.Write.Sources {
-		rollout, _ := state.GetRollout(source.Rollout)
+		rollout, _ := mirror.State.GetRollout(source.Rollout)
 		index, isNumbered := listed.Indexes[source.Rollout]
 		// Rollout.StageCount omits the catch-ups that have preceded a revert.
 		if (!isNumbered || source.IsReverse) && source.Rollout != "" && answer.Stage != "" {
-			index = records.FindStageIndex(view, source.Rollout, answer.Stage)
+			index = mirror.FindStageIndex(view, source.Rollout, answer.Stage)
 		}
 		// A value without a rollout is an earlier one of the hosts, so the agent restores its spelling.
 		stage := &twinv1.PermitStage{

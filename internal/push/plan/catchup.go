@@ -69,7 +69,7 @@ func (d *Decision) EndRecoveredFailures() {
 			isLacking := func(change revision.Change) bool {
 				return host.Observed.GetValue(change.Path) != committed.GetValue(change.Path) && service.Committed.Paths.Covers(change.Path)
 			}
-			return !slices.ContainsFunc(failure.Changes, isLacking) && (source.Rollout == "" || len(listOwnedPaths(committed, source.Rollout)) > 0)
+			return !slices.ContainsFunc(failure.Changes, isLacking) && (source.Rollout == "" || committed.HasRollout(source.Rollout))
 		})
 	}
 }

@@ -33,6 +33,7 @@ func (s *State) listFlatNameParents(target *Target) (parents revision.Paths) {
 		}
 	}
 	leaves := slices.SortedFunc(maps.Values(dotted), func(a, b revision.Leaf) int { return cmp.Compare(a.Path, b.Path) })
+	extended := target.listEditedPaths().ListAncestors()
 	for _, edit := range target.Edits {
 		for _, leaf := range leaves {
 			if leaf.IsFlatName() && leaf.Path != edit.Path && leaf.Path.Contains(edit.Path) {
@@ -41,7 +42,7 @@ func (s *State) listFlatNameParents(target *Target) (parents revision.Paths) {
 				addParent(edit.Path, leaf)
 			}
 		}
-		if isScalar(edit) && slices.ContainsFunc(target.Edits, func(other Edit) bool { return other.Path != edit.Path && edit.Path.Contains(other.Path) }) {
+		if isScalar(edit) && extended.Has(edit.Path) {
 			addParent(edit.Path, revision.Leaf{})
 		}
 	}
@@ -52,9 +53,10 @@ func (s *State) listFlatNameParents(target *Target) (parents revision.Paths) {
 func omitWatchedPaths(targets []Target) []Target {
 	targets = slices.Clone(targets)
 	for index, target := range targets {
-		targets[index].Paths = target.Paths.Select(func(path revision.Path) bool {
-			return !hasMember(target.Paths, path) || slices.ContainsFunc(target.Edits, func(edit Edit) bool { return edit.Path == path })
-		})
+		if ancestors := target.Paths.ListAncestors(); len(ancestors) > 0 {
+			edited := target.listEditedPaths()
+			targets[index].Paths = target.Paths.Select(func(path revision.Path) bool { return !ancestors.Has(path) || edited.Has(path) })
+		}
 	}
 	return targets
 }

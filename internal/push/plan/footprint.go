@@ -99,33 +99,56 @@ func (s *State) computeFootprint(step *Step) Footprint {
 	if !step.isStage() {
 		return s.computeCommitFootprint(s.rollouts[step.Rollout].targets)
 	}
-	footprint := Footprint{plannedNumber: s.progress.Number}
+	builder := s.newFootprintBuilder(Footprint{plannedNumber: s.progress.Number})
 	for _, write := range step.Writes {
-		footprint.readsCommitted = footprint.readsCommitted || step.Kind == StepCatchUp || len(write.Sources) > 1
+		builder.readsCommitted = builder.readsCommitted || step.Kind == StepCatchUp || len(write.Sources) > 1
 		for _, change := range write.Changes {
-			s.addToFootprint(&footprint, write.Service, change.Path)
+			builder.addPath(write.Service, change.Path)
 		}
 	}
-	return footprint.sortNames()
+	return builder.sortNames()
 }
 
 func (s *State) computeCommitFootprint(targets []Target) Footprint {
-	footprint := Footprint{changesCommitted: true, readsCommitted: true}
+	builder := s.newFootprintBuilder(Footprint{changesCommitted: true, readsCommitted: true})
 	for _, target := range targets {
 		for _, path := range target.Paths {
-			s.addToFootprint(&footprint, target.Service, path)
+			builder.addPath(target.Service, path)
 		}
 	}
-	return footprint.sortNames()
+	return builder.sortNames()
 }
 
-func (s *State) addToFootprint(footprint *Footprint, service string, path revision.Path) {
-	group := s.recording.Services[service].Group
-	if footprint.Services = append(footprint.Services, service); !s.recording.isInert(path) {
-		footprint.readGroups = append(footprint.readGroups, group)
+// pathEffect says whether a path counts for Footprint.readGroups and writtenGroups.
+type pathEffect struct{ isRead, isWritten bool }
+
+// footprintBuilder classifies each path once, and adds a service's names once for a run of its paths.
+type footprintBuilder struct {
+	Footprint
+	recording *Recording
+	effects   map[revision.Path]pathEffect
+	// added holds the effects of the last element of Services that the groups include.
+	added pathEffect
+}
+
+func (s *State) newFootprintBuilder(initial Footprint) *footprintBuilder {
+	return &footprintBuilder{Footprint: initial, recording: s.recording, effects: map[revision.Path]pathEffect{}}
+}
+
+func (b *footprintBuilder) addPath(service string, path revision.Path) {
+	if len(b.Services) == 0 || b.Services[len(b.Services)-1] != service {
+		b.Services, b.added = append(b.Services, service), pathEffect{}
 	}
-	if s.recording.IsModelled(path) {
-		footprint.writtenGroups = append(footprint.writtenGroups, group)
+	effect, isKnown := b.effects[path]
+	if !isKnown {
+		effect = pathEffect{!b.recording.isInert(path), b.recording.IsModelled(path)}
+		b.effects[path] = effect
+	}
+	if effect.isRead && !b.added.isRead {
+		b.readGroups, b.added.isRead = append(b.readGroups, b.recording.Services[service].Group), true
+	}
+	if effect.isWritten && !b.added.isWritten {
+		b.writtenGroups, b.added.isWritten = append(b.writtenGroups, b.recording.Services[service].Group), true
 	}
 }
 

@@ -84,7 +84,7 @@ func (service *serviceState) computeChangedShare(before, after revision.Revision
 func (d *Decision) addMeasurement(rollout *Rollout, target *Target, isAborted bool) {
 	service, measured := d.editService(target.Service), rollout.Measurements[target.Service]
 	costs := d.state.computeCPUCost(rollout, d.state.services[target.Service], d.WallTime, func(host *hostState) bool {
-		return len(listOwnedPaths(target.After.SelectConfig(host.GetScope()), rollout.ID)) > 0
+		return target.After.SelectConfig(host.GetScope()).HasRollout(rollout.ID)
 	})
 	if isAborted && len(costs) > 0 {
 		costs[0].AbortedPaths = target.Paths

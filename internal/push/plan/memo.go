@@ -1,6 +1,10 @@
 package plan
 
-import "github.com/kobaltline/twin/internal/push/revision"
+import (
+	"slices"
+
+	"github.com/kobaltline/twin/internal/push/revision"
+)
 
 // memoizedCopyCount covers the zones of a service, or its open rollouts.
 const memoizedCopyCount = 4
@@ -33,17 +37,42 @@ func (m *copyMemo) copyPaths(config, origin revision.Config, paths revision.Path
 	return result
 }
 
-// pendingWriteMemo holds the result of planWrite without a stage, and its inputs apart from the hostView.
-type pendingWriteMemo struct {
+// valuesMemo is copyMemo for revision.Config.ListValues.
+type valuesMemo struct {
+	configs   [memoizedCopyCount]revision.Config
+	results   [memoizedCopyCount]revision.Values
+	nextIndex int
+}
+
+func (m *valuesMemo) listValues(config revision.Config) revision.Values {
+	for index := range m.configs {
+		if isSameSlice(m.configs[index], config) {
+			return m.results[index]
+		}
+	}
+	values := slices.Clip(config.ListValues())
+	m.configs[m.nextIndex], m.results[m.nextIndex], m.nextIndex = config, values, (m.nextIndex+1)%memoizedCopyCount
+	return values
+}
+
+// writeMemo holds a result of computeWrite, and its inputs apart from the hostView.
+type writeMemo struct {
 	write     *Write
+	staging   lock
 	recording *Recording
 	halts     []Halt
 }
 
-// planPendingWrite is planWrite without a stage, for a cached view. One host's report makes a summary visit all hosts of its service again.
-func (s *State) planPendingWrite(view *hostView) *Write {
-	if memo := &view.pending; memo.recording != s.recording || !isSameSlice(memo.halts, s.halts) {
-		*memo = pendingWriteMemo{s.planWrite(view, nil), s.recording, s.halts}
+// planWrite is computeWrite with an immutable result. One host's report makes a summary visit all hosts of its service again,
+// and the gate plans each write of a stage several times.
+func (s *State) planWrite(view *hostView, staging *lock) *Write {
+	memo, inputs := &view.pending, writeMemo{recording: s.recording, halts: s.halts}
+	if staging != nil {
+		memo, inputs.staging = &view.staged, *staging
 	}
-	return view.pending.write
+	if memo.staging != inputs.staging || memo.recording != s.recording || !isSameSlice(memo.halts, s.halts) {
+		inputs.write = s.computeWrite(view, staging)
+		*memo = inputs
+	}
+	return memo.write
 }

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/push/revision"
@@ -21,7 +20,7 @@ func (h *Host) addReachingRollouts(service *serviceState, isReaching func(lock) 
 // listUnpermittedPaths returns the paths that have changed between previous and host without a stored permit: by an edit, or in a stage
 // that a restore has lost. Unless isSameFile is true, only the agent's own writes count, because any other difference comes from an image.
 func listUnpermittedPaths(report *Report, previous, host *Host, isSameFile bool) revision.Paths {
-	written := revision.NewPaths(slices.Sorted(maps.Keys(report.Replaced))...)
+	written := report.parsed.writtenKeys
 	paths := written.Select(func(path revision.Path) bool { return !previous.ReportedPaths.Covers(path) })
 	for _, change := range previous.Observed.ListChanges(host.Observed) {
 		isKnownChange := isSameFile && previous.ReportedPaths.Covers(change.Path) || written.Covers(change.Path)

@@ -2,7 +2,6 @@ package plan
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 
@@ -74,8 +73,9 @@ func (s *State) listCopiedLostValues(view *hostView) (drift []revision.Leaf) {
 // that it has managed for the host. In the first report after a restore, it explains only the values that it has recorded.
 func (s *State) listUnmanagedWrites(report *Report, previous *Host, values revision.Values, managed revision.Paths) (unexplained []revision.Leaf, released revision.Paths) {
 	released = previous.Released.Select(func(path revision.Path) bool { return !managed.Covers(path) })
-	for _, path := range slices.Sorted(maps.Keys(report.Replaced)) {
-		if managed.Covers(path) {
+	isManaged := managed.NewCoverTest()
+	for _, path := range report.parsed.writtenKeys {
+		if isManaged(path) {
 			continue
 		}
 		wasManaged := previous.ReconciledPaths.Covers(path) || previous.Leftovers.Overlaps(path) || released.Covers(path)
@@ -103,7 +103,7 @@ func (s *State) addLostDrift(host, previous *Host, report *Report) {
 	if !s.predatesRestore(previous) && len(known) == 0 {
 		return
 	}
-	written := revision.NewPaths(slices.Sorted(maps.Keys(report.Replaced))...)
+	written := report.parsed.writtenKeys
 	host.Unexplained = sortLeaves(slices.Concat(host.Unexplained, revision.Values(host.Drift).Select(func(path revision.Path) bool {
 		return written.Covers(path) && s.predatesRestore(previous) ||
 			known.Has(path) && (written.Covers(path) || host.Observed.GetValue(path) == previous.Observed.GetValue(path))

@@ -219,7 +219,7 @@ func (s *State) isDeployed(rollout *rolloutState) bool {
 	for _, target := range rollout.targets {
 		for _, host := range s.getSummary(s.services[target.Service]).connected {
 			view := s.getView(host)
-			isTarget := len(listOwnedPaths(view.selectAfter(&target), rollout.ID)) > 0 && !rollout.excludesHost(host.Host)
+			isTarget := view.selectAfter(&target).HasRollout(rollout.ID) && !rollout.excludesHost(host.Host)
 			if isTarget && (!view.holdsRollout(rollout) || host.presence == PresenceUnhealthy) {
 				return false
 			}

@@ -88,8 +88,11 @@ func (p Paths) NewCoverTest() func(Path) bool {
 
 // CoversAll reports whether p covers each of paths.
 func (p Paths) CoversAll(paths Paths) bool {
+	if len(p) == len(paths) && (len(p) == 0 || &p[0] == &paths[0] || slices.Equal(p, paths)) {
+		return true
+	}
 	isCovered := p.NewCoverTest()
-	return slices.Equal(p, paths) || !slices.ContainsFunc(paths, func(path Path) bool { return !isCovered(path) })
+	return !slices.ContainsFunc(paths, func(path Path) bool { return !isCovered(path) })
 }
 
 // Overlaps reports whether an element overlaps path.
@@ -118,6 +121,17 @@ func (p Paths) ListNames() (names []string) {
 // ListRoots returns the elements that no other element contains.
 func (p Paths) ListRoots() Paths {
 	return p.Select(func(path Path) bool { return !p.Covers(path.GetParent()) })
+}
+
+// ListAncestors returns the paths that contain an element other than themselves.
+func (p Paths) ListAncestors() Paths {
+	var ancestors []Path
+	for _, path := range p {
+		for parent := path.GetParent(); parent != ""; parent = parent.GetParent() {
+			ancestors = append(ancestors, parent)
+		}
+	}
+	return NewPaths(ancestors...)
 }
 
 // selectElements returns list itself if it selects every element, and nil if it selects none.

@@ -209,6 +209,11 @@ func (v Values) OmitShadowed(paths Paths) Values {
 
 // EqualsInPaths reports whether v has the values of config in the leaves that paths cover.
 func (v Values) EqualsInPaths(config Config, paths Paths) bool {
+	return v.EqualsWhere(config, paths.Covers)
+}
+
+// EqualsWhere reports whether v has the values of config in the leaves for which isCompared is true.
+func (v Values) EqualsWhere(config Config, isCompared func(Path) bool) bool {
 	for len(v) > 0 || len(config) > 0 {
 		var leaf, setting Leaf
 		switch {
@@ -219,7 +224,7 @@ func (v Values) EqualsInPaths(config Config, paths Paths) bool {
 		default:
 			setting, config = config[0].Leaf, config[1:]
 		}
-		if leaf.Value != setting.Value && paths.Covers(cmp.Or(leaf.Path, setting.Path)) {
+		if leaf.Value != setting.Value && isCompared(cmp.Or(leaf.Path, setting.Path)) {
 			return false
 		}
 	}

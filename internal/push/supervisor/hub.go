@@ -103,10 +103,8 @@ func (h *Hub) grantPermits(ctx context.Context, batch *twinv1.GrantPermitsReques
 		grants.held = append(grants.held, permit.DecodeHeldValues(request))
 	}
 	err := h.store.Read(ctx, func(view *ledger.View, mirror *records.Mirror) error {
-		for _, request := range batch.GetRequests() {
-			if h.haltIfLost(view, request.GetHost(), request.GetPositions()) {
-				return errLossUncommitted
-			}
+		if h.haltIfAnyLost(view, batch.GetRequests()) {
+			return errLossUncommitted
 		}
 		return h.answerBatch(&grants, view, mirror, batch)
 	})

@@ -66,7 +66,7 @@ func (l *Ledger) GetPosition() (position *twinv1.LedgerPosition) {
 // view must come from a linearizable read that began after the positions arrived. Those of other cluster IDs do not count.
 func (l *Ledger) FindLoss(view *View, witness string, positions []*twinv1.LedgerPosition) (halt HaltRecord, found bool) {
 	for _, position := range positions {
-		if clusterID := l.GetStatus().ClusterID; !bytes.Equal(position.GetClusterId(), clusterID[:]) || view.hasPosition(position) {
+		if clusterID := l.GetStatus().ClusterID; !bytes.Equal(position.GetClusterId(), clusterID[:]) || view.HasPosition(position) {
 			continue
 		}
 		halt.ID = fmt.Sprintf("%s%x", lossHaltPrefix, position.GetEpoch())
@@ -77,7 +77,8 @@ func (l *Ledger) FindLoss(view *View, witness string, positions []*twinv1.Ledger
 	return halt, false
 }
 
-func (v *View) hasPosition(position *twinv1.LedgerPosition) bool {
+// HasPosition reports whether the ledger has reached the index of position in its epoch.
+func (v *View) HasPosition(position *twinv1.LedgerPosition) bool {
 	known, _ := getRecord[epoch](v, tableEpochs, currentEpochKey)
 	if known.ID != position.GetEpoch() {
 		known, _ = getRecord[epoch](v, tableEpochs, strconv.FormatUint(position.GetEpoch(), 16))
