@@ -21,7 +21,11 @@ const minPollInterval = rollout.MaxPollInterval / 3
 // readInterval is the time between two reads of a config file, which find edits by others.
 const readInterval = time.Second
 
-type hostMessage = *twinv1.AgentMessage
+type hostMessage struct {
+	*twinv1.AgentMessage
+	// isRoutine is true for a message with only a request of rollout.Host.IsRequestRoutine.
+	isRoutine bool
+}
 
 // target is the machine that a host configures.
 type target interface {
@@ -109,7 +113,7 @@ func (h *host) readConfig(now time.Duration) {
 }
 
 // collectOutput adds the host's changed state to output, and returns the message to send once
-// that state is stored, or nil.
+// that state is stored, or the zero value.
 func (h *host) collectOutput(output *stepOutput) (message hostMessage, isUrgent bool) {
 	h.readConfig(output.now)
 	h.mutex.Lock()
@@ -126,9 +130,10 @@ func (h *host) collectOutput(output *stepOutput) (message hostMessage, isUrgent 
 	presence, isUrgent := h.takePresence(output.now)
 	request := h.pollRequest(output.now)
 	if presence == nil && request == nil {
-		return nil, false
+		return message, false
 	}
-	return &twinv1.AgentMessage{Presence: presence, Request: request}, isUrgent || request != nil
+	isRoutine := presence == nil && h.machine.IsRequestRoutine() && !h.agent.config.IsController
+	return hostMessage{&twinv1.AgentMessage{Presence: presence, Request: request}, isRoutine}, isUrgent || request != nil
 }
 
 // pollRequest returns nil until the host's first connection, which a request would only miss.

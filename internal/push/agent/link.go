@@ -88,6 +88,7 @@ func splitRelays(relays []string) [][]string {
 }
 
 // sendMessages sends on every link. The first reply counts, so a dead or paused relay costs no time.
+// A routine request takes only the first link, unless that relay is isolated or has missed a heartbeat.
 // Messages that are not urgent wait for the next heartbeat, or the confirmations of a halt would compete with its broadcast.
 func (g *hostGroup) sendMessages(messages []hostMessage, isUrgent bool) {
 	g.mutex.Lock()
@@ -97,13 +98,16 @@ func (g *hostGroup) sendMessages(messages []hostMessage, isUrgent bool) {
 			g.presences[message.GetStream()] = message.GetPresence()
 		}
 	}
-	for _, state := range g.links {
+	isFirstLinkWorking := g.links[0].conn != nil && g.links[0].isolation == twinv1.Isolation_ISOLATION_NONE
+	for index, state := range g.links {
 		conn := state.conn
 		if conn == nil {
 			continue
 		}
 		for _, message := range messages {
-			conn.QueueMessage(message)
+			if index == 0 || !message.isRoutine || !isFirstLinkWorking {
+				conn.QueueMessage(message.AgentMessage)
+			}
 		}
 		if isUrgent {
 			conn.Flush()

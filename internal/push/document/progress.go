@@ -1,6 +1,8 @@
 package document
 
 import (
+	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
@@ -35,11 +37,11 @@ func (r *Reader) addProgress(document *api.Rollout, record *plan.Rollout, edits 
 			document.NextStageInSeconds = new(remaining.Seconds())
 		}
 	}
-	serviceSizes := map[string]int{}
+	serviceSizes, isWorkload := map[string]int{}, records.DecodeDetails(record).Workload != ""
 	for index := range edits {
 		if service := edits[index].Service; service != "" {
 			serviceSizes[service] = len(r.Recording.ListMembers(service))
-			r.addHostProblems(&document.RolloutProgress, record, &edits[index])
+			r.addHostProblems(&document.RolloutProgress, record, &edits[index], isWorkload)
 		}
 	}
 	if record.Status == plan.StatusForward || record.Status == plan.StatusQueued {
@@ -101,21 +103,34 @@ func listComingStages(steps []spec.Stage, rules ledger.PolicyRules, serviceSizes
 	return stages
 }
 
-// listMembers returns the hosts of service that are recorded or connected, and those of further, by name.
-func (r *Reader) listMembers(service string, further map[string]revision.Path) map[string]rollout.Member {
-	members := map[string]rollout.Member{}
-	for name := range further {
-		if host := r.Mirror.State.GetHost(name); host != nil && !host.IsController {
-			members[name] = rollout.Member{Name: name, Service: service, Zone: host.Zone}
+// scanMembers yields the hosts of service that are recorded or connected, and those of further, each once, with its agent or nil.
+func (r *Reader) scanMembers(service string, further map[string]revision.Path) iter.Seq2[rollout.Member, *twinv1.HostPresence] {
+	return func(yield func(rollout.Member, *twinv1.HostPresence) bool) {
+		recordedAgentCount := 0
+		for _, member := range r.Recording.ListMembers(service) {
+			agent := r.Agents.ByName[member.Name]
+			if agent != nil && agent.GetService() == service {
+				recordedAgentCount++
+			}
+			if !yield(member, agent) {
+				return
+			}
+		}
+		if agents := r.Agents.ByService[service]; len(agents) > recordedAgentCount {
+			for _, agent := range agents {
+				if !r.Recording.IsMemberOf(agent.GetHost(), service) && !yield(rollout.Member{Name: agent.GetHost(), Service: service}, agent) {
+					return
+				}
+			}
+		}
+		for name := range further {
+			host, agent := r.Mirror.State.GetHost(name), r.Agents.ByName[name]
+			isListed := r.Recording.IsMemberOf(name, service) || agent.GetService() == service
+			if host != nil && !host.IsController && !isListed && !yield(rollout.Member{Name: name, Service: service, Zone: host.Zone}, agent) {
+				return
+			}
 		}
 	}
-	for _, agent := range r.Agents.ByService[service] {
-		members[agent.GetHost()] = rollout.Member{Name: agent.GetHost(), Service: service}
-	}
-	for _, member := range r.Recording.ListMembers(service) {
-		members[member.Name] = member
-	}
-	return members
 }
 
 // selectDifferences returns, by host, a path of edits in which it has one of differences.
@@ -129,7 +144,7 @@ func selectDifferences(differences []plan.Difference, edits *records.ServiceEdit
 	return paths
 }
 
-func (r *Reader) addHostProblems(progress *api.RolloutProgress, record *plan.Rollout, edits *records.ServiceEdits) {
+func (r *Reader) addHostProblems(progress *api.RolloutProgress, record *plan.Rollout, edits *records.ServiceEdits, isWorkload bool) {
 	state, service := r.Mirror.State, edits.Service
 	isOwn := func(difference plan.Difference) bool { return difference.Rollout == record.ID }
 	drifted := selectDifferences(slices.DeleteFunc(state.ListDrift(service), func(difference plan.Difference) bool { return !isOwn(difference) }), edits)
@@ -143,14 +158,12 @@ func (r *Reader) addHostProblems(progress *api.RolloutProgress, record *plan.Rol
 	}
 	// A host that has left the fleet matters only while it may hold a reverted value.
 	maps.DeleteFunc(behind, func(name string, _ revision.Path) bool { return !record.IsReversed && !state.IsInFleet(name) })
-	members := r.listMembers(service, behind)
-	if records.DecodeDetails(record).Workload != "" { // Its hosts are the connected replicas, and not the recorded pods.
-		maps.DeleteFunc(members, func(name string, _ rollout.Member) bool { return r.Agents.ByName[name].GetDiskId() != record.ID })
-	}
-	for _, name := range slices.Sorted(maps.Keys(members)) {
-		agent, host := r.Agents.ByName[name], state.GetHost(name)
-		isTarget := slices.ContainsFunc(edits.Edits, func(edit records.Edit) bool { return edit.Zone == "" || edit.Zone == members[name].Zone })
-		if !isTarget || agent != nil && agent.GetService() != service {
+	var problems []api.HostProblem
+	for member, agent := range r.scanMembers(service, behind) {
+		name, host := member.Name, state.GetHost(member.Name)
+		isTarget := slices.ContainsFunc(edits.Edits, func(edit records.Edit) bool { return edit.Zone == "" || edit.Zone == member.Zone })
+		// The hosts of a workload are the connected replicas, and not the recorded pods.
+		if !isTarget || agent != nil && agent.GetService() != service || isWorkload && agent.GetDiskId() != record.ID {
 			continue
 		}
 		if agent.GetUnchecked() {
@@ -169,9 +182,12 @@ func (r *Reader) addHostProblems(progress *api.RolloutProgress, record *plan.Rol
 			problem.Problem, problem.Error = api.HostConfigError, "key "+string(drifted[name])+" has drifted from the rollout's value"
 		}
 		if problem.Problem != "" {
-			progress.HostProblemCount++
-			progress.HostProblems = append(progress.HostProblems, problem)[:min(progress.HostProblemCount, maxNamedHostCount)]
+			problems = append(problems, problem)
 		}
+	}
+	if progress.HostProblemCount += len(problems); len(progress.HostProblems) < maxNamedHostCount {
+		slices.SortFunc(problems, func(a, b api.HostProblem) int { return cmp.Compare(a.Host, b.Host) })
+		progress.HostProblems = append(progress.HostProblems, problems...)[:min(progress.HostProblemCount, maxNamedHostCount)]
 	}
 }
 

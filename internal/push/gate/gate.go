@@ -19,7 +19,7 @@ const minCheckpointInterval = 200 * time.Millisecond
 type Timeouts struct {
 	// Stage is how long a stage waits for its hosts to confirm, and Permit outlasts every permit.
 	Stage, Permit time.Duration
-	// Report is how long a start waits for the hosts' values.
+	// Report is how long a start waits for the hosts' values once all have been invited.
 	Report time.Duration
 	// Pusher is how long a stage keeps its turn while its pusher decides.
 	Pusher time.Duration
@@ -88,6 +88,7 @@ type Gate struct {
 	// invitedAt is the time of the last invitations, and invitedNumber the plan.Progress.Number that they followed.
 	invitedAt     time.Duration
 	invitedNumber uint64
+	reports       reportWindow
 	// describedAt is the last time at which the rollouts' statuses were compared with the stored ones, and checkedAt that of their checks.
 	describedAt, checkedAt time.Duration
 	wallTime               time.Time
@@ -142,20 +143,6 @@ func (g *Gate) Step(state *plan.State, now time.Duration, wallTime time.Time) Ou
 		g.proposesWrites = g.isProposing && g.output.Decision.Charge != nil
 	}
 	return g.output
-}
-
-// inviteHosts repeats all invitations after Timeouts.Invitation. A decision prompts the hosts of the stages that have started since the last ones,
-// and those that it has left with a write or a path to report.
-func (g *Gate) inviteHosts() {
-	number := g.state.GetProgress().Number
-	if g.clock-g.invitedAt >= g.config.Timeouts.Invitation {
-		g.output.Invitations, g.invitedAt = g.state.ListInvitations(), g.clock
-	} else if number != g.invitedNumber {
-		g.output.Invitations = slices.DeleteFunc(g.state.ListInvitations(), func(invitation plan.Invitation) bool {
-			return invitation.Stage != nil && invitation.Stage.ID <= plan.FormatStageID(g.invitedNumber)
-		})
-	}
-	g.invitedNumber = number
 }
 
 // GetClock returns plan.Progress.Clock at a reading of Step's clock. isLeader is false until the ledger has named this gate.

@@ -145,7 +145,7 @@ func (g *Gate) updateClaims() {
 }
 
 func (g *Gate) isDeferred(e *entry) bool {
-	awaitsReports := e.claim.Status == plan.StatusQueued && g.clock-e.queuedAt < g.config.Timeouts.Report && g.state.AwaitsReports(e.claim.Rollout)
+	awaitsReports := e.claim.Status == plan.StatusQueued && g.clock-max(e.queuedAt, g.reports.deferredAt) < g.config.Timeouts.Report && g.state.AwaitsReports(e.claim.Rollout)
 	return awaitsReports || g.clock < e.retryAt && g.state.GetRecordingID() == e.retryRecording
 }
 

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/kobaltline/twin/internal/model/health"
@@ -21,10 +22,45 @@ type Lifecycles struct {
 // ObserveAgents returns the lifecycles after an observation of agents at the Unix time unixMillis, which may be wrong.
 // changed holds the hosts whose lifecycles differ from those in l, or have expired. recordingID is that of the latest recording.
 func (l Lifecycles) ObserveAgents(agents *Agents, recordingID string, unixMillis int64) (next Lifecycles, changed []Member) {
+	return l.observeHosts(agents, recordingID, unixMillis, func(observe func(service, host string)) {
+		for host, presence := range agents.ByName {
+			observe(presence.GetService(), host)
+		}
+		for service, lifecycles := range l.ByService {
+			for host := range lifecycles {
+				observe(service, host)
+			}
+		}
+	})
+}
+
+// ObserveChanges is ObserveAgents for lifecycles that have observed previous. It visits only the hosts that differ, so none expires.
+func (l Lifecycles) ObserveChanges(previous, agents *Agents, recordingID string, unixMillis int64) (next Lifecycles, changed []Member) {
+	if slices.ContainsFunc(slices.Collect(maps.Keys(agents.IsStopped)), func(host string) bool { return !previous.IsStopped[host] && previous.ByName[host] == nil }) {
+		return l.ObserveAgents(agents, recordingID, unixMillis) // A host has connected and stopped in between, and neither table has its service.
+	}
+	return l.observeHosts(agents, recordingID, unixMillis, func(observe func(service, host string)) {
+		for presence := range agents.ScanChangedAgents(previous) {
+			observe(presence.GetService(), presence.GetHost())
+		}
+	})
+}
+
+// observeHosts updates the hosts that visit names, once or more often.
+func (l Lifecycles) observeHosts(agents *Agents, recordingID string, unixMillis int64, visit func(func(service, host string))) (next Lifecycles, changed []Member) {
 	next = Lifecycles{ByService: map[string]map[string]health.Lifecycle{}, Clock: max(l.Clock+1, unixMillis)}
 	maps.Copy(next.ByService, l.ByService)
 	isCloned := map[string]bool{}
-	setLifecycle := func(service, host string, lifecycle health.Lifecycle) {
+	visit(func(service, host string) {
+		lifecycle := l.ByService[service][host]
+		if agent := agents.ByName[host]; agent != nil && agent.GetService() == service {
+			lifecycle = lifecycle.ObserveConnection(next.Clock, agent.GetDiskId())
+		} else if lifecycle = lifecycle.ObserveDisconnection(next.Clock, agents.IsStopped[host], recordingID); next.Clock-lifecycle.GetDisconnectionTime() > lifecycleRetention {
+			lifecycle = health.Lifecycle{}
+		}
+		if lifecycle == next.ByService[service][host] {
+			return
+		}
 		if !isCloned[service] {
 			isCloned[service], next.ByService[service] = true, map[string]health.Lifecycle{}
 			maps.Copy(next.ByService[service], l.ByService[service])
@@ -33,28 +69,6 @@ func (l Lifecycles) ObserveAgents(agents *Agents, recordingID string, unixMillis
 		if next.ByService[service][host] = lifecycle; lifecycle == (health.Lifecycle{}) {
 			delete(next.ByService[service], host)
 		}
-	}
-	for service, presences := range agents.ByService {
-		for _, presence := range presences {
-			previous := l.ByService[service][presence.GetHost()]
-			if lifecycle := previous.ObserveConnection(next.Clock, presence.GetDiskId()); lifecycle != previous {
-				setLifecycle(service, presence.GetHost(), lifecycle)
-			}
-		}
-	}
-	for service, lifecycles := range l.ByService {
-		for host, previous := range lifecycles {
-			if agent := agents.ByName[host]; agent != nil && agent.GetService() == service {
-				continue
-			}
-			lifecycle := previous.ObserveDisconnection(next.Clock, agents.IsStopped[host], recordingID)
-			if next.Clock-lifecycle.GetDisconnectionTime() > lifecycleRetention {
-				lifecycle = health.Lifecycle{}
-			}
-			if lifecycle != previous {
-				setLifecycle(service, host, lifecycle)
-			}
-		}
-	}
+	})
 	return next, changed
 }

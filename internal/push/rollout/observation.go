@@ -2,6 +2,9 @@ package rollout
 
 import (
 	"fmt"
+	"iter"
+	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -32,6 +35,61 @@ func NewAgents(hostCount int) *Agents {
 func (a *Agents) AddAgent(presence *twinv1.HostPresence) {
 	a.ByName[presence.GetHost()] = presence
 	a.ByService[presence.GetService()] = append(a.ByService[presence.GetService()], presence)
+}
+
+// ReplaceAgents returns a copy of a with the presence of each host in changes, or without the host if that is nil.
+// It shares the lists of the other services with a, and has no IsStopped.
+func (a *Agents) ReplaceAgents(changes map[string]*twinv1.HostPresence) *Agents {
+	next := &Agents{ByName: maps.Clone(a.ByName), ByService: maps.Clone(a.ByService)}
+	isCopied := map[string]bool{}
+	copyService := func(service string) {
+		if isCopied[service] {
+			return
+		}
+		var presences []*twinv1.HostPresence
+		for _, presence := range a.ByService[service] {
+			if replacement, isChanged := changes[presence.GetHost()]; !isChanged {
+				presences = append(presences, presence)
+			} else if replacement != nil && replacement.GetService() == service {
+				presences = append(presences, replacement)
+			}
+		}
+		if isCopied[service], next.ByService[service] = true, presences; len(presences) == 0 {
+			delete(next.ByService, service)
+		}
+	}
+	for _, host := range slices.Sorted(maps.Keys(changes)) {
+		previous, presence := a.ByName[host], changes[host]
+		if previous != nil {
+			copyService(previous.GetService())
+		}
+		switch {
+		case presence == nil:
+			delete(next.ByName, host)
+		case previous != nil && previous.GetService() == presence.GetService():
+			next.ByName[host] = presence
+		default:
+			copyService(presence.GetService())
+			next.AddAgent(presence)
+		}
+	}
+	return next
+}
+
+// ScanChangedAgents yields at least the presences that only one of a and previous has. It does not read those of the other hosts.
+func (a *Agents) ScanChangedAgents(previous *Agents) iter.Seq[*twinv1.HostPresence] {
+	return func(yield func(*twinv1.HostPresence) bool) {
+		for _, pair := range [][2]*Agents{{a, previous}, {previous, a}} {
+			for service, presences := range pair[0].ByService {
+				others := pair[1].ByService[service]
+				for index, presence := range presences {
+					if (index >= len(others) || others[index] != presence) && !yield(presence) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
 // ValidatePresence checks the names and the size of a presence that comes from an agent.

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"cmp"
 	"context"
+	"maps"
 	"time"
 
 	"github.com/kobaltline/twin/internal/push/plan"
@@ -15,10 +16,13 @@ import (
 // ConnectionTracker derives the plan.Presence of each host from the connected agents and the recording. The zero value is ready to use.
 type ConnectionTracker struct {
 	hosts map[string]*trackedHost
+	// unsettled holds the hosts whose next result may differ from their last one, although their agents stay as they are.
+	unsettled map[string]*trackedHost
 	// The presences reflect these inputs, until nextExpiry unless that is zero.
-	agents     *rollout.Agents
-	recording  *rollout.Recording
-	nextExpiry time.Time
+	agents      *rollout.Agents
+	controllers *rollout.Membership
+	recording   *rollout.Recording
+	nextExpiry  time.Time
 }
 
 type trackedHost struct {
@@ -33,11 +37,12 @@ type trackedHost struct {
 // expectHost gives an unknown host the reconnect timeout to appear.
 func (t *ConnectionTracker) expectHost(name, service string, now time.Time) *trackedHost {
 	if t.hosts == nil {
-		t.hosts = map[string]*trackedHost{}
+		t.hosts, t.unsettled = map[string]*trackedHost{}, map[string]*trackedHost{}
 	}
 	if t.hosts[name] == nil {
 		t.hosts[name] = &trackedHost{service: service, seenAt: now}
 	}
+	t.unsettled[name] = t.hosts[name]
 	return t.hosts[name]
 }
 
@@ -46,27 +51,23 @@ func (t *ConnectionTracker) UpdatePresences(agents *rollout.Agents, controllers 
 	if t.agents == agents && t.recording == recording && (t.nextExpiry.IsZero() || now.Before(t.nextExpiry)) {
 		return nil
 	}
-	for _, host := range t.hosts {
-		if host.connection != 0 {
-			host.seenAt, host.connection = now, 0
-		}
-	}
-	t.addConnections(agents, controllers, now)
+	t.updateConnections(agents, controllers, now)
 	if t.recording != recording {
+		maps.Copy(t.unsettled, t.hosts)
 		for _, service := range recording.ListServices() {
 			for _, member := range recording.ListMembers(service) {
 				t.expectHost(member.Name, service, now)
 			}
 		}
 	}
-	t.agents, t.recording, t.nextExpiry = agents, recording, time.Time{}
-	changes := map[string]recordstore.HostPresence{}
-	for name, host := range t.hosts {
+	t.agents, t.controllers, t.recording, t.nextExpiry = agents, controllers, recording, time.Time{}
+	changes, reconnecting := map[string]recordstore.HostPresence{}, map[string]*trackedHost{}
+	for name, host := range t.unsettled {
 		current, expiry := recordstore.HostPresence{Service: host.service, Presence: host.connection}, host.seenAt.Add(rollout.ReconnectTimeout)
 		switch {
 		case host.connection != 0:
 		case now.Before(expiry):
-			if current.Presence = plan.PresenceReconnecting; t.nextExpiry.IsZero() || expiry.Before(t.nextExpiry) {
+			if current.Presence, reconnecting[name] = plan.PresenceReconnecting, host; t.nextExpiry.IsZero() || expiry.Before(t.nextExpiry) {
 				t.nextExpiry = expiry
 			}
 		case !recording.HasMember(name):
@@ -78,27 +79,43 @@ func (t *ConnectionTracker) UpdatePresences(agents *rollout.Agents, controllers 
 			changes[name], host.published = current, current
 		}
 	}
+	t.unsettled = reconnecting
 	return changes
 }
 
-func (t *ConnectionTracker) addConnections(agents *rollout.Agents, controllers *rollout.Membership, now time.Time) {
-	connectHost := func(name, service string, presence plan.Presence) {
-		host := t.expectHost(name, service, now)
-		host.service, host.connection = cmp.Or(service, plan.SpareService), presence
-	}
-	for name, agent := range agents.ByName {
-		switch {
+// updateConnections visits the hosts whose agents have changed, and all agents of controllers.
+func (t *ConnectionTracker) updateConnections(agents *rollout.Agents, controllers *rollout.Membership, now time.Time) {
+	updateHost := func(name string) {
+		var service string
+		var connection plan.Presence
+		controller, isController := controllers.FindMember(name)
+		switch agent := agents.ByName[name]; {
+		case isController:
+			service, connection = controller.Service, plan.PresenceHealthy
+		case agent == nil:
 		case agent.GetInstance() == "": // An agent of an older release gets no permit, and the rollouts wait for its upgrade.
-			connectHost(name, agent.GetService(), plan.PresenceReconnecting)
+			service, connection = agent.GetService(), plan.PresenceReconnecting
 		case agent.GetUnavailable():
-			connectHost(name, agent.GetService(), plan.PresenceUnhealthy)
+			service, connection = agent.GetService(), plan.PresenceUnhealthy
 		default:
-			connectHost(name, agent.GetService(), plan.PresenceHealthy)
+			service, connection = agent.GetService(), plan.PresenceHealthy
+		}
+		host := t.expectHost(name, service, now)
+		if host.connection != 0 {
+			host.seenAt = now
+		}
+		if host.connection = connection; connection != 0 {
+			host.service = cmp.Or(service, plan.SpareService)
 		}
 	}
-	for _, service := range controllers.ListServices() {
-		for _, member := range controllers.ListMembers(service) {
-			connectHost(member.Name, service, plan.PresenceHealthy)
+	for agent := range agents.ScanChangedAgents(cmp.Or(t.agents, &rollout.Agents{})) {
+		updateHost(agent.GetHost())
+	}
+	for _, membership := range []*rollout.Membership{cmp.Or(t.controllers, &rollout.Membership{}), controllers} {
+		for _, service := range membership.ListServices() {
+			for _, member := range membership.ListMembers(service) {
+				updateHost(member.Name)
+			}
 		}
 	}
 }
@@ -117,7 +134,8 @@ func (h *Hub) followConnections(ctx context.Context) {
 	repeatUntilDone(ctx, nil, func(context.Context) time.Duration {
 		start := time.Now()
 		if h.hasPresences.Load() || h.store.ReadLocal(expectStoredHosts) == nil {
-			if changes := tracker.UpdatePresences(h.Presence.Agents(), h.Presence.GetControllers(), h.GetRecording(), time.Now()); len(changes) > 0 {
+			snapshot := h.Presence.selectAgents()
+			if changes := tracker.UpdatePresences(snapshot.agents, snapshot.controllers, h.GetRecording(), time.Now()); len(changes) > 0 {
 				h.store.SetPresences(changes)
 			}
 			h.hasPresences.Store(true)

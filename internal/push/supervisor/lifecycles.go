@@ -26,7 +26,10 @@ type fleetView struct {
 // lifecycleRecorder derives the hosts' lifecycles from the presence during one term of leadership. Judges use a change
 // at once. It is committed in the background, so that the next leader continues from it.
 type lifecycleRecorder struct {
-	// mutex guards all fields.
+	// scannedAt is when observeAgents has last visited all hosts.
+	scannedAt time.Time
+
+	// mutex guards the remaining fields.
 	mutex   sync.Mutex
 	current fleetView
 	// pending holds the hosts whose current lifecycles are not committed.
@@ -61,7 +64,14 @@ func (r *lifecycleRecorder) observeAgents(agents *rollout.Agents, recordingID st
 	if previous.agents == agents {
 		return
 	}
-	next, changed := previous.lifecycles.ObserveAgents(agents, recordingID, time.Now().UnixMilli())
+	var next rollout.Lifecycles
+	var changed []rollout.Member
+	if now := time.Now(); now.Sub(r.scannedAt) >= hostExpiryInterval {
+		r.scannedAt = now
+		next, changed = previous.lifecycles.ObserveAgents(agents, recordingID, now.UnixMilli())
+	} else {
+		next, changed = previous.lifecycles.ObserveChanges(previous.agents, agents, recordingID, now.UnixMilli())
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, member := range changed {
