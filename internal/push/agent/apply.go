@@ -24,7 +24,7 @@ const (
 
 // applyConfig stores the state before it writes, so that a crash cannot leave a written config without its reload.
 func (h *host) applyConfig(permit *twinv1.Permit, startedAt time.Time) {
-	defer h.agent.requestStep()
+	defer h.requestStep()
 	conditions := h.target.readWriteConditions()
 	err := h.target.prepareWrite(permit)
 	if err == nil && h.agent.rules == nil && h.dropOutdatedPermit(permit) {
@@ -35,8 +35,10 @@ func (h *host) applyConfig(permit *twinv1.Permit, startedAt time.Time) {
 	h.machine.CommitApply(permit, h.target.wasHealthy(h.isHealthy(readBootClock())))
 	err = cmp.Or(err, h.machine.CheckValueSizes())
 	h.mutex.Unlock()
+	// The step that closes committed starts after this, and must not skip the host.
+	h.isStepDue.Store(true)
 	committed := h.agent.nextCommit.Load()
-	h.agent.requestStep()
+	h.requestStep()
 	<-*committed
 	h.mutex.Lock()
 	mayWrite := h.machine.StartWrite(readBootClock(), permit)
@@ -86,7 +88,7 @@ func (h *host) restoreActivation() error {
 }
 
 func (h *host) resumeActivation() {
-	defer h.agent.requestStep()
+	defer h.requestStep()
 	if err := h.target.finishWrite(); err != nil {
 		h.failWrite(err)
 		return
@@ -163,5 +165,5 @@ func (h *host) activateConfig() {
 	h.machine.FinishApply(h.recordCheck(hasPassed) || status.IsStarting) // A start that outlasts maxStartWait has not failed.
 	h.writeRetryDelay = 0
 	h.scheduleReloadRetry()
-	h.agent.requestStep()
+	h.requestStep()
 }

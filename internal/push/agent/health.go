@@ -48,7 +48,9 @@ func (a *Agent) monitorHealth(ctx context.Context) {
 			h.checkHealth(ctx)
 		}
 		if a.rules == nil {
-			a.requestStep()
+			for _, h := range a.hosts {
+				h.requestStep()
+			}
 		}
 		select {
 		case <-ctx.Done():

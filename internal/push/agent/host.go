@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -57,6 +58,8 @@ type host struct {
 	rollout.Member
 	agent  *Agent
 	target target
+	// isStepDue is true from requestStep until a step visits the host, and during an apply.
+	isStepDue atomic.Bool
 
 	mutex                                   sync.Mutex
 	machine                                 *rollout.Host
@@ -126,7 +129,9 @@ func (h *host) collectOutput(output *stepOutput) (message hostMessage, isUrgent 
 		output.history = h.history.encodeHistory(readBootClock(), time.Now())
 	}
 	_, isApplying := h.machine.GetGeneration()
-	output.isApplying = output.isApplying || isApplying
+	if output.isApplying = output.isApplying || isApplying; isApplying {
+		h.isStepDue.Store(true)
+	}
 	presence, isUrgent := h.takePresence(output.now)
 	request := h.pollRequest(output.now)
 	if presence == nil && request == nil {

@@ -224,8 +224,8 @@ func (g *hostGroup) openStreams(linkIndex int, address string, conn relayLink) {
 	if wasCutOff || linkIndex == fallbackIndex {
 		for _, h := range g.hosts {
 			h.schedulePoll()
+			h.requestStep()
 		}
-		g.agent.requestStep()
 	}
 }
 
@@ -267,6 +267,6 @@ func (g *hostGroup) handleMessage(linkIndex int, message *twinv1.RelayMessage) e
 		message.Reply = nil // Its apply could not be recorded.
 	}
 	g.hosts[message.GetStream()].handleMessage(message)
-	g.agent.requestStep()
+	g.hosts[message.GetStream()].requestStep()
 	return nil
 }

@@ -112,7 +112,7 @@ func listKeys(paths revision.Paths) (keys []string) {
 
 // newPermit returns nil if one of halts stops a source of the write.
 func newPermit(mirror *records.Mirror, view *ledger.View, answer *plan.Answer, halts []heldHalt, wallTime time.Time) *twinv1.Permit {
-	permit := &twinv1.Permit{Values: map[string]string{}, IssuedUnixMs: wallTime.UnixMilli(), DottedNames: answer.DottedNames, Styles: answer.Styles}
+	permit := &twinv1.Permit{Values: make(map[string]string, len(answer.Values)), IssuedUnixMs: wallTime.UnixMilli(), DottedNames: answer.DottedNames, Styles: answer.Styles}
 	for _, path := range slices.Sorted(maps.Keys(answer.Values)) {
 		permit.Values[string(path)] = answer.Values[path]
 	}

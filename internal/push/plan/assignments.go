@@ -11,21 +11,22 @@ import (
 // one key, under which the agent saves and restores its spelling. So is one with two dotted names of which one extends the other,
 // because the JSON text of the shorter name has only its own value.
 func (v *hostView) listAssignments(write *Write) (keys revision.Paths, values map[revision.Path]string) {
-	values = map[revision.Path]string{}
+	keys, values = make(revision.Paths, 0, len(write.Changes)), make(map[revision.Path]string, len(write.Changes))
 	origin, target, spelled := v.observed.ListPaths(), write.Target.ListPaths(), slices.Clone(write.Target)
 	for index, leaf := range spelled {
 		if held := v.observed.GetLeaf(leaf.Path); held.Value != "" {
 			spelled[index].DottedNames = held.DottedNames
 		}
 	}
+	hasDottedName := slices.ContainsFunc(v.observed, func(leaf revision.Leaf) bool { return leaf.DottedNames != 0 })
 	for _, change := range write.Changes {
-		if v.keepsFlatName(write, change.Path) {
+		if hasDottedName && v.keepsFlatName(write, change.Path) {
 			keys, values[change.Path] = append(keys, change.Path), string(change.To)
 			continue
 		}
 		isAmbiguous := func(path revision.Path) bool { return target.Has(path) && hasMember(target, path) }
 		key := v.findAddressablePath(write, change, origin)
-		hasAmbiguousMember := isAmbiguous(key)
+		hasAmbiguousMember := key.GetParent() != "" && isAmbiguous(key)
 		for parent := key.GetParent(); v.service.Committed.Paths.Covers(parent); parent = parent.GetParent() {
 			if isAmbiguous(parent) {
 				hasAmbiguousMember = true
@@ -61,6 +62,9 @@ func indexAddedNames(write *Write, keys revision.Paths) map[string]uint64 {
 // findAddressablePath returns the path of change, or else the managed mapping of its first name that no key can state. An agent finds
 // no name with an empty segment, and nests a dotted name that its file lacks, unless a rollback restores the saved spelling.
 func (v *hostView) findAddressablePath(write *Write, change revision.Change, origin revision.Paths) revision.Path {
+	if !strings.Contains(string(change.Path), ".") {
+		return change.Path
+	}
 	leaf, isSpellingKnown := v.observed.GetLeaf(change.Path), true
 	if change.From == "" {
 		leaf, isSpellingKnown = write.Target.GetLeaf(change.Path), write.IsReverse && v.hasHeldValue(change)

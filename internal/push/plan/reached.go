@@ -21,10 +21,11 @@ func (h *Host) addReachingRollouts(service *serviceState, isReaching func(lock) 
 // that a restore has lost. Unless isSameFile is true, only the agent's own writes count, because any other difference comes from an image.
 func listUnpermittedPaths(report *Report, previous, host *Host, isSameFile bool) revision.Paths {
 	written := report.parsed.writtenKeys
-	paths := written.Select(func(path revision.Path) bool { return !previous.ReportedPaths.Covers(path) })
+	wasReported := previous.ReportedPaths.NewCoverTest()
+	paths := written.Select(func(path revision.Path) bool { return !wasReported(path) })
 	for _, change := range previous.Observed.ListChanges(host.Observed) {
-		isKnownChange := isSameFile && previous.ReportedPaths.Covers(change.Path) || written.Covers(change.Path)
-		if isKnownChange && !slices.Contains(previous.Permitted, change) {
+		isKnownChange := isSameFile && wasReported(change.Path) || written.Covers(change.Path)
+		if isKnownChange && !revision.HasChange(previous.Permitted, change) {
 			paths = paths.Add(change.Path)
 		}
 	}

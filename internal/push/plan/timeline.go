@@ -84,8 +84,9 @@ func (s *State) extendTimeline(timeline Timeline, transition Transition) Timelin
 }
 
 func (s *State) listModelledChanges(before, after revision.Values, paths revision.Paths) []revision.Change {
+	isCovered := paths.NewCoverTest()
 	return slices.DeleteFunc(before.ListChanges(after), func(change revision.Change) bool {
-		return !paths.Covers(change.Path) || !s.recording.IsModelled(change.Path)
+		return !isCovered(change.Path) || !s.recording.IsModelled(change.Path)
 	})
 }
 

@@ -120,7 +120,7 @@ func (p Paths) ListNames() (names []string) {
 
 // ListRoots returns the elements that no other element contains.
 func (p Paths) ListRoots() Paths {
-	return p.Select(func(path Path) bool { return !p.Covers(path.GetParent()) })
+	return p.Select(func(path Path) bool { return strings.IndexByte(string(path), '.') < 0 || !p.Covers(path.GetParent()) })
 }
 
 // ListAncestors returns the paths that contain an element other than themselves.

@@ -55,6 +55,12 @@ type Change struct {
 	To   Value `json:"to,omitempty"`
 }
 
+// HasChange reports whether changes contains change. It finds one in a sorted list by binary search.
+func HasChange(changes []Change, change Change) bool {
+	index := sort.Search(len(changes), func(index int) bool { return changes[index].Path >= change.Path })
+	return index < len(changes) && changes[index] == change || slices.Contains(changes, change)
+}
+
 // NewValues returns those of leaves that have a value. Their paths must differ.
 func NewValues(leaves ...Leaf) Values {
 	values := slices.Clone(selectElements(leaves, func(leaf Leaf) bool { return leaf.Value != "" }))
