@@ -29,7 +29,7 @@ const (
 
 var (
 	agedHostCount     = flag.Int("hosts", 40_000, "hosts of the benchmarks")
-	agedKeyCount      = flag.Int("keys", 100, "managed keys of each service in BenchmarkAgedFleet")
+	agedKeyCount      = flag.Int("keys", 100, "keys of the first rollout in BenchmarkManyKeys and BenchmarkAgedFleet")
 	smallRolloutCount = flag.Int("rollouts", 200, "rollouts of each phase of BenchmarkSmallRollouts")
 	fleetSeed         = flag.Uint64("fleet-seed", 0, "seed of the generated fleet")
 	executablePath    = flag.String("executable", "", "twin binary of the cluster; default: a build of this checkout")
@@ -177,13 +177,15 @@ func (f agedFleet) timeRollback(phasePrefix, id string) {
 	f.waitForNewest(hasEnded)
 }
 
-// BenchmarkAgedFleet pushes and reverts many keys, then gives them to every host, and then pushes and reverts one more.
+// BenchmarkManyKeys pushes and reverts many keys at once.
+func BenchmarkManyKeys(b *testing.B) {
+	runAgedFleet(b, *agedKeyCount, func(f agedFleet, keys []string) { f.timeRollout("", keys, "10m", f.timeRollback) })
+}
+
+// BenchmarkAgedFleet gives every host many managed keys, and then pushes and reverts one more.
 func BenchmarkAgedFleet(b *testing.B) {
 	runAgedFleet(b, *agedKeyCount+1, func(f agedFleet, keys []string) {
-		if len(keys) > 1 {
-			f.timeRollout("", keys[1:], "10m", f.timeRollback)
-			f.timeRollout("second-", keys[1:], "1s", func(string, string) { f.timePhase("remaining-stages", func() { f.waitForNewest(hasEnded) }) })
-		}
+		f.timeRollout("", keys[1:], "1s", func(string, string) { f.timePhase("remaining-stages", func() { f.waitForNewest(hasEnded) }) })
 		f.timeRollout("one-key-", keys[:1], "10m", f.timeRollback)
 	})
 }

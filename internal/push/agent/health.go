@@ -48,9 +48,7 @@ func (a *Agent) monitorHealth(ctx context.Context) {
 			h.checkHealth(ctx)
 		}
 		if a.rules == nil {
-			for _, h := range a.hosts {
-				h.requestStep()
-			}
+			wakeup.Send(a.stepRequests)
 		}
 		select {
 		case <-ctx.Done():
