@@ -25,6 +25,7 @@ import (
 const (
 	summaryPollInterval = 100 * time.Millisecond
 	maxStageHostCount   = 4000
+	maxServiceCount     = 3000
 )
 
 var (
@@ -43,9 +44,10 @@ type agedFleet struct {
 
 // runAgedFleet calls measure on a cluster whose fleet declares keyCount inert keys.
 func runAgedFleet(b *testing.B, keyCount int, measure func(f agedFleet, keys []string)) {
+	serviceCount := min(*agedHostCount*3/40, maxServiceCount)
 	options := Options{
 		Fleet: generator.Options{
-			Seed: *fleetSeed, HostCount: *agedHostCount, ServiceCount: *agedHostCount * 3 / 40, CallCount: *agedHostCount * 6 / 40, Interval: 5 * time.Minute,
+			Seed: *fleetSeed, HostCount: *agedHostCount, ServiceCount: serviceCount, CallCount: 2 * serviceCount, Interval: 5 * time.Minute,
 		},
 		RelayCount: 2, AgentCount: 4, HostsPerConnection: 100, Logf: b.Logf, Executable: *executablePath,
 	}

@@ -87,6 +87,16 @@ func TestConfirmationWaitsButRequestDoesNot(t *testing.T) {
 	testsupport.AssertEqual(t, "messages after a request", sendOutput(), [linkCount]int64{2, 2})
 }
 
+func TestRoutineRequestTakesOnlyTheFirstLinkWhileThatWorks(t *testing.T) {
+	group, takeCounts := newConnectedGroup()
+	messages := []hostMessage{{&twinv1.AgentMessage{Request: &twinv1.PermitRequest{}}, true}}
+	group.sendMessages(messages, true)
+	testsupport.AssertEqual(t, "messages", takeCounts(), [linkCount]int64{1, 0})
+	group.recordIsolation(0, twinv1.Isolation_ISOLATION_FROM_SERVERS)
+	group.sendMessages(messages, true)
+	testsupport.AssertEqual(t, "messages with an isolated relay", takeCounts(), [linkCount]int64{1, 1})
+}
+
 func TestStalledHandshakeIsOvertakenByASecondDial(t *testing.T) {
 	credentials, stalled, answering := transporttest.IssueCredentials(t), transporttest.Listen(t), transporttest.Listen(t)
 	dialed := make(chan error)

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -37,5 +38,15 @@ func TestLargeFieldIsStoredOnceAndOnlyWhileARecordHasIt(t *testing.T) {
 			return mirror.Sync(view)
 		}))
 		testsupport.AssertEqual(t, "observed values", mirror.State.GetHost("host-2").Observed, observed)
+	}
+}
+
+func TestSlicesThatDifferOutsideTheirSampleAreEncodedApart(t *testing.T) {
+	var e encoder
+	first := revision.Paths{"a", "b", "c", "d", "e"}
+	second := slices.Clone(first)
+	second[1] = "bb"
+	for _, paths := range []revision.Paths{first, second, slices.Clone(first)} {
+		testsupport.AssertEqual(t, "encoding", string(shareSlice(&e, paths)), string(testsupport.RequireValue(json.Marshal(paths))))
 	}
 }

@@ -116,3 +116,40 @@ func TestOnlyANewDataDirectoryDefersItsReadError(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARequestForWhichNothingWaitsIsRoutine(t *testing.T) {
+	observe := func(h *Host, key, value string) {
+		h.ObserveValues(h.state.GetGeneration(), []string{key}, map[string]string{key: value}, nil)
+	}
+	for name, test := range map[string]struct {
+		prepare   func(*Host)
+		isRoutine bool
+	}{
+		"poll":       {func(*Host) {}, true},
+		"new key":    {func(h *Host) { observe(h, "other", "1") }, true},
+		"edit":       {func(h *Host) { observe(h, "size", "2") }, false},
+		"read error": {func(h *Host) { h.ObserveValues(0, nil, nil, errors.New("no file")) }, false},
+		"stage":      {func(h *Host) { h.ScheduleRequest(&twinv1.Invitation{Rollout: "a"}) }, false},
+		"halt":       {func(h *Host) { h.ReceiveNotice(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "h"}}) }, false},
+		"new link":   {(*Host).ResetClearedHalts, false},
+		"expiry":     {func(h *Host) { requestPermit(h) }, false},
+		"confirmation": {func(h *Host) {
+			h.CommitApply(h.ReceiveReply(0, requestPermit(h, &twinv1.PermitStage{Rollout: "a"})), true)
+			h.FinishApply(true)
+			observe(h, "size", "1")
+		}, false},
+	} {
+		h := NewHost(&twinv1.HostState{}, "instance")
+		observe(h, "size", "1")
+		first := requestPermit(h)
+		if first.Permit = nil; h.IsRequestRoutine() {
+			t.Errorf("%s: the first request is routine", name)
+		}
+		h.ReceiveReply(0, first)
+		test.prepare(h)
+		h.ScheduleRequest(nil)
+		if request, _ := h.PollRequest(PermitLifetime); request == nil || h.IsRequestRoutine() != test.isRoutine {
+			t.Errorf("%s: request = %v, routine = %t", name, request, h.IsRequestRoutine())
+		}
+	}
+}

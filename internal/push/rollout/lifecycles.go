@@ -36,12 +36,21 @@ func (l Lifecycles) ObserveAgents(agents *Agents, recordingID string, unixMillis
 
 // ObserveChanges is ObserveAgents for lifecycles that have observed previous. It visits only the hosts that differ, so none expires.
 func (l Lifecycles) ObserveChanges(previous, agents *Agents, recordingID string, unixMillis int64) (next Lifecycles, changed []Member) {
-	if slices.ContainsFunc(slices.Collect(maps.Keys(agents.IsStopped)), func(host string) bool { return !previous.IsStopped[host] && previous.ByName[host] == nil }) {
-		return l.ObserveAgents(agents, recordingID, unixMillis) // A host has connected and stopped in between, and neither table has its service.
+	// A shutdown notice also concerns the services that its host has left.
+	stopped := slices.DeleteFunc(slices.Collect(maps.Keys(agents.IsStopped)), func(host string) bool { return previous.IsStopped[host] })
+	if len(stopped)*len(l.ByService) > len(agents.ByName) {
+		return l.ObserveAgents(agents, recordingID, unixMillis)
 	}
 	return l.observeHosts(agents, recordingID, unixMillis, func(observe func(service, host string)) {
 		for presence := range agents.ScanChangedAgents(previous) {
 			observe(presence.GetService(), presence.GetHost())
+		}
+		for _, host := range stopped {
+			for service, lifecycles := range l.ByService {
+				if _, isKnown := lifecycles[host]; isKnown {
+					observe(service, host)
+				}
+			}
 		}
 	})
 }
