@@ -59,11 +59,11 @@ func (g *Gate) inviteHosts() {
 		return
 	}
 	for _, invitation := range g.state.ListInvitations() {
-		if invitation.IsReport {
-			invitation.Hosts = g.reports.selectHosts(invitation.Hosts, g.clock, g.config.Timeouts.Permit)
-		}
 		isNew := number != g.invitedNumber && (invitation.Stage == nil || invitation.Stage.ID > plan.FormatStageID(g.invitedNumber))
-		if isRepetition || isNew || invitation.IsReport {
+		if invitation.IsReport {
+			hosts := g.reports.selectHosts(invitation.Hosts, g.clock, g.config.Timeouts.Permit)
+			g.output.Invitations = append(g.output.Invitations, g.state.InviteReports(hosts)...)
+		} else if isRepetition || isNew {
 			g.output.Invitations = append(g.output.Invitations, invitation)
 		}
 	}

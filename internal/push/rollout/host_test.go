@@ -153,3 +153,26 @@ func TestOnlyARequestForWhichNothingWaitsIsRoutine(t *testing.T) {
 		}
 	}
 }
+
+func TestInvitationNamesItsKeysAndItsRepetitionCausesNoFurtherRequest(t *testing.T) {
+	h, report := NewHost(&twinv1.HostState{}, "instance"), &twinv1.Invitation{Keys: []string{"size"}}
+	if h.ScheduleRequest(report); h.HasUnreadKeys() {
+		t.Error("a new data directory reads the keys of an invitation")
+	}
+	request, _ := h.PollRequest(0)
+	for _, invitation := range []*twinv1.Invitation{report, {Rollout: "a", Stage: 0}, {Rollout: "a", Stage: 1}} {
+		h.ScheduleRequest(invitation)
+		h.ReceiveReply(0, &twinv1.PermitReply{RequestId: request.GetId()})
+		if h.HasUnreadKeys() || !h.IsRequestDue(0) {
+			t.Fatalf("%v during a request has caused no other", invitation)
+		}
+		h.ScheduleRequest(invitation)
+		h.ObserveValues(0, h.ListKeys(), nil, nil)
+		if request, _ = h.PollRequest(0); request.GetHeld()["size"] == nil {
+			t.Errorf("after %v, request = %v", invitation, request)
+		}
+		if h.ScheduleRequest(invitation); h.needsRequest {
+			t.Errorf("the repetition of %v causes a further request", invitation)
+		}
+	}
+}

@@ -264,7 +264,7 @@ func (r *gateRun) cancelRehearsal(id uint64) {
 
 func (r *gateRun) sendInvitations(invitations []plan.Invitation) {
 	for _, invitation := range invitations {
-		message := &twinv1.Invitation{Hosts: invitation.Hosts, Urgent: invitation.IsUrgent}
+		message := &twinv1.Invitation{Hosts: invitation.Hosts, Urgent: invitation.IsUrgent, Keys: invitation.Keys.ListNames()}
 		if stage := invitation.Stage; stage != nil {
 			if message.Rollout = stage.Rollout; stage.Rollout == "" {
 				message.Rollout = stage.Writes[0].Sources[0].Rollout
