@@ -32,6 +32,7 @@ var (
 	agedHostCount     = flag.Int("hosts", 40_000, "hosts of the benchmarks")
 	agedKeyCount      = flag.Int("keys", 100, "keys of the first rollout in BenchmarkManyKeys and BenchmarkAgedFleet")
 	smallRolloutCount = flag.Int("rollouts", 200, "rollouts of each phase of BenchmarkSmallRollouts")
+	settleTime        = flag.Duration("settle-time", 15*time.Second, "time for the first reports of the agents, before any rollout")
 	fleetSeed         = flag.Uint64("fleet-seed", 0, "seed of the generated fleet")
 	executablePath    = flag.String("executable", "", "twin binary of the cluster; default: a build of this checkout")
 )
@@ -56,7 +57,9 @@ func runAgedFleet(b *testing.B, keyCount int, measure func(f agedFleet, keys []s
 	}
 	testsupport.RequireNoError(b, runTestbed(b.Context(), options, func(t *testbed) error {
 		f := agedFleet{t, b}
-		measure(f, f.declareKeys(keyCount))
+		keys := f.declareKeys(keyCount)
+		time.Sleep(*settleTime)
+		measure(f, keys)
 		return nil
 	}))
 }

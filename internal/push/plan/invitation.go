@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -59,7 +60,22 @@ func (s *State) ListInvitations() (invitations []Invitation) {
 			}
 		}
 	}
-	return append(invitations, Invitation{Hosts: hosts}, Invitation{Hosts: unreported, IsReport: true})
+	return append(invitations, Invitation{Hosts: hosts}, Invitation{Hosts: append(unreported, s.listAwaitedNewHosts()...), IsReport: true})
+}
+
+// listAwaitedNewHosts returns the connected agents without any record in the services of the queued starts.
+func (s *State) listAwaitedNewHosts() (hosts []string) {
+	for _, service := range slices.Sorted(maps.Keys(s.unrecorded)) {
+		if s.findService(service).countQueuedTargets() == math.MaxInt {
+			continue
+		}
+		for _, name := range slices.Sorted(maps.Keys(s.unrecorded[service])) {
+			if s.unrecorded[service][name].isConnected() && s.hosts[name] == nil {
+				hosts = append(hosts, name)
+			}
+		}
+	}
+	return hosts
 }
 
 // countQueuedTargets returns the fewest targets of any queued start in the service, or math.MaxInt.
@@ -76,7 +92,7 @@ func (service *serviceState) countQueuedTargets() int {
 // InviteReports returns the invitations for some hosts of one with IsReport. Consecutive hosts that lack the same paths share one.
 func (s *State) InviteReports(hosts []string) (invitations []Invitation) {
 	for _, name := range hosts {
-		keys, byteCount := s.listUnreportedPaths(s.hosts[name]), 0
+		keys, byteCount := s.listUnreportedPaths(name), 0
 		for _, key := range keys {
 			byteCount += len(key)
 		}
@@ -93,7 +109,11 @@ func (s *State) InviteReports(hosts []string) (invitations []Invitation) {
 }
 
 // listUnreportedPaths returns the watched paths that a host's record lacks.
-func (s *State) listUnreportedPaths(host *hostState) revision.Paths {
+func (s *State) listUnreportedPaths(name string) revision.Paths {
+	host := s.hosts[name]
+	if host == nil {
+		return s.listWatchedPaths(s.findService(s.presences[name].service))
+	}
 	isReported := host.ReportedPaths.NewCoverTest()
 	return s.listWatchedPaths(host.service).Select(func(path revision.Path) bool { return !isReported(path) })
 }
