@@ -112,7 +112,14 @@ func (l *leader) observeAgents(now time.Duration, previousRecordingID string) {
 		MinBake: l.Policy.MinBake.Standard(), MaxReverseBake: records.DefaultMaxReverseBake,
 	})
 	l.Lifecycles, _ = l.Lifecycles.ObserveAgents(l.Agents, previousRecordingID, now.Milliseconds())
-	for host, named := range l.connections.UpdatePresences(l.Agents, &rollout.Membership{}, l.Recording, time.Unix(0, int64(now))) {
+	// The fixtures modify a presence, where a server gets a new one.
+	received := rollout.NewAgents(len(l.Agents.ByName))
+	for _, presences := range l.Agents.ByService {
+		for _, p := range presences {
+			received.AddAgent(&twinv1.HostPresence{Host: p.GetHost(), Service: p.GetService(), Instance: p.GetInstance(), Unavailable: p.GetUnavailable()})
+		}
+	}
+	for host, named := range l.connections.UpdatePresences(received, &rollout.Membership{}, l.Recording, time.Unix(0, int64(now))) {
 		l.state.SetPresence(host, named.Service, named.Presence)
 	}
 }
