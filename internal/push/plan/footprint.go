@@ -69,7 +69,7 @@ func (s *State) DigestModel(step *Step) string {
 
 func (d *Decision) digestModel(isSelected func(service string) bool) string {
 	model := sha256.New()
-	for _, state := range listSortedValues(d.state.services) {
+	for _, state := range d.state.listServices() {
 		recorded, service := d.state.recording.Services[state.Name], d.getService(state.Name)
 		if (service.ModelNumber != 0 || recorded.ConfigDigest != "") && isSelected(service.Name) {
 			fmt.Fprintf(model, "%q %d %q\n", service.Name, service.ModelNumber, recorded.ConfigDigest)

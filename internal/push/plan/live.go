@@ -133,7 +133,7 @@ func (s *State) listControllerMixes(step *Step, mix Mix) (mixes []Mix) {
 
 // listLiveMixes returns the live mix of step, and one for each other assumption or controller agent that can change its verdicts.
 func (s *State) listLiveMixes(step *Step) []Mix {
-	mixes, services := []Mix{s.buildLiveMix(step, assumeOpenStages)}, listSortedValues(s.services)
+	mixes, services := []Mix{s.buildLiveMix(step, assumeOpenStages)}, s.listServices()
 	for _, assumption := range []writeAssumption{assumeApplied, assumeUnapplied} {
 		if slices.ContainsFunc(services, func(service *serviceState) bool { return len(s.listAlternativeHosts(step, service, assumption)) > 0 }) {
 			mixes = append(mixes, s.buildLiveMix(step, assumption))

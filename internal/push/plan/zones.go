@@ -59,7 +59,7 @@ func (d *Decision) FollowZones() {
 			d.Targets[rollout.ID] = targets
 		}
 	}
-	for _, service := range listSortedValues(d.state.services) {
+	for _, service := range d.state.listServices() {
 		if !slices.ContainsFunc(service.listRevisions(), recording.hasRenamedZone) {
 			continue
 		}

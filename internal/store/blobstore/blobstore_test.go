@@ -199,3 +199,20 @@ func TestServerWhoseChunkWritesFailStoresSnapshotsOnItsPeers(t *testing.T) {
 	server.AddSnapshot(t, "snapshot", "a")
 	testsupport.AssertEqual(t, "chunk", string(testsupport.RequireValue(server.Blobs.Get(t.Context(), digests[0]))), "a")
 }
+
+// recordingReplicator keeps the chunks of its last call.
+type recordingReplicator struct{ chunks []string }
+
+func (r *recordingReplicator) Replicate(_ context.Context, chunks []string, _ uint64) error {
+	r.chunks = chunks
+	return nil
+}
+
+func TestDerivedSnapshotReplicatesOnlyItsOwnChunks(t *testing.T) {
+	t.Parallel()
+	server, replicator := ledgertest.Start(t, 1).Servers[0], &recordingReplicator{}
+	own := blobstore.ComputeDigest([]byte("pushes"))
+	chunks := append(server.AddSnapshot(t, "recording", "a", "b"), own)
+	testsupport.RequireValue(server.Ledger.AddSnapshot(t.Context(), "", ledger.Snapshot{ID: "stage", Parent: "recording", Source: "recording"}, chunks, replicator))
+	testsupport.AssertEqual(t, "replicated chunks", replicator.chunks, []string{own})
+}

@@ -80,7 +80,12 @@ func (l *Ledger) AddSnapshot(ctx context.Context, requestID string, snapshot Sna
 		if err != nil {
 			return Snapshot{}, err
 		}
-		if err := replicator.Replicate(ctx, chunks, input.Epoch); err != nil {
+		// Every stage derives a snapshot, and must not read the whole recording on each server again. An upload repairs what it can.
+		replicated := chunks
+		if snapshot.Source != "" {
+			replicated = input.Chunks
+		}
+		if err := replicator.Replicate(ctx, replicated, input.Epoch); err != nil {
 			return Snapshot{}, err
 		}
 		if stored, err := addSnapshotCommand.execute(ctx, l, requestID, input); !errors.Is(err, errStaleEpoch) {
