@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -40,4 +41,24 @@ func TestBatchIsSizedForItsTargetDuration(t *testing.T) {
 	} {
 		testsupport.AssertEqual(t, "limit after "+duration.String(), resizeBatch(1200, 1200, duration), expected)
 	}
+}
+
+func TestSecondBatchNeedsABacklogAndFailuresOfOneServerCountOnce(t *testing.T) {
+	now, f := time.Now(), &forwarder{batchLimit: minTimedBatchRequestCount}
+	addRequests := func(count int) {
+		for range count {
+			f.pending = append(f.pending, &pendingRequest{stream: &stream{}, request: &twinv1.PermitRequest{}, receivedAt: now})
+		}
+	}
+	addRequests(minTimedBatchRequestCount + 1)
+	first := f.takeBatch(now)
+	testsupport.AssertEqual(t, "a second batch for one request", f.mayForward(), false)
+	addRequests(2 * minTimedBatchRequestCount)
+	testsupport.AssertEqual(t, "a second batch for a backlog", f.mayForward(), true)
+	second := f.takeBatch(now)
+	testsupport.AssertEqual(t, "a third batch", f.mayForward(), false)
+	for _, entries := range [][]*pendingRequest{first, second} {
+		f.finishBatch(batchResult{entries: entries, err: context.DeadlineExceeded}, 3)
+	}
+	testsupport.AssertEqual(t, "requests, server and limit", []int{len(f.pending), f.serverIndex, f.batchLimit}, []int{3*minTimedBatchRequestCount + 1, 1, minTimedBatchRequestCount / 2})
 }

@@ -102,7 +102,7 @@ func TestRelayWithholdsAPermitThatAHaltOvertook(t *testing.T) {
 	c := addConnection(r)
 	testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: "own"}, Request: &twinv1.PermitRequest{}}))
 	server := permissiveServer{onBatch: func() { r.applyNotice(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "h", Rollout: "a"}}) }}
-	if _, err := r.forwardBatch(t.Context(), server, []*pendingRequest{c.streams[0].queued.Load()}); err != nil {
+	if err := r.forwardBatch(t.Context(), server, []*pendingRequest{c.streams[0].queued.Load()}); err != nil {
 		t.Fatal(err)
 	}
 	if sent := takeSent(c); len(sent) != 2 || sent[0].GetNotice() == nil || sent[1].GetReply().GetPermit() != nil {
