@@ -180,6 +180,9 @@ func (d *Dispatcher) stepScheduler() time.Duration {
 		}
 	}
 	d.startSaves(output.Saves)
+	if len(output.FitUpdates) > 0 {
+		d.term.Go(func() { d.notifyFits(output.FitUpdates) })
+	}
 	for _, completion := range output.Completions {
 		d.term.Go(func() { d.completeRehearsal(completion) })
 	}

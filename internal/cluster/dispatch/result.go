@@ -113,13 +113,13 @@ func buildReport(save scheduler.Save) (report ledger.VerdictReport, stats verdic
 	return report, stats, err
 }
 
+func getVerdictKey(task *twinv1.TaskIdentity) ledger.VerdictKey {
+	return ledger.VerdictKey{Change: task.GetChangeDigest(), Snapshot: task.GetSnapshotId(), Scenario: task.GetScenarioDigest()}
+}
+
 // convertResult checks that a reported verdict agrees with its task, because a saved one is permanent.
 func convertResult(result *twinv1.TaskResult) (ledger.Verdict, error) {
-	task := result.GetTask()
-	record := ledger.Verdict{
-		Key:    ledger.VerdictKey{Change: task.GetChangeDigest(), Snapshot: task.GetSnapshotId(), Scenario: task.GetScenarioDigest()},
-		Result: ledger.ResultFail, Canonical: result.GetOutput(), AlarmUnixNano: result.GetAlarmUnixNano(),
-	}
+	record := ledger.Verdict{Key: getVerdictKey(result.GetTask()), Result: ledger.ResultFail, Canonical: result.GetOutput(), AlarmUnixNano: result.GetAlarmUnixNano()}
 	if result.GetPassed() {
 		record.Result = ledger.ResultPass
 	}

@@ -29,6 +29,8 @@ const (
 	urgentPriority
 	normalPriority
 	batchPriority
+	// speculativePriority is that of probable verdicts.
+	speculativePriority
 	priorityCount
 )
 
@@ -49,6 +51,7 @@ const (
 	searchJob
 	promotionJob
 	backgroundJob
+	speculationJob
 )
 
 type flowKey struct {

@@ -155,7 +155,7 @@ func (p *placement) startSecondAttempt(t *task, w *worker, peers []*worker) *att
 func (p *placement) startGroup(t *task) bool {
 	members := slices.DeleteFunc(slices.Clone(t.control.holders), func(w *worker) bool {
 		hasLog := slices.Contains(w.heartbeat.GetControlKeys(), t.control.key)
-		return !hasLog || !w.takesTasks() || w.computeLoad(lastLevel) >= 1 || t.findAttempt(w) != nil || w.isPreloading(p.getPreloadID())
+		return !hasLog || !w.takesTasks() || w.computeLoad(getLevel(batchPriority, false)) >= 1 || t.findAttempt(w) != nil || w.isPreloading(p.getPreloadID())
 	})
 	if len(members) < peerGroupSize {
 		return false

@@ -83,6 +83,8 @@ type job struct {
 	isCompleting bool
 	// promotion is the second job that a starved rehearsal was given, or nil. promoted is the reverse link.
 	promotion, promoted *job
+	// probabilities holds, by task ID, the probability that the fit of a speculationJob needs each pending task.
+	probabilities map[string]float64
 }
 
 // AddRehearsal queues a rehearsal's scenarios. A scenario that another rehearsal already requested with the same
@@ -109,6 +111,7 @@ func (s *Scheduler) AddRehearsal(now time.Time, accepted Rehearsal) {
 		s.setAffinity(tasks[index], shapes)
 	}
 	s.addPendingTasks(now, j, tasks...)
+	s.saveUnsavedVerdicts(now, j)
 	if len(j.pending) == 0 {
 		s.completeRehearsal(j, "")
 	}
@@ -183,6 +186,7 @@ func (s *Scheduler) completeRehearsal(j *job, incompleteReason string) {
 		return
 	}
 	j.isCompleting = true
+	j.cpuSeconds += s.takeSpeculativeSeconds(j.id)
 	s.detachTasks(j)
 	completion := Completion{RehearsalID: j.id, IncompleteReason: incompleteReason, CPUSeconds: j.cpuSeconds}
 	s.output.Completions = append(s.output.Completions, completion)

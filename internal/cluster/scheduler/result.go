@@ -62,10 +62,8 @@ func (s *Scheduler) ReceiveResult(now time.Time, session SessionID, result *twin
 	switch {
 	case needsSave(result):
 		save.InterruptedAttempts = max(0, t.startCount-1)
-		s.output.Saves = append(s.output.Saves, save)
 		s.recordAffinity(t, w)
-		s.stopTask(t, result)
-		t.markBlockedJobs(now)
+		s.saveResult(now, t, save)
 	case result.GetFailure() == nil:
 		s.stopTask(t, result)
 		s.finishTask(t, "")
@@ -115,7 +113,7 @@ func needsSave(result *twinv1.TaskResult) bool {
 
 func (t *task) markBlockedJobs(now time.Time) {
 	for _, j := range t.jobs {
-		if !t.result.GetPassed() && j.blockedAt.IsZero() {
+		if !t.result.GetPassed() && j.blockedAt.IsZero() && j.flow.kind != speculationJob {
 			j.blockedAt = now
 		}
 	}
@@ -201,6 +199,7 @@ func (s *Scheduler) finishTask(t *task, incompleteReason string) {
 	// A rehearsal that ends removes its promotion from t.jobs.
 	for _, j := range slices.Clone(t.jobs) {
 		j.pending = removeElement(j.pending, t)
+		s.recordFitUpdate(j, t)
 		if t.analysis != nil && j.promoted == nil {
 			s.output.Analyses = append(s.output.Analyses, AnalysisResult{ID: j.id, Result: t.result})
 		}
@@ -210,14 +209,17 @@ func (s *Scheduler) finishTask(t *task, incompleteReason string) {
 	}
 }
 
+func (s *Scheduler) acknowledgeSave(save Save) {
+	if index, isKnown := s.findWorkerIndex(save.Reporter); isKnown {
+		s.sendResultAck(s.workers[index], save.Result.GetTask().GetId())
+	}
+}
+
 // ConfirmSave reports that the ledger has committed a Save, or with a non-nil refusal that it never will.
 func (s *Scheduler) ConfirmSave(save Save, refusal error) {
 	s.saves.recordConfirmation()
-	taskID := save.Result.GetTask().GetId()
-	if index, isKnown := s.findWorkerIndex(save.Reporter); isKnown {
-		s.sendResultAck(s.workers[index], taskID)
-	}
-	switch t := s.tasks[taskID]; {
+	s.acknowledgeSave(save)
+	switch t := s.tasks[save.Result.GetTask().GetId()]; {
 	case t == nil || t.result != save.Result:
 	case save.Result.GetFailure() != nil:
 		s.finishTask(t, fmt.Sprintf("scenario %q has no verdict: %s", t.scenario.Name, save.Result.GetFailure().GetMessage()))

@@ -40,6 +40,7 @@ type simulation struct {
 	saveCounts map[string]int
 	saves      []Save
 	analyses   []AnalysisResult
+	fitUpdates []FitUpdate
 	completed  map[string]completedRehearsal
 	// assignments holds every assignment in order, and controlCount counts the control runs started.
 	assignments  []*twinv1.Assignment
@@ -176,6 +177,7 @@ func (s *simulation) performOutput(output Output) {
 			w.session = 0
 		}
 	}
+	s.fitUpdates = append(s.fitUpdates, output.FitUpdates...)
 	for _, save := range output.Saves {
 		if save.Result.GetFailure() == nil {
 			s.saves = append(s.saves, save)

@@ -190,6 +190,7 @@ func (s *Scheduler) recordProgress(now time.Time, w *worker, progress *twinv1.Ta
 		s.counters.AdoptedAttempts++
 	}
 	a.progress = progress
+	s.recordInterimMean(t, progress.GetInterimMean())
 	// A differential run that has cost this much has spread, and occupies a core as a full run does.
 	if a.usage == shortUsage && progress.GetCpuSeconds() > t.predictControlSeconds()/4 {
 		a.reclassify(a.flow, a.level, longUsage)

@@ -44,7 +44,7 @@ func (f *fitter) narrowEnvelopes(start candidate, probes []int, isCausedByCPU bo
 	}
 	current := f.followPath(searchPath{start, true}, probes)
 	onlyStartup := current
-	if onlyStartup.cpuSteps = start.cpuSteps; len(f.listObjections(onlyStartup, probes)) == 0 {
+	if onlyStartup.cpuSteps = start.cpuSteps; !f.hasObjection(onlyStartup, probes) {
 		return onlyStartup
 	}
 	return current
@@ -63,7 +63,7 @@ func (f *fitter) balanceFactors(current, start candidate, probes []int) candidat
 			balanced = balanced.copySteps(measurable, index)
 		}
 	}
-	if len(f.listObjections(balanced, probes)) == 0 {
+	if !f.hasObjection(balanced, probes) {
 		return balanced
 	}
 	return current
@@ -88,7 +88,7 @@ func (f *fitter) restoreUninvolved(current, start candidate, probes []int) candi
 		return current
 	}
 	for index := range f.services {
-		if restored := current.copySteps(start, index); len(f.listObjections(restored, probes)) == 0 {
+		if restored := current.copySteps(start, index); !f.hasObjection(restored, probes) {
 			current = restored
 		}
 	}
@@ -105,6 +105,10 @@ func (f *fitter) searchLevels(path searchPath, levels []int, objections []object
 			lower[index], upper[index] = levels[index]+1, lastEnvelopeStep
 		}
 	}
+	listObjections := f.listObjections
+	if len(f.services) == 1 || len(f.services) > maxSeparateCount { // Any objection implicates all services.
+		listObjections = f.listSomeObjections
+	}
 	for testCount := 0; !slices.Equal(lower, upper); testCount++ {
 		tested := make([]int, len(lower))
 		for index := range tested {
@@ -113,7 +117,7 @@ func (f *fitter) searchLevels(path searchPath, levels []int, objections []object
 				tested[index] = max(min(predictLevel(levels[index], score), upper[index]-1), lower[index])
 			}
 		}
-		for index, isSuspect := range f.findSuspects(tested, f.listObjections(path.buildCandidate(tested), probes)) {
+		for index, isSuspect := range f.findSuspects(tested, listObjections(path.buildCandidate(tested), probes)) {
 			if isSuspect {
 				lower[index] = min(tested[index]+1, upper[index])
 			} else {

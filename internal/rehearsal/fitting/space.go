@@ -104,8 +104,12 @@ func (s *space) buildChange(current candidate) *spec.Change {
 	if len(s.services) == 0 {
 		return &change
 	}
-	change.Envelope, change.ServiceEnvelopes = s.buildEnvelope(slices.Min(current.cpuSteps), slices.Min(current.startupSteps)), map[string]spec.Envelope{}
+	cpuStep, startupStep := slices.Min(current.cpuSteps), slices.Min(current.startupSteps)
+	change.Envelope, change.ServiceEnvelopes = s.buildEnvelope(cpuStep, startupStep), map[string]spec.Envelope{}
 	for index, service := range s.services {
+		if current.cpuSteps[index] == cpuStep && current.startupSteps[index] == startupStep {
+			continue
+		}
 		if own := s.buildEnvelope(current.cpuSteps[index], current.startupSteps[index]); own != change.Envelope {
 			change.ServiceEnvelopes[service] = own
 		}
