@@ -129,6 +129,9 @@ func (p *placement) maySpeculate(probability float64) bool {
 	if p.coreCount-p.busyCoreCount > reservedCoreCount {
 		return true
 	}
+	if len(p.jobs) == 0 { // No rehearsal could have a better use for the core.
+		probability = max(probability, minSpeculationProbability)
+	}
 	// Rounds of replicates decide the longest waits, so a pair that is needed one time in four gets half of the cores.
 	return probability >= minSpeculationProbability && float64(p.busyCoreCount) < math.Sqrt(probability)*float64(p.coreCount)
 }

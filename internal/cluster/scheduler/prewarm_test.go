@@ -128,3 +128,39 @@ func TestIdleCoresTakeThePairsThatTheHolderWouldFinishLater(t *testing.T) {
 	s.drainQueue()
 	s.requireWaitBelow("change", 25*time.Second)
 }
+
+// newLaterControlSimulation prewarms ten scenarios, which have 80 controls for the second decision, and 280 for both later ones.
+func newLaterControlSimulation(t *testing.T, coreCount int, memoryLimitBytes uint64, hostCount int) *simulation {
+	s := newSimulation(t, 4, coreCount)
+	s.setPlan(taskPlan{control: 0.2, candidate: 20})
+	for _, w := range s.workers {
+		w.memoryLimitBytes = memoryLimitBytes
+	}
+	s.advance(time.Second)
+	s.scheduler.Prewarm(s.now, Input{SnapshotID: testSnapshotID, HostCount: hostCount}, listScenarios(10))
+	return s
+}
+
+func TestLaterReplicatesArePrewarmedWithinTheWorkersMemoryAndTime(t *testing.T) {
+	for _, test := range []struct {
+		coreCount                         int
+		memoryLimitBytes                  uint64
+		hostCount, expectedReplicateCount int
+	}{
+		{8, 16 << 30, testHostCount, 32}, {8, 4 << 30, testHostCount, 12}, {8, 2 << 30, testHostCount, 4}, {8, 16 << 30, 150_000, 12},
+		{2, 16 << 30, testHostCount, 12}, {1, 16 << 30, testHostCount, 4}, {8, 16 << 30, 1000, 4},
+	} {
+		s := newLaterControlSimulation(t, test.coreCount, test.memoryLimitBytes, test.hostCount)
+		s.advance(15 * time.Second)
+		testsupport.AssertEqual(t, fmt.Sprintf("controls with %+v", test), s.controlCount, 10*test.expectedReplicateCount)
+	}
+}
+
+func TestLaterReplicatesAreNotPrewarmedBesideARehearsal(t *testing.T) {
+	s := newLaterControlSimulation(t, 8, 16<<30, testHostCount)
+	s.mustSubmit("change", "alice", 1, makeWide)
+	s.advance(15 * time.Second)
+	testsupport.AssertEqual(t, "controls beside the rehearsal", s.controlCount, 10*prewarmedReplicateCount)
+	s.advance(15 * time.Second)
+	testsupport.AssertEqual(t, "controls after it", s.controlCount, 10*32)
+}
