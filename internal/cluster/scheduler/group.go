@@ -14,6 +14,7 @@ import (
 // neither a slow member nor a lost one delays the task. journal/predicted-groups.md has the measurements.
 //
 // A differential run that has become long may still spread. Its second attempt is a full run on one core, which may get a group too.
+// In a rehearsal's costliest scenarios that run would set the wait, so it starts at once.
 
 const (
 	// A group has peerGroupSize workers. It takes its overhead, plus groupCostShare of the run's time on one core.
@@ -24,6 +25,8 @@ const (
 	maxGroupTimeShare = 0.85
 	// A shorter run would end before a second attempt has caught up with the delay of a heartbeat.
 	minRepeatedRunSeconds = 4
+	// The control of a costly scenario takes costlyScenarioFactor times the mean of its rehearsal's.
+	costlyScenarioFactor = 1.75
 	// From minShardingCoreCount cores, a worker divides a run among its own.
 	minShardingCoreCount = 4
 )
@@ -77,15 +80,25 @@ func (s *Scheduler) offerToGroups(a *attempt) {
 	t := a.task
 	isNarrowCandidate := t.control != nil && !t.input.IsWide && !t.isControl() && t.analysis == nil
 	// A differential attempt may also be long because of its control or its cones.
-	isInCandidate := !t.isDifferential() || t.run == nil && t.reuse.GetFullControl() && a.progress != nil && a.progress.GetRunsCompleted() <= 1
+	isInCandidate := !t.isDifferential() || t.run == nil && t.reuse.GetFullControl() && (a.progress != nil || a.usage == shortUsage) && a.progress.GetRunsCompleted() <= 1
 	isSlow := t.predictControlSeconds() >= minRepeatedRunSeconds && a.worker.countCores() < minShardingCoreCount && !a.worker.dividesFleet(t)
-	if isNarrowCandidate && isInCandidate && isSlow && a.usage == longUsage && !t.hasHadGroup {
+	if isNarrowCandidate && isInCandidate && isSlow && !t.hasHadGroup && (a.usage == longUsage || a.isCostlyCandidate()) {
 		s.groups.firstAttempts = append(s.groups.firstAttempts, a)
 	}
 }
 
+// isCostlyCandidate reports whether a executes the differential candidate of a costly scenario from a finished log.
+func (a *attempt) isCostlyCandidate() bool {
+	t, sum := a.task, 0.0
+	for _, other := range t.owner.pending {
+		sum += other.predictControlSeconds()
+	}
+	isCostly := t.predictControlSeconds()*float64(len(t.owner.pending)) >= costlyScenarioFactor*sum
+	return isCostly && a.usage == shortUsage && t.isDifferential() && !a.isLookup && t.control.isReportedBy(a.worker)
+}
+
 func (a *attempt) isExecuting() bool {
-	return a.usage == longUsage && a.task.findAttempt(a.worker) == a
+	return a.usage != noUsage && a.task.findAttempt(a.worker) == a
 }
 
 // isOnGroup is false once the attempt has executed its first pair.
@@ -128,6 +141,9 @@ func (p *placement) placeGroups() {
 				fullAttempts = append(fullAttempts, p.startSecondAttempt(t, w, nil))
 			}
 			return w != nil
+		}
+		if slices.ContainsFunc(t.attempts, func(a *attempt) bool { return a.usage != longUsage }) { // The full run is probably not needed.
+			return false
 		}
 		remainingSeconds := t.predictControlSeconds() - p.now.Sub(first.startedAt).Seconds()
 		return p.predictOverhead()+groupCostShare*t.predictControlSeconds() <= maxGroupTimeShare*remainingSeconds && p.startGroup(t)

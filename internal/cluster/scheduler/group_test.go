@@ -128,3 +128,31 @@ func TestSlowGroupDelaysNoDifferentialRunThatSpreads(t *testing.T) {
 	s.requireWaitBelow("change", 16*time.Second)
 	s.requireNoReservedCore()
 }
+
+func TestFullRunOfACostlyScenarioStartsBesideItsDifferentialRun(t *testing.T) {
+	s := newSimulation(t, 60, 1)
+	spreads := false
+	s.getPlan = func(task *twinv1.TaskIdentity) taskPlan {
+		switch {
+		case task.GetScenarioDigest() != "scenario-0":
+			return taskPlan{control: 4, candidate: 0.2}
+		case spreads:
+			return taskPlan{control: 16, candidate: 16, spreads: true, untilSpread: 3.5}
+		}
+		return taskPlan{control: 16, candidate: 0.5}
+	}
+	s.prewarm(8)
+	s.advance(3 * time.Minute)
+	s.assignments = nil
+	s.mustSubmit("contained", "alice", 8)
+	s.drainQueue()
+	s.requireWaitBelow("contained", time.Second)
+	testsupport.AssertEqual(t, "attempts of 8 verdicts", len(s.assignments), 9)
+	testsupport.AssertEqual(t, "groups", len(s.listGroupAssignments()), 0)
+	s.requireNoReservedCore()
+
+	spreads = true
+	s.mustSubmit("spreading", "alice", 8)
+	s.drainQueue()
+	s.requireWaitBelow("spreading", 16500*time.Millisecond)
+}
