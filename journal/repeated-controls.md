@@ -20,3 +20,14 @@ These are emulated: 120 one-core workers with the placement of a large fleet, 4,
 
 The first run of the last column shared its processors with tests. I expected the first fix to remove most repetitions. It did not, because a third of them are copies of the run without faults, which every worker of a large fleet is meant to hold, and many others are holders that the backlog justifies.
 The second fix was measured only in the scheduler's simulation, where four tasks behind a control of 12 s end after under 13 s instead of 14.7.
+
+## On three workers of two cores
+
+K109 reported that such a cluster idled for 30% beside queued tasks, and repeated 540 full runs. Those have two causes.
+
+- **The idle cores** were those of attempts that waited. With one fleet-wide change at the reference size, 11.5% of the cores had no run beside queued full runs, and none lacked an attempt. [Spare attempts](spare-attempts.md) fill them.
+- **The repetitions are evictions, and remain.** A fleet-wide change needs about 500 later controls of 5 MB, and stores 200 candidates. Three workers with 4 GiB keep 260 of those, so the next such change finds none.
+
+With 4,000 hosts, a tenth of the cache, and two fleet-wide changes of one submitter, 460 full runs were repeated. I let later controls and references use any free part of the cache, beyond their third: 436 were, so I removed that.
+The least recently used control is always the next to be needed. Keeping only the result of an evicted control would hold 2.2 times as many, but the leader knows a holder only by its log.
+Eight workers of four cores have room for all of them.
