@@ -104,9 +104,11 @@ func MarkPlatformStale(log *Log) *Log {
 
 // DescribeScopedPools executes a scoped run with or without the trace of its boundary. It returns its records, its replies and the
 // final state of its pools, and whether it has used the trace until its end.
-func DescribeScopedPools(prepared *Prepared, runSpec RunSpec, boundary *Log, scope []int, usesTrace bool) (description []byte, isReplayed bool, err error) {
+func DescribeScopedPools(
+	prepared *Prepared, runSpec RunSpec, boundary *Log, scope []int, options Options, usesTrace bool,
+) (description []byte, isReplayed bool, err error) {
 	boundary.traceSource.runCount.Store(minTracedRunCount * encodeBool(usesTrace))
-	p, err := newScopedPass(prepared, runSpec, boundary, scope, DifferentialOptions{})
+	p, err := newScopedPass(prepared, runSpec, boundary, scope, DifferentialOptions{Options: options})
 	if err == nil {
 		err = p.execute()
 	}

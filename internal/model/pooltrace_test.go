@@ -2,23 +2,30 @@ package model_test
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/controller"
 	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/model/controllers"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 // expectEqualPoolsWithTrace reports whether the scoped run has used the trace until its end.
 func (f testFleet) expectEqualPoolsWithTrace(runSpec model.RunSpec, boundary *model.Log, scope []int) (isReplayed bool) {
 	f.t.Helper()
-	expected, _, err := model.DescribeScopedPools(f.Prepared, runSpec, boundary, scope, false)
+	var options model.Options
+	if scope[0]%2 != 0 {
+		options = model.Options{Controllers: controllers.NewSet(controller.RoleNodeAutoscaler), Caller: callerFunc(callStockController)}
+	}
+	expected, _, err := model.DescribeScopedPools(f.Prepared, runSpec, boundary, scope, options, false)
 	checkError(f.t, err)
-	actual, isReplayed, err := model.DescribeScopedPools(f.Prepared, runSpec, boundary, scope, true)
+	actual, isReplayed, err := model.DescribeScopedPools(f.Prepared, runSpec, boundary, scope, options, true)
 	checkError(f.t, err)
 	if !bytes.Equal(actual, expected) {
 		f.t.Errorf("scope %v in replicate %d differs with the trace; replayed until the end: %v", scope, runSpec.Replicate, isReplayed)
@@ -92,4 +99,34 @@ func TestAScopeThatTakesOtherCapacityEndsTheReplay(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Each run differs little from its boundary in pools that are nearly full, so few comparisons can end its replay.
+func TestATraceOfFullPoolsChangesNoScopedRun(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 7))
+		description := snapshottest.Fleet{
+			Duration: 90 * time.Minute, MachinesPerZone: 3, MachineCapacity: 4,
+			ConfigYAML: fmt.Sprintf("defaults: {autoscaler.min_hosts: 1, autoscaler.max_hosts: 30, platform.request_timeout: %s, node_autoscaler.enabled: %v}",
+				pickOne(random, "1m", "1h"), random.IntN(3) == 0),
+		}
+		var faults []model.Fault
+		for service := range 3 {
+			description.Services = append(description.Services, snapshottest.Service{Name: fmt.Sprint("s", service), HostCount: 9, CPU: 0.5})
+			faults = append(faults, model.Fault{
+				Kind: spec.FaultTrafficSurge, Factor: pickOne(random, spec.One*3/2, 2*spec.One), Services: []int{service},
+				At: spec.Duration(1+random.IntN(40)) * minute, Duration: spec.Duration(1+random.IntN(40)) * minute,
+			})
+		}
+		faults = append(faults, model.Fault{
+			Kind: pickOne(random, spec.FaultHostLoss, spec.FaultMaintenance), Rate: spec.One / 3, Fraction: spec.One / 3, At: 20 * minute, Duration: 20 * minute,
+		})
+		fleet, faults := newTestFleet(t, description), faults[:3+random.IntN(2)]
+		boundary := fleet.recordRun(model.RunSpec{Faults: faults}, model.Options{}, nil)
+		for service := range 3 {
+			edit := pickOne(random, "cpu_cost: 0.9", "cpu_cost: 1.1", "autoscaler.scale_down_window: 4m", "autoscaler.scale_down_window: 7m")
+			change := parseChange(t, fmt.Sprintf("services: [s%d]\nset: {%s}", service, edit))
+			fleet.expectEqualPoolsWithTrace(model.RunSpec{Faults: faults, Change: change, Mode: spec.ModeDeployed}, boundary, []int{service})
+		}
+	})
 }
