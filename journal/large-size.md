@@ -16,6 +16,9 @@ A one-core worker holds a few logs of 50 to 180 MiB, and one machine has the mem
 6. On 24 machines with 88 cores, which are half as many: how long does a halt of 40,000 agents take with the new push core, under delay and loss?
 7. On 500, with model version 8 and before the work on its waits: where does the time of narrow changes, of a burst and of first versions go, and do the parts and references still fit the workers' memory?
    An emulation has neither the logs' sizes nor the network. Fewer machines would change which controls are prewarmed.
+8. On 16 workers of 8 cores: question 5 again, for 0.5.0 and the new scheduling on the same machines. An emulation has no real failure of a machine's logs.
+9. On 9 machines with 52 cores: does a fleet-wide key reach 470,000 stand-in agents and return, with a halt and a leader's failure? The processes saturate one shared machine.
+10. On 500: what do the loads of question 7 wait after the work on them, and does the queue grow over 15 minutes at 14,000 changes a day?
 
 ## What each cluster showed
 
