@@ -30,7 +30,7 @@ func (s *Service) StartRollout(ctx context.Context, call rollouts.Call, request 
 		return api.Rollout{}, err
 	}
 	id := call.RolloutID
-	previous, err := s.rollouts.DescribeRollout(ctx, id, false)
+	previous, err := s.rollouts.DescribeRollout(ctx, id, rollouts.DocumentOptions{})
 	if err == nil && (previous.Rehearsal != request.Rehearsal || request.DryRun) {
 		return api.Rollout{}, api.Errorf(api.CodeConflict, "the %s was already used for rollout %s", api.RequestIDHeader, id)
 	}
@@ -43,7 +43,7 @@ func (s *Service) StartRollout(ctx context.Context, call rollouts.Call, request 
 		if err == nil {
 			err = a.queueRollout(ctx)
 			awaitsLocks = a.describeLockWait() != ""
-		} else if _, readError := s.rollouts.DescribeRollout(ctx, id, false); readError == nil {
+		} else if _, readError := s.rollouts.DescribeRollout(ctx, id, rollouts.DocumentOptions{}); readError == nil {
 			err = nil // An earlier attempt has committed meanwhile. Its locks or its use of the approvals have refused this one.
 		}
 	}
@@ -53,7 +53,7 @@ func (s *Service) StartRollout(ctx context.Context, call rollouts.Call, request 
 	if err != nil {
 		return api.Rollout{}, err
 	}
-	return s.rollouts.DescribeRollout(ctx, id, false)
+	return s.rollouts.DescribeRollout(ctx, id, rollouts.DocumentOptions{})
 }
 
 func (s *Service) admitRequest(ctx context.Context, call rollouts.Call, request api.RolloutRequest) (*startAttempt, error) {

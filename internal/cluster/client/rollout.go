@@ -67,7 +67,7 @@ func (c *Client) RevertRollout(ctx context.Context, id string) (api.Rollout, err
 }
 
 func (c *Client) postCurrentHalts(ctx context.Context, id, action string) (api.Rollout, error) {
-	current, err := c.GetRollout(ctx, id, false)
+	current, err := Call[api.Rollout](ctx, c, http.MethodGet, formatRolloutPath(id)+"?edits=false", nil)
 	if err != nil {
 		return current, err
 	}

@@ -44,7 +44,8 @@ func (s *Server) requireRolloutOwner(next http.Handler) http.Handler {
 }
 
 func (s *Server) getRollout(r *http.Request) (api.Rollout, error) {
-	return s.rollouts.DescribeRollout(r.Context(), r.PathValue("id"), r.URL.Query().Get("hosts") == "true")
+	query := r.URL.Query()
+	return s.rollouts.DescribeRollout(r.Context(), r.PathValue("id"), rollouts.DocumentOptions{IncludesHosts: query.Get("hosts") == "true", OmitsEdits: query.Get("edits") == "false"})
 }
 
 func (s *Server) getRolloutOwnership(r *http.Request) (api.RolloutOwnership, error) {

@@ -20,6 +20,32 @@ import (
 // maxNamedHostCount bounds each list of hosts in a document.
 const maxNamedHostCount = 100
 
+// HostScan holds the problems of a rollout's hosts in its first services. A caller can extend it in several reads, none of which
+// delays the permits for long. The zero value has no service.
+type HostScan struct {
+	progress     api.RolloutProgress
+	serviceCount int
+	// The problems are those of a rollout with this status and direction.
+	status     plan.Status
+	isReversed bool
+}
+
+// ScanHosts extends scan by the services of edits that follow, until it has read maxHostCount hosts. It reports whether scan is complete.
+// It starts again if the rollout's status has changed.
+func (r *Reader) ScanHosts(scan *HostScan, record *plan.Rollout, edits []records.ServiceEdits, maxHostCount int) (isComplete bool) {
+	if scan.status != record.Status || scan.isReversed != record.IsReversed {
+		*scan = HostScan{status: record.Status, isReversed: record.IsReversed}
+	}
+	isWorkload := records.DecodeDetails(record).Workload != ""
+	for hostCount := 0; scan.serviceCount < len(edits) && hostCount < maxHostCount; scan.serviceCount++ {
+		if service := edits[scan.serviceCount].Service; service != "" {
+			r.addHostProblems(&scan.progress, record, &edits[scan.serviceCount], isWorkload)
+			hostCount += max(len(r.Recording.ListMembers(service)), len(r.Agents.ByService[service]))
+		}
+	}
+	return scan.serviceCount == len(edits)
+}
+
 func (r *Reader) addProgress(document *api.Rollout, record *plan.Rollout, edits []records.ServiceEdits, stages []records.StageSummary) {
 	stepIndex := record.PassedStageCount
 	if len(stages) > 0 && document.Status == api.RolloutRunning && record.Status != plan.StatusRevertQueued {
@@ -37,11 +63,10 @@ func (r *Reader) addProgress(document *api.Rollout, record *plan.Rollout, edits 
 			document.NextStageInSeconds = new(remaining.Seconds())
 		}
 	}
-	serviceSizes, isWorkload := map[string]int{}, records.DecodeDetails(record).Workload != ""
+	serviceSizes := map[string]int{}
 	for index := range edits {
 		if service := edits[index].Service; service != "" {
 			serviceSizes[service] = len(r.Recording.ListMembers(service))
-			r.addHostProblems(&document.RolloutProgress, record, &edits[index], isWorkload)
 		}
 	}
 	if record.Status == plan.StatusForward || record.Status == plan.StatusQueued {

@@ -37,7 +37,7 @@ func (w *reportWindow) selectHosts(hosts []string, now, timeout time.Duration) [
 	}
 	freeCount := max(0, maxInvitedReportCount-(len(invitedAt)-len(overdue)))
 	if len(uninvited) > freeCount {
-		w.deferredAt = now
+		w.deferredAt, overdue = now, nil
 	}
 	slices.SortStableFunc(overdue, func(a, b string) int { return cmp.Compare(invitedAt[a], invitedAt[b]) })
 	selected := slices.Concat(uninvited[:min(len(uninvited), freeCount)], overdue)
