@@ -16,8 +16,9 @@ const maxInvitedReportCount = 8192
 type reportWindow struct {
 	// invitedAt is empty unless more hosts have had to report than fit into the window. It then holds the invited ones that still have to.
 	invitedAt map[string]time.Duration
-	// deferredAt is the last time at which a host had to wait for its first invitation.
-	deferredAt time.Duration
+	// deferredAt is the last time at which hosts had to wait for their first invitation, and firstDeferred the first of them.
+	deferredAt    time.Duration
+	firstDeferred string
 }
 
 // selectHosts returns those of hosts to invite now: the first ones that have had no invitation, and then those whose one is older than timeout.
@@ -37,7 +38,7 @@ func (w *reportWindow) selectHosts(hosts []string, now, timeout time.Duration) [
 	}
 	freeCount := max(0, maxInvitedReportCount-(len(invitedAt)-len(overdue)))
 	if len(uninvited) > freeCount {
-		w.deferredAt, overdue = now, nil
+		w.deferredAt, w.firstDeferred, overdue = now, uninvited[freeCount], nil
 	}
 	slices.SortStableFunc(overdue, func(a, b string) int { return cmp.Compare(invitedAt[a], invitedAt[b]) })
 	selected := slices.Concat(uninvited[:min(len(uninvited), freeCount)], overdue)
@@ -63,11 +64,24 @@ func (g *Gate) inviteHosts() {
 		if invitation.IsReport {
 			hosts := g.reports.selectHosts(invitation.Hosts, g.clock, g.config.Timeouts.Permit)
 			g.output.Invitations = append(g.output.Invitations, g.state.InviteReports(hosts)...)
+			g.extendReportTimeouts()
 		} else if isRepetition || isNew {
 			g.output.Invitations = append(g.output.Invitations, invitation)
 		}
 	}
 	if g.invitedNumber = number; isRepetition {
 		g.invitedAt = g.clock
+	}
+}
+
+// extendReportTimeouts follows selectHosts. It restarts the timeout of each start that may have a host without an invitation.
+func (g *Gate) extendReportTimeouts() {
+	if g.reports.firstDeferred == "" || g.reports.deferredAt != g.clock {
+		return
+	}
+	for _, e := range g.queue {
+		if e.claim.Status == plan.StatusQueued && !g.state.IsInvitedBefore(e.claim.Rollout, g.reports.firstDeferred) {
+			e.reportsDeferredAt = g.clock
+		}
 	}
 }

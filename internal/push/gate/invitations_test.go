@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/revision"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
@@ -30,4 +33,38 @@ func TestReportsAreInvitedWithinAWindowThatSilentHostsCannotFill(t *testing.T) {
 	window.selectHosts(nil, 5*timeout, timeout)
 	testsupport.AssertEqual(t, "few hosts again", window.selectHosts(hosts[:2], 5*timeout, timeout), hosts[:2])
 	testsupport.AssertEqual(t, "their repetition", window.selectHosts(hosts[:2], 5*timeout+time.Second, timeout), hosts[:2])
+}
+
+func TestSmallStartIsInvitedFirstAndKeepsItsTimeoutBesideALargeOne(t *testing.T) {
+	state, g := plan.NewState(), New(Config{ID: "leader", Timeouts: NewDefaultTimeouts()})
+	addHost := func(name, service string) {
+		state.SetHost(name, &plan.Host{Identity: plan.Identity{Name: name, Service: service, Trust: plan.TrustVerified}, Incarnation: 1})
+		state.SetPresence(name, service, plan.PresenceHealthy)
+	}
+	for index := range 5 * maxInvitedReportCount {
+		addHost(fmt.Sprintf("api-%05d", index), "api")
+	}
+	addHost("web-1", "web")
+	for id, services := range map[string][]string{"large": {"api", "web"}, "small": {"web"}} {
+		var targets []plan.Target
+		for _, service := range services {
+			targets = append(targets, plan.Target{Service: service, Edits: []plan.Edit{{Path: revision.Path(id), Value: "1"}}, Paths: revision.Paths{revision.Path(id)}})
+		}
+		state.SetRollout(id, &plan.Rollout{Request: plan.Request{ID: id, Plan: make([]spec.Stage, 1)}, Status: plan.StatusQueued}, targets)
+	}
+	state.SetProgress(plan.Progress{Number: 1, Leader: "leader"})
+	var invited, rehearsed []string
+	// No host reports.
+	for now := time.Duration(0); now <= g.config.Timeouts.Report+time.Second; now += time.Second {
+		output := g.Step(state, now, time.Time{})
+		g.FinishProposal(OutcomeRefused)
+		for _, invitation := range output.Invitations {
+			invited = append(invited, invitation.Hosts...)
+		}
+		for _, rehearsal := range output.Rehearsals {
+			rehearsed = append(rehearsed, rehearsal.Step.Rollout)
+		}
+	}
+	testsupport.AssertEqual(t, "first invited host", invited[0], "web-1")
+	testsupport.AssertEqual(t, "rehearsed starts", rehearsed, []string{"small"})
 }

@@ -46,6 +46,8 @@ type Result struct {
 type entry struct {
 	claim    plan.Claim
 	queuedAt time.Duration
+	// reportsDeferredAt is the last time at which a host of a start may have lacked its invitation to report.
+	reportsDeferredAt time.Duration
 	// isIncident is true for the start and the forward steps of a rollout with a plan.Incident.
 	isIncident bool
 	// step is nil until the claim has reserved its hosts and budgets. rehearsal is nil until its turn.
@@ -145,7 +147,7 @@ func (g *Gate) updateClaims() {
 }
 
 func (g *Gate) isDeferred(e *entry) bool {
-	awaitsReports := e.claim.Status == plan.StatusQueued && g.clock-max(e.queuedAt, g.reports.deferredAt) < g.config.Timeouts.Report && g.state.AwaitsReports(e.claim.Rollout)
+	awaitsReports := e.claim.Status == plan.StatusQueued && g.clock-max(e.queuedAt, e.reportsDeferredAt) < g.config.Timeouts.Report && g.state.AwaitsReports(e.claim.Rollout)
 	return awaitsReports || g.clock < e.retryAt && g.state.GetRecordingID() == e.retryRecording
 }
 

@@ -89,6 +89,12 @@ func (service *serviceState) countQueuedTargets() int {
 	return count
 }
 
+// IsInvitedBefore reports whether ListInvitations puts all recorded hosts that a queued start awaits before a connected host.
+func (s *State) IsInvitedBefore(rolloutID, host string) bool {
+	rollout := s.rollouts[rolloutID]
+	return rollout != nil && len(rollout.targets) < s.findService(s.presences[host].service).countQueuedTargets()
+}
+
 // InviteReports returns the invitations for some hosts of one with IsReport. Consecutive hosts that lack the same paths share one.
 func (s *State) InviteReports(hosts []string) (invitations []Invitation) {
 	for _, name := range hosts {

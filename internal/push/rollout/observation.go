@@ -82,6 +82,9 @@ func (a *Agents) ScanChangedAgents(previous *Agents) iter.Seq[*twinv1.HostPresen
 		for _, pair := range [][2]*Agents{{a, previous}, {previous, a}} {
 			for service, presences := range pair[0].ByService {
 				others := pair[1].ByService[service]
+				if len(others) == len(presences) && len(others) > 0 && &others[0] == &presences[0] {
+					continue
+				}
 				for index, presence := range presences {
 					if (index >= len(others) || others[index] != presence) && !yield(presence) {
 						return
