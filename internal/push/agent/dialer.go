@@ -26,6 +26,7 @@ const (
 type dialer struct {
 	tlsConfig *tls.Config
 	slots     chan struct{}
+	admission *link.Admission
 }
 
 // dialedRelay is an open connection without streams.
@@ -38,14 +39,13 @@ type dialedRelay struct {
 // never delays one that a halt cannot reach yet.
 type dialerPair struct {
 	urgent, background *dialer
-	saturation         *saturationMonitor
 }
 
 func newDialerPair(tlsConfig *tls.Config) dialerPair {
+	admission := link.NewAdmission()
 	return dialerPair{
-		urgent:     &dialer{tlsConfig, make(chan struct{}, urgentSlotCount)},
-		background: &dialer{tlsConfig, make(chan struct{}, backgroundSlotCount)},
-		saturation: &saturationMonitor{countRunnable: countRunnableGoroutines},
+		urgent:     &dialer{tlsConfig, make(chan struct{}, urgentSlotCount), admission},
+		background: &dialer{tlsConfig, make(chan struct{}, backgroundSlotCount), admission},
 	}
 }
 
@@ -56,6 +56,7 @@ func (d *dialer) acquireSlot(ctx context.Context) (releaseSlot func()) {
 		return func() {}
 	case d.slots <- struct{}{}:
 	}
+	d.admission.WaitForCPU(ctx)
 	releaseSlot = sync.OnceFunc(func() { <-d.slots })
 	time.AfterFunc(handshakeSlotTimeout, releaseSlot)
 	return releaseSlot

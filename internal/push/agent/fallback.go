@@ -74,15 +74,11 @@ func (g *hostGroup) searchRelay(ctx context.Context, dialers dialerPair) (relay 
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	hasNoAnswer := isolation == twinv1.Isolation_ISOLATION_FROM_SERVERS
 	opened, addresses := make(chan dialedRelay), g.listUnlinkedRelays()
 	for index, address := range addresses {
 		delay := time.Duration(index) * min(maxSearchGap, searchDuration/time.Duration(len(addresses)))
 		go func() {
-			// The missing answers may only be waiting for this process.
-			if sleep(ctx, delay); hasNoAnswer {
-				dialers.saturation.waitForCPU(ctx)
-			}
+			sleep(ctx, delay)
 			selected.dialUntilOpen(ctx, address, pushlink.NewSearchConfig(isolation), opened)
 		}()
 	}

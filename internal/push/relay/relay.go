@@ -8,7 +8,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"time"
 
@@ -24,11 +23,6 @@ import (
 const (
 	retryDelay      = 100 * time.Millisecond
 	warningInterval = 5 * time.Second
-	// handshakesPerCore bounds the concurrent TLS handshakes. Without a bound, thousands of
-	// agents share the CPU until all of them time out. See journal/halts-and-permits.md.
-	handshakesPerCore = 128
-	// handshakeSlotTimeout frees the slot of a stalled peer, whose handshake may still finish.
-	handshakeSlotTimeout = 500 * time.Millisecond
 )
 
 // Config configures a relay.
@@ -48,9 +42,10 @@ type Relay struct {
 	metrics           *metrics
 	requests          *queue[*stream]
 	enrollmentLimiter *rate.Limiter
-	// These record any message of a server, one of a server that knows a leader, and one of the leader on a direct link.
-	serverContact, majorityContact, leaderContact contact
-	agentWarnings, serverWarnings                 rate.Sometimes
+	// These record any message of a server, and one of a server that knows a leader.
+	serverContact, majorityContact contact
+	leaderContact                  leaderContact
+	agentWarnings, serverWarnings  rate.Sometimes
 
 	// haltMutex guards the path of a halt, which shares no lock with presence updates.
 	haltMutex   sync.RWMutex
@@ -101,8 +96,9 @@ func (r *Relay) Serve(ctx context.Context, listener net.Listener) {
 	})
 	tlsConfig := r.newTLSConfig()
 	r.config.Logger.Info("relay started", "address", r.config.Address, "servers", r.config.Servers)
-	handshakeSlots := make(chan struct{}, handshakesPerCore*runtime.GOMAXPROCS(0))
+	admission := link.NewAdmission()
 	for {
+		admission.WaitForCPU(ctx)
 		accepted, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -112,12 +108,12 @@ func (r *Relay) Serve(ctx context.Context, listener net.Listener) {
 			time.Sleep(retryDelay)
 			continue
 		}
-		handshakeSlots <- struct{}{}
-		releaseSlot := sync.OnceFunc(func() { <-handshakeSlots })
-		time.AfterFunc(handshakeSlotTimeout, releaseSlot)
+		if link.IsDialAbandoned(accepted, pushlink.AgentConfig) {
+			_ = accepted.Close() // The agent dials again if it still needs a link.
+			continue
+		}
 		running.Go(func() {
 			conn, err := link.Accept(ctx, accepted, tlsConfig, pushlink.AgentConfig)
-			releaseSlot()
 			if err == nil {
 				err = r.serveConnection(ctx, conn)
 			}

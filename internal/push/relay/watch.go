@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -24,6 +25,30 @@ const (
 	leaderTimeout = 3 * pushlink.LeaderAnnouncementInterval
 )
 
+// leaderContact records the leader's announcements on the direct links.
+type leaderContact struct {
+	contact
+	// conn is the link of the last announcement, until it ends or continues without further ones.
+	conn atomic.Pointer[link.Conn]
+}
+
+func (c *leaderContact) recordResponse(conn *link.Conn, isLeader bool) {
+	if isLeader {
+		c.recordMessage()
+		c.conn.Store(conn)
+	} else if !c.isWithin(leaderTimeout) {
+		c.removeLink(conn)
+	}
+}
+
+func (c *leaderContact) removeLink(conn *link.Conn) { c.conn.CompareAndSwap(conn, nil) }
+
+// hasDirectLink is also true while the leader is silent, until its link times out. A second link repeats every
+// presence, which would make a slow leader or relay slower still.
+func (c *leaderContact) hasDirectLink() bool {
+	return c.conn.Load() != nil || c.isWithin(leaderTimeout)
+}
+
 func (r *Relay) dialServer(ctx context.Context, address, path string) (*link.Conn, error) {
 	return link.DialHTTP(ctx, address, path, r.config.Identity.ClientTLS(pki.RoleServer), pushlink.RelayConfig)
 }
@@ -43,7 +68,7 @@ func (r *Relay) maintainWatch(ctx context.Context, address string) {
 // the leader plans stages, and it cannot stage or revert hosts whose presence it lacks.
 func (r *Relay) maintainLeaderWatch(ctx context.Context) {
 	for attempt := 0; ctx.Err() == nil; time.Sleep(retryDelay) {
-		if !r.leaderContact.isWithin(leaderTimeout) {
+		if !r.leaderContact.hasDirectLink() {
 			// maintainWatch reports unreachable servers, and a server without a leader is no fault of the link.
 			_ = r.runWatch(ctx, r.config.Servers[attempt%len(r.config.Servers)], pushlink.LeaderWatchPath)
 			attempt++
@@ -67,8 +92,9 @@ func (r *Relay) runWatch(ctx context.Context, address, path string) error {
 	if isDirect {
 		r.addWatch(conn)
 		defer r.removeWatch(conn)
+		defer r.leaderContact.removeLink(conn)
 	}
-	for isDirect || !r.leaderContact.isWithin(leaderTimeout) {
+	for isDirect || !r.leaderContact.hasDirectLink() {
 		var response twinv1.WatchResponse
 		if err := conn.ReceiveMessage(&response); err != nil {
 			return err
@@ -87,8 +113,8 @@ func (r *Relay) runWatch(ctx context.Context, address, path string) error {
 		if response.GetHasLeader() || response.GetLeader() {
 			r.majorityContact.recordMessage()
 		}
-		if isDirect && response.GetLeader() {
-			r.leaderContact.recordMessage()
+		if isDirect {
+			r.leaderContact.recordResponse(conn, response.GetLeader())
 		}
 	}
 	return nil
