@@ -63,7 +63,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K47 | After a restore, a host that misses a revert keeps the value, as drift (`host-misses-revert-after-restore`) | Fixed | `TestHostThatMissesARevertAfterARestoreRollsBack` |
 | K48 | A rollback also withdraws other running rollouts' values, unrehearsed (`rollback-withdraws-other-rollout`) | Partly fixed | One rollout that was rehearsed alone stays: `TestRollbackKeepsARunningRolloutThatWasRehearsedAlone`. Keeping all gave unrehearsed configs. XF |
 | K49 | A reverted key stays managed (`reverted-key-overwrites-new-host`); a host gets no zone value before a recording has its zone | Partly fixed | The first: `TestImageKeepsItsOwnValueOfARevertedKey` |
-| K50 | `twin config export` omits zone and host values, so `--local` rehearses another config (`export-omits-zone-values`) | Not reached | XF for a zone. It needs a level for zones in `fleet.yaml`. |
+| K50 | `twin config export` omits zone and host values, so `--local` rehearses another config (`export-omits-zone-values`) | Fixed | `TestLocalRehearsalOfAnExportHasTheCommittedConfig`. No rehearsal of a person has the values of single hosts, so the export omits them. |
 | K51 | A paused virtual machine applies on an expired permit (`known-32`) | No fix | Its expected failure was removed; the manual states the assumption. |
 | K52 | A request that 0.3.0 served acts again if retried after the upgrade (`retry-across-upgrade-acts-twice`) | No fix | |
 | K53 | A write error stays in `twin status` after the revert (`write-error-outlasts-revert`) | Fixed | `TestWriteErrorEndsWithTheRevertOfItsRollout` |

@@ -17,6 +17,9 @@ type FleetConfig struct {
 	Keys             map[string]ApplicationKey            `json:"keys,omitempty"`
 	Controllers      map[ControllerName]ControllerProcess `json:"controllers,omitempty"` // absent: the stock controller
 	Checks           *Margins                             `json:"checks,omitempty"`      // read it with GetMargins
+	// Overrides holds the committed edits that the levels above cannot state: those of zones, and removals. They apply last, in order.
+	// No snapshot's config has them, because a cluster reads them from its ledger.
+	Overrides []ScopedEdit `json:"overrides,omitempty"`
 	// AreKeysUnknown marks a stand-in for a config that could not be loaded. Any application key may then be secret.
 	AreKeysUnknown bool `json:"-"`
 	// ExecutableDigests holds the digests of Controllers, if the config belongs to a snapshot.
@@ -169,12 +172,13 @@ func (d *decoder) readFleetConfig(node *yaml.Node) FleetConfig {
 // readFleetSections also returns the node of each configured service's name.
 func (d *decoder) readFleetSections(node *yaml.Node) (fleet FleetConfig, serviceNodes map[string]*yaml.Node) {
 	// Settings are read last, because `keys` may follow them in the file.
-	var defaultsNode, servicesNode, importedNode *yaml.Node
+	var defaultsNode, servicesNode, importedNode, overridesNode *yaml.Node
 	d.readFields("the fleet configuration", node, fields{
 		"defaults":          func(_ string, node *yaml.Node) { defaultsNode = node },
 		"services":          func(_ string, node *yaml.Node) { servicesNode = node },
 		"imported_defaults": d.bindImportedDefaults(&fleet),
 		"imported":          func(_ string, node *yaml.Node) { importedNode = node },
+		"overrides":         func(_ string, node *yaml.Node) { overridesNode = node },
 		"keys":              func(name string, node *yaml.Node) { fleet.Keys = d.readApplicationKeys(name, node) },
 		"controllers":       func(name string, node *yaml.Node) { fleet.Controllers = d.readControllers(name, node) },
 		"checks":            func(name string, node *yaml.Node) { fleet.Checks = d.readMargins(name, node) },
@@ -189,7 +193,26 @@ func (d *decoder) readFleetSections(node *yaml.Node) (fleet FleetConfig, service
 	if servicesNode != nil {
 		fleet.Services = d.readServiceSettings("services", servicesNode, &fleet, serviceNodes)
 	}
+	if overridesNode != nil {
+		fleet.Overrides = d.readOverrides(overridesNode, &fleet)
+	}
 	return fleet, serviceNodes
+}
+
+func (d *decoder) readOverrides(node *yaml.Node, fleet *FleetConfig) []ScopedEdit {
+	checkKey := d.newKeyChecker(fleet)
+	return readList(d, "overrides", node, maxValueCount, func(item *yaml.Node) (edit ScopedEdit) {
+		readers := d.bindEdit(&edit, &changeSource{keyLines: map[string]int{}, serviceLines: map[string]int{}})
+		delete(readers, "multiply")
+		d.readFields("an override", item, readers, "services")
+		if edit.Services.IsAll() || slices.ContainsFunc(edit.ListKeys(), isPlatformKey) {
+			d.failf(item, "an override must name its services, and can have no fleet-wide key")
+		}
+		for _, keyName := range slices.Sorted(maps.Keys(edit.Set)) {
+			checkKey(keyName, item)
+		}
+		return edit
+	})
 }
 
 func (d *decoder) bindImportedDefaults(fleet *FleetConfig) func(string, *yaml.Node) {

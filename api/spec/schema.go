@@ -125,6 +125,9 @@ func newFleetSchema() Schema {
 		"keys": newMapSchema(newObjectSchema(Schema{
 			"inert": booleanSchema, "secret": booleanSchema, "effects": newMapSchema(Schema{"type": "string"}),
 		})),
+		"overrides": newListSchema(newObjectSchema(Schema{
+			"services": newListSchema(nameSchema), "zones": newListSchema(nameSchema), "set": settingsReference, "unset": newListSchema(nameSchema),
+		}, "services")),
 		"controllers": newControllersSchema(), "imported": newMapSchema(settingsReference), "imported_defaults": settingsReference,
 		"checks": newObjectSchema(Schema{
 			"failed_requests": newObjectSchema(Schema{"factor": ratioSchema, "fraction": ratioSchema}),

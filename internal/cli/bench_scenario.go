@@ -38,7 +38,7 @@ func loadScenarioWorkload(ctx context.Context, fleetDirectory, name, changePath 
 	if changePath == "" && scenario.IsRelative(&selected[0]) {
 		return kernelbench.Workload{}, spec.Errorf("", 0, "scenario %s selects its faults relative to a change, so it needs --change", name)
 	}
-	source, _, err := snapshot.Build(ctx, fleetDirectory)
+	source, err := snapshot.BuildLocal(ctx, fleetDirectory)
 	if err != nil {
 		return kernelbench.Workload{}, err
 	}

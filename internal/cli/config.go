@@ -27,8 +27,8 @@ const configShowHelp = `Show the committed config: fleet.yaml and imports, then 
 has its origin. Values that only some hosts have follow, and then the hosts that
 do not hold their desired config.`
 
-const configExportHelp = `Print the committed config as a fleet.yaml. Secret values, and values that only
-some zones or hosts have, are left out.`
+const configExportHelp = `Print the committed config as a fleet.yaml. Like a rehearsal on the cluster, it
+leaves out secret values and those of single hosts.`
 
 const configAdoptHelp = `Make the drifted values of a service's hosts their desired config. A value that most
 hosts hold becomes the committed one. Any other stays on its hosts until a rollout
@@ -79,7 +79,7 @@ func newConfigShowCommand() *cobra.Command {
 	var fleetDirectory string
 	showCluster := callAndPrint(func(ctx context.Context, cluster *client.Client, arguments []string) (api.Config, error) {
 		return cluster.GetConfig(ctx, strings.Join(arguments, ""))
-	}, writeConfig)
+	}, func(output io.Writer, config api.Config) { writeConfig(output, config, "(found on hosts)") })
 	command := &cobra.Command{
 		Use: "show [SERVICE]", Short: "Show the current config, with the origin of each value", Long: configShowHelp, Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -90,7 +90,7 @@ func newConfigShowCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printResult(command, config, func(output io.Writer) { writeConfig(output, config) })
+			return printResult(command, config, func(output io.Writer) { writeConfig(output, config, "(fleet.yaml)") })
 		},
 	}
 	command.Flags().StringVar(&fleetDirectory, "local", "", "read this fleet `directory` instead of the cluster")
@@ -98,7 +98,7 @@ func newConfigShowCommand() *cobra.Command {
 }
 
 func readLocalConfig(ctx context.Context, fleetDirectory, service string) (api.Config, error) {
-	built, _, err := snapshot.Build(ctx, fleetDirectory)
+	built, err := snapshot.BuildLocal(ctx, fleetDirectory)
 	if err != nil {
 		return api.Config{}, err
 	}
@@ -106,10 +106,13 @@ func readLocalConfig(ctx context.Context, fleetDirectory, service string) (api.C
 	if err != nil {
 		return api.Config{}, err
 	}
-	return mix.DescribeConfig(&built.Fleet, mix.CollectInferred(&built.Fleet, prepared), service)
+	config, err := mix.DescribeConfig(&built.Fleet, mix.CollectInferred(&built.Fleet, prepared), service)
+	config.Overrides = mix.DescribeOverrides(&built.Fleet, service)
+	return config, err
 }
 
-func writeConfig(output io.Writer, config api.Config) {
+// writeConfig prints defaultSource for an override without a rollout.
+func writeConfig(output io.Writer, config api.Config, defaultSource string) {
 	fmt.Fprintln(output, "SERVICE\tKEY\tVALUE\tORIGIN")
 	for _, service := range slices.Sorted(maps.Keys(config.Services)) {
 		for _, key := range slices.Sorted(maps.Keys(config.Services[service])) {
@@ -131,7 +134,7 @@ func writeConfig(output io.Writer, config api.Config) {
 			scope += " in " + override.Zone
 		}
 		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n",
-			override.Service, override.Key, api.FormatValue(override.Value), scope, cmp.Or(override.Rollout, "(found on hosts)"))
+			override.Service, override.Key, api.FormatValue(override.Value), scope, cmp.Or(override.Rollout, defaultSource))
 	}
 	writeHostDifferences(output, config.HostDifferences, max(len(config.Drift), len(config.Behind)))
 }

@@ -57,7 +57,7 @@ func prepareLocalRehearsal(ctx context.Context, fleetDirectory string, request a
 	if local.scenarios, err = spec.SelectScenarios(request.Scenarios, request.ScenarioNames); err != nil {
 		return nil, err
 	}
-	built, _, err := snapshot.Build(ctx, fleetDirectory)
+	built, err := snapshot.BuildLocal(ctx, fleetDirectory)
 	if ctx.Err() != nil {
 		return nil, describeCancellation(ctx)
 	} else if err != nil {

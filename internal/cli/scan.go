@@ -67,7 +67,7 @@ func (f *scanFlags) scanOnCluster(ctx context.Context, onProgress func(api.Scan)
 }
 
 func (f *scanFlags) scanLocally(ctx context.Context, onProgress func(api.Scan)) (api.Scan, error) {
-	built, _, err := snapshot.Build(ctx, f.fleetDirectory)
+	built, err := snapshot.BuildLocal(ctx, f.fleetDirectory)
 	if err != nil {
 		return api.Scan{}, err
 	}

@@ -54,8 +54,7 @@ Also list the missing settings and metrics for which edits need an approval.`,
 // openSnapshotArgument builds the snapshot of a fleet directory, or downloads the one with that ID.
 func openSnapshotArgument(ctx context.Context, argument string) (*snapshot.Snapshot, error) {
 	if info, err := os.Stat(argument); err == nil && info.IsDir() {
-		built, _, err := snapshot.Build(ctx, argument)
-		return built, err
+		return snapshot.BuildLocal(ctx, argument)
 	}
 	cluster, err := client.NewFromEnvironment()
 	if err != nil {

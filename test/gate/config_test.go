@@ -11,6 +11,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
@@ -237,4 +238,21 @@ func TestEditsOfOneZoneAndOfThePlatform(t *testing.T) {
 	c.revertRollout(ids[1])
 	c.waitForValue("threads", "32", "api-0001")
 	c.waitForValue("threads", "16", "api-0000", "api-0002", "web-0001")
+}
+
+func TestLocalRehearsalOfAnExportHasTheCommittedConfig(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	c.completeChange("unset: [threads]")
+	c.completeChange("zones: [east-1], set: {threads: 137}")
+	directory := t.TempDir()
+	recording := testsupport.RequireValue(snapshot.Open(t.Context(), c.storeRecording(fleetConfig), c.Client.FetchChunk))
+	testsupport.RequireNoError(t, recording.WriteRecording(t.Context(), directory, snapshot.TelemetryFileNames[0]))
+	testsupport.RequireNoError(t, os.WriteFile(filepath.Join(directory, snapshot.ConfigFileName), []byte(c.runCommand("config", "export")), 0o600))
+
+	change := "services: [api], set: {threads: 20}"
+	local := clustertest.RunJSON[api.Rehearsal](c, c.Cluster, 0, "rehearse", c.writeFile("change.yaml", "{"+change+"}"), "--local", directory, "--scenario", "steady-state")
+	testsupport.AssertEqual(t, "local edits", local.Edits, c.rehearseChange(change).Edits)
+	testsupport.AssertEqual(t, "local overrides", clustertest.RunJSON[api.Config](c, c.Cluster, 0, "config", "show", "api", "--local", directory).Overrides,
+		[]api.ConfigOverride{{Service: "api", Key: "threads"}, {Service: "api", Key: "threads", Value: new(spec.Value("137")), Zone: "east-1"}})
+	testsupport.AssertEqual(t, "an upload warns of the overrides", strings.Contains(c.runCommand("snapshot", "create", directory), "`overrides`"), true)
 }

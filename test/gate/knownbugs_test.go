@@ -2,7 +2,6 @@ package gate
 
 import (
 	"os"
-	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
@@ -27,11 +26,4 @@ func TestTokenThatWasRevokedAfterTheBackupIsRefusedBeforeARelayConnects(t *testi
 	testsupport.RequireNoError(t, server.Start())
 	c.runCommand("history")
 	knownbug.Expect(t, "revoked-token-works-after-restore", revoked.newCommand("history").Run() == nil, "the revoked token reads the history")
-}
-
-func TestExportHasTheValueOfAZone(t *testing.T) {
-	c := startCluster(t, localcluster.Options{}, "api")
-	c.completeChange("zones: [east-1], set: {threads: 137}")
-	testsupport.AssertEqual(t, "the committed config has the value", strings.Contains(c.runCommand("config", "show"), "137"), true)
-	knownbug.Expect(t, "export-omits-zone-values", !strings.Contains(c.runCommand("config", "export"), "137"), "a local rehearsal of the export lacks the zone's value")
 }

@@ -16,45 +16,81 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/telemetry"
 )
 
-// Build reads a fleet directory. Invalid input yields a *spec.InputError.
+// Build reads a fleet directory as the recording that a cluster stores, which lacks the `overrides` of fleet.yaml. Invalid input yields a *spec.InputError.
 func Build(ctx context.Context, fleetDirectory string) (*Snapshot, telemetry.Coverage, error) {
+	built, pushes, coverage, err := buildRecording(ctx, fleetDirectory)
+	var services []string
+	for _, push := range pushes {
+		services = append(services, push.Service)
+	}
+	slices.Sort(services)
+	coverage.AddWarning("services whose `overrides` only --local reads, because a cluster has its own committed values", slices.Compact(services))
+	return built, coverage, err
+}
+
+// BuildLocal is Build for a command without a cluster. The result pins the `overrides` of fleet.yaml, as a cluster pins its committed config.
+func BuildLocal(ctx context.Context, fleetDirectory string) (*Snapshot, error) {
+	built, pushes, _, err := buildRecording(ctx, fleetDirectory)
+	if err != nil || len(pushes) == 0 {
+		return built, err
+	}
+	return built.DeriveMix(Mix{Pushes: pushes})
+}
+
+// listOverridePushes returns the pushes of overrides, which hosts have had throughout the recording, for the services and zones of the fleet.
+func (f *Fleet) listOverridePushes(overrides []spec.ScopedEdit) (pushes []Push) {
+	for _, override := range overrides {
+		zones := slices.DeleteFunc(slices.Clone(override.Zones), func(name string) bool {
+			return !slices.ContainsFunc(f.Zones, func(zone Zone) bool { return zone.Name == name })
+		})
+		for _, service := range override.Services.Names {
+			if _, isRecorded := f.FindService(service); isRecorded && (len(zones) > 0 || len(override.Zones) == 0) {
+				pushes = append(pushes, Push{Service: service, Zones: zones, Edit: override.Edit, AppliedUnixMilli: 1})
+			}
+		}
+	}
+	return pushes
+}
+
+func buildRecording(ctx context.Context, fleetDirectory string) (*Snapshot, []Push, telemetry.Coverage, error) {
 	files, err := findFleetFiles(fleetDirectory)
 	if err != nil {
-		return nil, telemetry.Coverage{}, err
+		return nil, nil, telemetry.Coverage{}, err
 	}
 	fleet, err := readHostsFile(files.hosts, files.machines)
 	if err != nil {
-		return nil, telemetry.Coverage{}, err
+		return nil, nil, telemetry.Coverage{}, err
 	}
 	ctx, cancel := context.WithCancel(ctx) // An error in another file does not wait for the telemetry.
 	defer cancel()
 	awaitRecording := fleet.startReadingTelemetry(ctx, files.telemetry)
 	absentServices, err := fleet.readCallsAndConfig(files)
 	if err != nil {
-		return nil, telemetry.Coverage{}, err
+		return nil, nil, telemetry.Coverage{}, err
 	}
 	executables, err := ReadExecutables(files.config, fleet.Config.Controllers)
 	if err != nil {
-		return nil, telemetry.Coverage{}, err
+		return nil, nil, telemetry.Coverage{}, err
 	}
 	coverage, err := fleet.setTelemetry(ctx, awaitRecording)
 	if err != nil {
-		return nil, telemetry.Coverage{}, err
+		return nil, nil, telemetry.Coverage{}, err
 	}
 	if files.metrics != "" {
 		err = fleet.readMetricsFile(files.metrics, &coverage)
 	}
 	if err != nil {
-		return nil, telemetry.Coverage{}, err
+		return nil, nil, telemetry.Coverage{}, err
 	}
 	coverage.AddWarning("services whose calls or settings are ignored because hosts.csv has no host of theirs", absentServices)
 	coverage.AddWarning("files that are not read, although their names resemble those of fleet files", files.ignored)
 	coverage.AddWarning("services or zones that are treated as distinct but differ only in letter case", fleet.findCaseCollisions())
+	pushes := fleet.listOverridePushes(fleet.Config.Overrides)
 	built, err := New(*fleet, executables)
 	if err == nil {
 		err = built.checkStatedDigests(files.config)
 	}
-	return built, coverage, err
+	return built, pushes, coverage, err
 }
 
 // checkStatedDigests refuses an executable other than the one that an exported config pins.

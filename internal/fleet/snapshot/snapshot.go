@@ -37,6 +37,7 @@ func New(fleet Fleet, executables map[spec.ControllerName][]byte) (*Snapshot, er
 		return nil, err
 	}
 	fleet.Config = fleet.Config.RedactSettings()
+	fleet.Config.Overrides = nil
 	config, err := json.Marshal(&fleet.Config)
 	if err != nil {
 		return nil, fmt.Errorf("encode fleet config: %w", err)

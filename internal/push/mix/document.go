@@ -74,11 +74,14 @@ func DescribeConfig(fleet *snapshot.Fleet, inferred Inferred, service string) (a
 	return document, nil
 }
 
-// ExportConfig returns the fleet.yaml that states the config which fleet pins. That format has no values of
-// single zones or hosts, and cannot remove a default from one service. Secret values are left out.
+// ExportConfig returns the fleet.yaml that states the config which fleet pins, without secret values.
+// fleet is from BuildCommitted, and so has no values of single hosts.
 func ExportConfig(fleet *snapshot.Fleet) spec.FleetConfig {
 	exported := fleet.Config
 	exported.Controllers = fleet.Config.RedactControllers(fleet.Config.Controllers)
+	isOmitted := func(key string, value spec.Value) bool {
+		return isSecret(&fleet.Config, key, value) || fleet.Config.IsUndeclaredControllerKey(key)
+	}
 	copySettings := func(service string, settings spec.Settings, isTopLayer bool) spec.Settings {
 		copied := spec.Settings{}
 		maps.Copy(copied, settings)
@@ -91,9 +94,7 @@ func ExportConfig(fleet *snapshot.Fleet) spec.FleetConfig {
 				maps.Copy(copied, edit.Set)
 			}
 		}
-		maps.DeleteFunc(copied, func(key string, value spec.Value) bool {
-			return isSecret(&fleet.Config, key, value) || fleet.Config.IsUndeclaredControllerKey(key)
-		})
+		maps.DeleteFunc(copied, isOmitted)
 		return copied
 	}
 	exported.Defaults = copySettings("", fleet.Config.Defaults, true)
@@ -106,8 +107,63 @@ func ExportConfig(fleet *snapshot.Fleet) spec.FleetConfig {
 			exported.Services[service] = given
 			restorePushedValues(fleet, &exported, service)
 		}
+		if removal := buildRemovalOfDefaults(fleet, &exported, service); !removal.IsEmpty() {
+			exported.Overrides = append(exported.Overrides, spec.ScopedEdit{Services: spec.ServiceSet{Names: []string{service}}, Edit: removal})
+		}
+	}
+	for _, push := range fleet.Mix.Pushes {
+		if len(push.Zones) == 0 || push.RemovedUnixMilli != 0 {
+			continue
+		}
+		if edit := push.FilterKeys(func(key string) bool {
+			return !spec.IsPlatformKey(key) && (push.Set[key] == "" || !isOmitted(key, push.Set[key]))
+		}); !edit.IsEmpty() {
+			exported.Overrides = append(exported.Overrides, spec.ScopedEdit{Services: spec.ServiceSet{Names: []string{push.Service}}, Zones: push.Zones, Edit: edit})
+		}
 	}
 	return exported
+}
+
+// buildRemovalOfDefaults unsets the exported defaults that the pushes of service have removed, and keeps the service's own members of those keys.
+func buildRemovalOfDefaults(fleet *snapshot.Fleet, exported *spec.FleetConfig, service string) spec.Edit {
+	removal := assignments{}
+	var editedPaths revision.Paths
+	for _, edit := range fleet.ListCurrentEdits(service, nil) {
+		for _, key := range edit.ListKeys() {
+			editedPaths = editedPaths.Add(revision.Path(key))
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(mergeSettings(exported.ImportedDefaults, exported.Defaults))) {
+		isEdited := slices.ContainsFunc(editedPaths, func(parent revision.Path) bool { return parent.Contains(revision.Path(key)) })
+		if isEdited && !spec.IsPlatformKey(key) && exported.Services[service][key] == "" {
+			removal[key] = ""
+		}
+	}
+	maps.Copy(removal, assignments(exported.Services[service]).selectKeys(removal.removesParent))
+	return removal.toEdit()
+}
+
+// DescribeOverrides returns the edits that fleet pins, which snapshot.BuildLocal has read, for one service, or for all if service is empty.
+func DescribeOverrides(fleet *snapshot.Fleet, service string) (overrides []api.ConfigOverride) {
+	for _, push := range fleet.Mix.Pushes {
+		if service != "" && push.Service != service {
+			continue
+		}
+		zones := push.Zones
+		if len(zones) == 0 {
+			zones = []string{""}
+		}
+		for _, zone := range zones {
+			for _, key := range push.ListKeys() {
+				override := api.ConfigOverride{Service: push.Service, Key: key, Zone: zone}
+				if value, isSet := push.Set[key]; isSet {
+					override.Value = &value
+				}
+				overrides = append(overrides, override)
+			}
+		}
+	}
+	return overrides
 }
 
 // restorePushedValues states the built-in keys that resolve differently once a service's pushes are one level of
