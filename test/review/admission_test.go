@@ -20,7 +20,6 @@ import (
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/reviewtest"
 )
 
@@ -318,19 +317,4 @@ func TestEachReviewOfOneRequestRecordsItsAdmission(t *testing.T) {
 		testsupport.AssertEqual(t, "decision", decision, api.ObjectDecision{Allowed: true, Rehearsal: id})
 		c.Run(`twin history --json | jq -e 'any(.events[]; .action == "admitted" and .rehearsal == "` + id + `")'`)
 	}
-}
-
-func TestAnEditDoesNotPassByAnotherObjectThatIsNeverApplied(t *testing.T) {
-	c := startWebhookCluster(t)
-	before, after := version{1, 1000}, version{1, 640}
-	c.reviewVersions(1, before, after)
-	formatAutoscaler := func(minCount int) string {
-		return fmt.Sprintf(`{"apiVersion": "autoscaling/v2", "kind": "HorizontalPodAutoscaler", "metadata": {"name": "web", "namespace": "shop"},
-			"spec": {"scaleTargetRef": {"apiVersion": "apps/v1", "kind": "Deployment", "name": "web"}, "minReplicas": %d, "maxReplicas": 16}}`, minCount)
-	}
-	manifests := &api.Manifests{Base: before.formatJSON("web"), Head: after.formatJSON("web") + formatAutoscaler(14)}
-	review := testsupport.RequireValue(c.gate.SubmitRehearsal(t.Context(), api.RehearsalRequest{Manifests: manifests}))
-	testsupport.RequireValue(c.gate.WaitForRehearsal(t.Context(), review.ID, nil))
-	c.Expect(0, "twin rehearsal show "+review.ID, "PASS")
-	knownbug.Expect(t, "edit-passes-by-unapplied-object", c.requestAdmission(before, after, false).Allowed, "the cut is admitted without its autoscaler")
 }

@@ -126,12 +126,15 @@ func (s *Service) judgeReview(
 	if err != nil {
 		return buildDecision(review.ID, err)
 	}
+	if !request.DryRun { // The dry runs of one apply store none of its earlier objects.
+		err = checked.checkPartialChange(ctx, binding)
+	}
 	var started *api.WorkloadRollout
-	if request.IsStaged {
+	if err == nil && request.IsStaged {
 		started, err = checked.prepareWorkloadRollout(ctx, binding.Service, access.GetToken(ctx), request.DryRun)
 	}
 	if err == nil {
-		err = s.saveAdmission(ctx, requestID, request, edit, checked)
+		err = s.saveAdmission(ctx, requestID, request, edit, binding, checked)
 	}
 	if err == nil && checked.queued.ID != "" && !request.DryRun {
 		err = checked.queueRollout(ctx)

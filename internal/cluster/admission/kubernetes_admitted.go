@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/rehearsalrecord"
 	"github.com/kobaltline/twin/internal/cluster/rehearsals"
@@ -27,19 +28,21 @@ const admittedApprovalLifetime = 15 * time.Minute
 
 func (c *checkedReview) readAdmittedPushes() ([]snapshot.Push, error) {
 	admitted, err := c.listAdmittedReviews(c.pinned.RecordingID)
-	return reviews.ListAdmittedPushes(&c.pinned.Fleet, admitted, c.review), err
+	return reviews.ListAdmittedPushes(&c.pinned.Fleet, admitted, c.review, c.reviewIndex.WasAdmitted), err
 }
 
 // saveAdmission records an admitted edit, unless the request is a dry run. It returns errRehearsing if a concurrent admission
 // has outdated checked. An edit without a modelled key outdates no other check, so its commit needs no order.
-func (s *Service) saveAdmission(ctx context.Context, requestID string, request api.ObjectAdmissionRequest, edit *manifest.ObjectEdit, checked *checkedReview) error {
+func (s *Service) saveAdmission(
+	ctx context.Context, requestID string, request api.ObjectAdmissionRequest, edit *manifest.ObjectEdit, binding *manifest.Binding, checked *checkedReview,
+) error {
 	change := checked.review.Change
 	if err := s.checkAdmitter(ctx, change.Services.Names); err != nil || request.DryRun {
 		return err
 	}
 	var sequence uint64
 	if slices.ContainsFunc(change.Services.Names, func(service string) bool {
-		return !reviews.SelectModelledEdit(&checked.pinned.Fleet.Config, change, service).IsEmpty()
+		return !manifest.SelectModelledEdit(&checked.pinned.Fleet.Config, change, service).IsEmpty()
 	}) {
 		s.admissionMutex.Lock()
 		defer s.admissionMutex.Unlock()
@@ -55,7 +58,7 @@ func (s *Service) saveAdmission(ctx context.Context, requestID string, request a
 	admission := ledger.ObjectAdmission{
 		Rehearsal: checked.review.ID, Actor: access.GetToken(ctx).Name, ApprovalKey: checked.details.ApprovalKey, ApprovalExpiry: time.Now().Add(admittedApprovalLifetime).UTC(),
 		Detail:   fmt.Sprintf("%.1000s in namespace %.100s, by %.200s", edit, edit.Object.Namespace, cmp.Or(request.User, "an unknown user")),
-		Premises: checked.details.Premises, Sequence: sequence,
+		Premises: checked.details.Premises, Sequence: sequence, BindingNumber: checked.review.FindBindingNumber(binding),
 	}
 	stepID := ledger.FormatStepID(requestID, checked.review.ID) // One request can reach several reviews.
 	err := s.ledger.CallWithTimeout(ctx, func(ctx context.Context) error { return s.ledger.SaveAdmission(ctx, stepID, admission) })
@@ -104,25 +107,48 @@ func (c *checkedReview) checkWithAdmittedEdits(ctx context.Context) error {
 	if err != nil || len(c.admittedPushes) == 0 {
 		return err
 	}
-	combined := pinned.Mix
-	combined.Pushes = slices.Concat(combined.Pushes, c.admittedPushes)
-	derived, err := c.catalog.DeriveSnapshot(ctx, pinned.Snapshot, combined)
-	if err != nil {
-		return err
-	}
-	if _, err = c.rehearse(ctx, rehearsals.GateRehearsal{Change: c.change, SnapshotID: derived.ID}); err == nil {
-		err = c.ledger.ReadLocal(func(view *ledger.View) error {
-			return view.CheckRequiredVerdicts(c.details.ChangeDigest, derived.ID, scenarioset.GetBuiltInReferences())
-		})
-	}
-	if isRefusal(err) {
-		c.details.Snapshot = derived.ID // A new fit must pass there.
+	snapshotID, err := c.checkOnAdmittedEdits(ctx, c.change)
+	if isRefusal(err) && snapshotID != "" {
+		c.details.Snapshot = snapshotID // A new fit must pass there.
 		var services []string
 		for _, push := range c.admittedPushes {
 			services = append(services, push.Service)
 		}
 		err = api.Errorf(api.CodeGateRefused, "together with the edits of %.300s that `twin history` lists as admitted since the newest recording, %v. "+
 			"Review it again once a recording has those", strings.Join(slices.Compact(services), ", "), err)
+	}
+	return err
+}
+
+// checkOnAdmittedEdits requires passing verdicts of change on the committed config with admittedPushes, whose snapshot it returns.
+func (c *checkedReview) checkOnAdmittedEdits(ctx context.Context, change *spec.Change) (snapshotID string, err error) {
+	derived := c.pinned.Snapshot
+	if len(c.admittedPushes) > 0 {
+		combined := c.pinned.Mix
+		combined.Pushes = slices.Concat(combined.Pushes, c.admittedPushes)
+		if derived, err = c.catalog.DeriveSnapshot(ctx, c.pinned.Snapshot, combined); err != nil {
+			return "", err
+		}
+	}
+	if _, err = c.rehearse(ctx, rehearsals.GateRehearsal{Change: change, SnapshotID: derived.ID}); err != nil {
+		return derived.ID, err
+	}
+	return derived.ID, c.ledger.ReadLocal(func(view *ledger.View) error {
+		return view.CheckRequiredVerdicts(change.Digest(), derived.ID, scenarioset.GetBuiltInReferences())
+	})
+}
+
+// checkPartialChange refuses the object of binding if the state that it creates fails, because the review's pending objects may never be applied.
+// It follows checkWithAdmittedEdits, and may return errRehearsing.
+func (c *checkedReview) checkPartialChange(ctx context.Context, binding *manifest.Binding) error {
+	partial, pendingKeys := c.review.BuildPartialChange(&c.pinned.Fleet, binding, c.reviewIndex.IsLatestAdmission)
+	if partial == nil {
+		return nil
+	}
+	_, err := c.checkOnAdmittedEdits(ctx, partial)
+	if isRefusal(err) {
+		err = api.Errorf(api.CodeGateRefused, "the cluster lacks its edit of %.300s, without which %v. Apply that first, or review the edits in smaller steps",
+			strings.Join(pendingKeys, ", "), err)
 	}
 	return err
 }

@@ -1,18 +1,17 @@
 package reviews
 
 import (
-	"maps"
 	"reflect"
 	"slices"
 
-	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/fleet/manifest"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/push/mix"
 )
 
-// ListAdmittedPushes returns the modelled edits that the admitted reviews have for the services of next, and for related ones.
+// ListAdmittedPushes returns the modelled edits that the admitted objects of reviews have for the services of next, and for related ones.
 // Consecutive admissions of one review are its objects or a client's retries, so they count once, and not at all if next is that review.
-func ListAdmittedPushes(fleet *snapshot.Fleet, admitted []*Review, next *Review) (pushes []snapshot.Push) {
+func ListAdmittedPushes(fleet *snapshot.Fleet, admitted []*Review, next *Review, isAdmitted func(*manifest.Binding) bool) (pushes []snapshot.Push) {
 	hasSameEdits := func(a, b *Review) bool { return reflect.DeepEqual(a.bindings, b.bindings) }
 	var services []string
 	for _, review := range admitted {
@@ -28,7 +27,7 @@ func ListAdmittedPushes(fleet *snapshot.Fleet, admitted []*Review, next *Review)
 			continue
 		}
 		reviews := slices.DeleteFunc(slices.Clone(admitted), func(review *Review) bool {
-			return SelectModelledEdit(&fleet.Config, review.Change, service).IsEmpty()
+			return review.selectStoredEdit(&fleet.Config, service, isAdmitted).Modelled.IsEmpty()
 		})
 		reviews = slices.CompactFunc(append(reviews, next), hasSameEdits)
 		reviews = reviews[:len(reviews)-1]
@@ -36,7 +35,7 @@ func ListAdmittedPushes(fleet *snapshot.Fleet, admitted []*Review, next *Review)
 			reviews = reviews[:len(reviews)-1]
 		}
 		for _, review := range reviews {
-			push := snapshot.Push{Service: service, Edit: SelectModelledEdit(&fleet.Config, review.Change, service)}
+			push := snapshot.Push{Service: service, Edit: review.selectStoredEdit(&fleet.Config, service, isAdmitted).Modelled}
 			if len(review.Change.Accept) > 0 { // Its harm was approved, and does not count against a later change.
 				push.Baseline = push.Edit
 			}
@@ -63,17 +62,4 @@ func findRelatedServices(fleet *snapshot.Fleet, services []string) (isRelated []
 		isRelated = append(isRelated, isSelected[group])
 	}
 	return isRelated
-}
-
-// SelectModelledEdit returns the edit of service in change, without the keys that affect no built-in one.
-func SelectModelledEdit(config *spec.FleetConfig, change *spec.Change, service string) spec.Edit {
-	if !slices.Contains(change.Services.Names, service) {
-		return spec.Edit{}
-	}
-	full := change.GetEdit(service, "")
-	isUnmodelled := func(key string) bool { return len(config.ListAffectedKeys(key)) == 0 }
-	edit := spec.Edit{Set: maps.Clone(full.Set), Multiply: maps.Clone(full.Multiply), Unset: slices.DeleteFunc(slices.Clone(full.Unset), isUnmodelled)}
-	maps.DeleteFunc(edit.Set, func(key string, _ spec.Value) bool { return isUnmodelled(key) })
-	maps.DeleteFunc(edit.Multiply, func(key string, _ spec.Ratio) bool { return isUnmodelled(key) })
-	return edit
 }

@@ -40,6 +40,45 @@ type Index struct {
 	// admissions holds the history's, oldest first, up to the event with lastEventSequence. Of consecutive ones by one review it has the last.
 	admissions        []ledger.Event
 	lastEventSequence uint64
+	// admittedByKey holds the admitted edits of objects by manifest.Binding.Key, oldest first.
+	admittedByKey map[string][]admittedEdit
+}
+
+type admittedEdit struct {
+	binding    *manifest.Binding
+	admittedAt time.Time
+}
+
+// addAdmittedEdits adds the object of an admission, or all objects of its review if the event names none.
+func (x *Index) addAdmittedEdits(event ledger.Event) {
+	review := x.byID[event.Rehearsal]
+	if review == nil {
+		return
+	}
+	for index := range review.bindings {
+		if binding := &review.bindings[index]; event.BindingNumber == 0 || event.BindingNumber == index+1 {
+			x.admittedByKey[binding.Key] = append(x.admittedByKey[binding.Key], admittedEdit{binding, event.Time})
+		}
+	}
+}
+
+// WasAdmitted reports whether any admission, up to the last ListAdmitted, has the edit of binding.
+func (x *Index) WasAdmitted(binding *manifest.Binding) bool {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return slices.ContainsFunc(x.admittedByKey[binding.Key], func(admitted admittedEdit) bool { return admitted.binding.HasSameEdit(binding) })
+}
+
+// IsLatestAdmission is WasAdmitted for only the latest admission of the object.
+func (x *Index) IsLatestAdmission(binding *manifest.Binding) bool {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, admitted := range slices.Backward(x.admittedByKey[binding.Key]) {
+		if admitted.binding.MayShareNamespace(binding) {
+			return admitted.binding.HasSameEdit(binding)
+		}
+	}
+	return false
 }
 
 // ListAdmitted returns the review of each admission from start on, oldest first.
@@ -47,15 +86,20 @@ func (x *Index) ListAdmitted(view *ledger.View, start time.Time) ([]*Review, err
 	x.mutex.Lock()
 	var added []ledger.Event
 	expiry, knownSequence := time.Now().Add(-bindingLifetime), x.lastEventSequence
+	if err := x.addRehearsals(view, expiry); err != nil {
+		x.mutex.Unlock()
+		return nil, err
+	}
 	for event := range view.ScanHistory("") {
 		if event.Sequence <= knownSequence || event.Time.Before(expiry) {
 			break
 		}
 		if x.lastEventSequence = max(x.lastEventSequence, event.Sequence); event.Kind == ledger.EventAdmitted {
-			added = append(added, ledger.Event{Time: event.Time, Rehearsal: event.Rehearsal})
+			added = append(added, ledger.Event{Time: event.Time, Rehearsal: event.Rehearsal, BindingNumber: event.BindingNumber})
 		}
 	}
 	for _, event := range slices.Backward(added) {
+		x.addAdmittedEdits(event)
 		if last := len(x.admissions) - 1; last >= 0 && x.admissions[last].Rehearsal == event.Rehearsal {
 			x.admissions = x.admissions[:last]
 		}
@@ -114,6 +158,13 @@ func (r *Review) FindBinding(key string, matches func(*manifest.Binding) bool) *
 	return nil
 }
 
+// FindBindingNumber returns ledger.Event.BindingNumber for the edit of binding, which may be of another review.
+func (r *Review) FindBindingNumber(binding *manifest.Binding) int {
+	return 1 + slices.IndexFunc(r.bindings, func(own manifest.Binding) bool {
+		return own.Key == binding.Key && own.Namespace == binding.Namespace && own.Digest == binding.Digest
+	})
+}
+
 // addRehearsals adds those of view that are new, and removes those that were accepted before expiry.
 func (x *Index) addRehearsals(view *ledger.View, expiry time.Time) error {
 	var added []*Review
@@ -138,7 +189,7 @@ func (x *Index) addRehearsals(view *ledger.View, expiry time.Time) error {
 		added = append(added, &Review{stored.ID, stored.AcceptedAt, submitter, change, record.Submission.Bindings})
 	}
 	if x.lastSequence = newestSequence; x.byKey == nil {
-		x.byKey, x.byID = map[string][]*Review{}, map[string]*Review{}
+		x.byKey, x.byID, x.admittedByKey = map[string][]*Review{}, map[string]*Review{}, map[string][]admittedEdit{}
 	}
 	for _, rehearsal := range slices.Backward(added) {
 		x.byID[rehearsal.ID] = rehearsal
@@ -154,6 +205,11 @@ func (x *Index) addRehearsals(view *ledger.View, expiry time.Time) error {
 		for key, known := range x.byKey {
 			if x.byKey[key] = slices.DeleteFunc(known, func(r *Review) bool { return r.acceptedAt.Before(expiry) }); len(x.byKey[key]) == 0 {
 				delete(x.byKey, key)
+			}
+		}
+		for key, known := range x.admittedByKey {
+			if x.admittedByKey[key] = slices.DeleteFunc(known, func(edit admittedEdit) bool { return edit.admittedAt.Before(expiry) }); len(x.admittedByKey[key]) == 0 {
+				delete(x.admittedByKey, key)
 			}
 		}
 	}

@@ -22,10 +22,7 @@ func ReviewObjects(baseText, headText string, fields map[string]json.RawMessage,
 	if err := cmp.Or(oldErr, newErr); err != nil {
 		return nil, nil, err
 	}
-	before, after, err := groupObjects(oldObjects, newObjects, false, func(id WorkloadID) bool {
-		service, err := findService(fleet, "", id)
-		return service != "" || err != nil
-	})
+	before, after, err := groupReviewedObjects(oldObjects, newObjects, fleet)
 	if err != nil {
 		return nil, nil, file{}.wrapError(err)
 	}
@@ -38,11 +35,22 @@ func ReviewObjects(baseText, headText string, fields map[string]json.RawMessage,
 		runsAsCopy := service != "" && service != own && before.findOrAdd(id).findRunningID(id) != id
 		return runsAsCopy || change.GetEdit(service, "").Set[spec.AppliedReplicasKey] != ""
 	}
-	bindings, err := bindObjects(oldObjects, newObjects, services, listConfigOwners(before, after), findCommonNamespace(change, fleet), mayResetCount)
+	review := newPartialReview(oldObjects, newObjects, services)
+	bindings, err := review.bindObjects(listConfigOwners(before, after), findCommonNamespace(change, fleet), mayResetCount)
+	if err == nil && slices.ContainsFunc(change.ListKeys(), func(key string) bool { return len(fleet.Config.ListAffectedKeys(key)) > 0 }) {
+		err = review.addPartialEdits(bindings, fleet)
+	}
 	if err == nil {
 		change, err = MergeChanges(fields, change, other)
 	}
 	return change, bindings, file{}.wrapError(err)
+}
+
+func groupReviewedObjects(oldObjects, newObjects []object, fleet *snapshot.Fleet) (before, after Workloads, err error) {
+	return groupObjects(oldObjects, newObjects, false, func(id WorkloadID) bool {
+		service, err := findService(fleet, "", id)
+		return service != "" || err != nil
+	})
 }
 
 // diffInFleet also returns the service of each workload that differs.
@@ -187,12 +195,10 @@ func listConfigOwners(before, after Workloads) map[objectID][]string {
 }
 
 // bindObjects returns a Binding for each gated object that differs, and for each workload whose service does.
-func bindObjects(
-	oldObjects, newObjects []object, services map[WorkloadID]string, owners map[objectID][]string, defaultNamespace string, mayResetCount func(WorkloadID, string) bool,
-) (bindings []Binding, err error) {
-	versions := map[objectID][2]*Object{}
+func (r *partialReview) bindObjects(owners map[objectID][]string, defaultNamespace string, mayResetCount func(WorkloadID, string) bool) (bindings []Binding, err error) {
+	versions, services := map[objectID][2]*Object{}, r.services
 	var ids []objectID
-	for index, objects := range [][]object{oldObjects, newObjects} {
+	for index, objects := range [][]object{r.oldObjects, r.newObjects} {
 		for _, source := range slices.DeleteFunc(slices.Clone(objects), func(source object) bool { return !source.isGated() }) {
 			pair, isListed := versions[source.objectID]
 			if !isListed {
@@ -213,6 +219,9 @@ func bindObjects(
 			binding.BaseDigest = cmp.Or(versions[id][0], &Object{}).computePodDigest()
 		} else if edit.IsEmpty() {
 			continue
+		}
+		if !edit.IsEmpty() {
+			r.addObject(id, &edit, &binding)
 		}
 		if len(edit.orders) > 0 {
 			binding.ItemDigest, binding.Orders = edit.itemDigest, edit.orders

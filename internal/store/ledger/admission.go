@@ -15,6 +15,8 @@ type ObjectAdmission struct {
 	Actor     string `json:"actor"`
 	// Detail describes the edit and who has made it.
 	Detail string `json:"detail"`
+	// BindingNumber is that of the event.
+	BindingNumber int `json:"binding_number,omitempty"`
 	// The approval and the consents of ApprovalKey expire at ApprovalExpiry, unless they do earlier.
 	ApprovalKey    string    `json:"approval_key"`
 	ApprovalExpiry time.Time `json:"approval_expiry"`
@@ -33,7 +35,7 @@ var saveAdmissionCommand = defineCommand("save_admission", version4, applySaveAd
 // SaveAdmission adds admission to the history, and shortens its approvals. It refuses with ErrOutdated for its Premises or its Sequence.
 func (l *Ledger) SaveAdmission(ctx context.Context, requestID string, admission ObjectAdmission) error {
 	if !l.hasVersion(version5) {
-		admission.Premises, admission.Sequence = nil, 0
+		admission.Premises, admission.Sequence, admission.BindingNumber = nil, 0, 0
 	}
 	_, err := saveAdmissionCommand.execute(ctx, l, requestID, admission)
 	return err
@@ -46,7 +48,7 @@ func applySaveAdmission(tx *transaction, admission ObjectAdmission) (none struct
 	if admission.Sequence != 0 && admission.Sequence != tx.incrementCounter(orderedAdmissionCounter) {
 		return none, newRefusal(ErrOutdated, "another edit was admitted after the checks of this one")
 	}
-	tx.recordEvent(Event{Kind: EventAdmitted, Actor: admission.Actor, Rehearsal: admission.Rehearsal, Detail: admission.Detail})
+	tx.recordEvent(Event{Kind: EventAdmitted, Actor: admission.Actor, Rehearsal: admission.Rehearsal, Detail: admission.Detail, BindingNumber: admission.BindingNumber})
 	key, expiry := admission.ApprovalKey, admission.ApprovalExpiry
 	if approval, found := tx.GetApproval(key); found && approval.ExpiresAt.After(expiry) {
 		approval.ExpiresAt = expiry

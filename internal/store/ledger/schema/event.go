@@ -36,6 +36,8 @@ type Event struct {
 	Rehearsal string `json:"rehearsal,omitempty"`
 	Halt      string `json:"halt,omitempty"`
 	Detail    string `json:"detail,omitempty"`
+	// BindingNumber is the position, from 1, of an admitted object among the bindings of Rehearsal. It is 0 before version 5.
+	BindingNumber int `json:"binding_number,omitempty"`
 }
 
 // Tables that both package ledger and package legacy access. The values are part of the stored format.

@@ -1,0 +1,78 @@
+package reviews
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/kobaltline/twin/internal/fleet/manifest"
+	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
+)
+
+func formatDeployment(name string, image, cpuMillicores int) string {
+	return fmt.Sprintf(`{"apiVersion": "apps/v1", "kind": "Deployment", "metadata": {"name": %[1]q}, "spec": {
+		"template": {"spec": {"containers": [{"name": %[1]q, "image": "%[1]s:%d", "resources": {"limits": {"cpu": "%dm"}}}]}}}}`, name, image, cpuMillicores)
+}
+
+func formatAutoscaler(minCount int) string {
+	return fmt.Sprintf(`{"apiVersion": "autoscaling/v2", "kind": "HorizontalPodAutoscaler", "metadata": {"name": "web"},
+		"spec": {"scaleTargetRef": {"kind": "Deployment", "name": "web"}, "minReplicas": %d, "maxReplicas": 16}}`, minCount)
+}
+
+func newFleet(t *testing.T) *snapshot.Fleet {
+	return &snapshottest.New(t, snapshottest.Fleet{
+		Services: []snapshottest.Service{{Name: "api", HostCount: 4, CPU: 0.4}, {Name: "batch", HostCount: 4, CPU: 0.4}, {Name: "web", HostCount: 4, CPU: 0.4}},
+		Calls:    []snapshottest.Call{{Caller: "web", Callee: "api", Share: 1}},
+	}).Fleet
+}
+
+func newReview(t *testing.T, fleet *snapshot.Fleet, base, head string) *Review {
+	change, bindings, err := manifest.ReviewObjects(base, head, nil, nil, fleet)
+	testsupport.RequireNoError(t, err)
+	return &Review{Change: change, bindings: bindings}
+}
+
+const webKey, autoscalerKey = "apps/Deployment/web", "autoscaling/HorizontalPodAutoscaler/web"
+
+func newKeyMatcher(keys ...string) func(*manifest.Binding) bool {
+	return func(binding *manifest.Binding) bool { return slices.Contains(keys, binding.Key) }
+}
+
+func TestPartialChangeLacksThePendingObjectsOfRelatedServices(t *testing.T) {
+	fleet := newFleet(t)
+	base := formatDeployment("web", 1, 1000) + formatAutoscaler(4) + formatDeployment("api", 1, 1000) + formatDeployment("batch", 1, 1000)
+	formatHead := func(web string, minCount, apiMillicores int) string {
+		return web + formatAutoscaler(minCount) + formatDeployment("api", 2, apiMillicores) + formatDeployment("batch", 1, 2000)
+	}
+	cut := formatDeployment("web", 1, 500)
+	for name, c := range map[string]struct {
+		head                        string
+		storedKeys, expectedPending []string
+	}{
+		"pending autoscaler":              {formatHead(cut, 8, 1000), nil, []string{autoscalerKey}},
+		"stored autoscaler":               {formatHead(cut, 8, 1000), []string{autoscalerKey}, nil},
+		"pending callee":                  {formatHead(cut, 4, 2000), nil, []string{"apps/Deployment/api"}},
+		"pending image of a callee":       {formatHead(cut, 4, 1000), nil, nil},
+		"image without a stated envelope": {formatHead(formatDeployment("web", 2, 1000), 8, 1000), nil, nil},
+	} {
+		review := newReview(t, fleet, base, c.head)
+		partial, pendingKeys := review.BuildPartialChange(fleet, review.FindBinding(webKey, newKeyMatcher(webKey)), newKeyMatcher(c.storedKeys...))
+		testsupport.AssertEqual(t, name, pendingKeys, c.expectedPending)
+		if c.expectedPending != nil {
+			testsupport.AssertEqual(t, name+": services", partial.Services.Names, []string{"web"})
+			testsupport.AssertEqual(t, name+": has min_hosts", slices.Contains(partial.ListKeys(), "autoscaler.min_hosts"), false)
+		}
+	}
+}
+
+func TestALaterReviewIsRehearsedOnOnlyTheAdmittedObjects(t *testing.T) {
+	fleet := newFleet(t)
+	first := newReview(t, fleet, formatDeployment("web", 1, 1000)+formatAutoscaler(4), formatDeployment("web", 1, 800)+formatAutoscaler(8))
+	next := newReview(t, fleet, formatDeployment("web", 1, 800), formatDeployment("web", 1, 640))
+	for _, admittedKeys := range [][]string{{webKey}, {webKey, autoscalerKey}} {
+		pushes := ListAdmittedPushes(fleet, []*Review{first}, next, newKeyMatcher(admittedKeys...))
+		testsupport.AssertEqual(t, fmt.Sprint("min_hosts after ", admittedKeys), pushes[0].Set["autoscaler.min_hosts"] != "", len(admittedKeys) == 2)
+	}
+}
