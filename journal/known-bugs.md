@@ -37,7 +37,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K21 | After two edits, a recording counts as reflecting an undone value (`recording-assumes-replaced-aborted-value`) | Not reproduced | `TestRecordingReflectsAnAbortedValueUntilTheFirstOfTwoEdits` passes. |
 | K22 | Kubernetes stages measure neither CPU nor startup time (`envelope-of-pods-not-enforced`) | Partly fixed | CPU, with `metrics.k8s.io`: `TestStagesUnderDisturbances`. Startup time remains, and the CPU once the last old pod is gone. |
 | K23 | Only a Deployment's pod template is staged and reversed, and a complete update cannot be reverted | Not reached | |
-| K24 | A harmful object passes with a compensating one that is never applied (`edit-passes-by-unapplied-object`) | Not reached | XF |
+| K24 | A harmful object passes with a compensating one that is never applied (`edit-passes-by-unapplied-object`) | Partly fixed | Modelled keys and stated envelopes: `TestAnEditDoesNotPassByAnotherObjectThatIsNeverApplied`. It remains for a default or fitted envelope, and for objects that the webhook does not gate. |
 | K25 | The webhook gates no Services, routes or Secrets; Argo's and Flagger's steps check no approval or ConfigMap | Partly fixed | Flagger's blue/green, A/B and mirroring now count as steps: `TestNextStepFollowsTheController`. The rest remains. |
 | K26 | An admission that commits after its timeout escapes the mutex (`late-admission-escapes-its-mutex`) | Fixed | `TestACommandIsRefusedOnceItsPremisesAreOutdated` |
 | K27 | Other rollouts see a Kubernetes change only once a recording has it | Not reached | |
@@ -46,11 +46,11 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K30 | The import ignores node selectors and volumes' zones, and pools share spares (`tainted-nodes-count-as-spares`, `small-workload-lacks-spares`) | Not reached | The model needs several pools. |
 | K31 | A short startup deadline is not simulated, and a pushed target shifts with a sidecar (`diff-drops-probe-timing`, `pushed-target-keeps-old-capacity`) | Not reached | |
 | K32 | A pod escapes a stage's hold if the webhook dies (`reinstalled-chart-holds-no-pods`) | Fixed | `TestStagesUnderDisturbances` |
-| K33 | A fleet-wide stage misses harm to one service (`stage-misses-harm-to-one-of-many-services`, `known-14`) | Partly fixed | The crash of a service's only host, among up to eleven such services: `TestCrashOfTheOnlyHostOfAServiceReversesAStageOfManyHosts`. XF for its CPU, and `other-version-clears-one-host-crash` for more services. |
+| K33 | A fleet-wide stage misses harm to one service (`stage-misses-harm-to-one-of-many-services`, `known-14`) | Partly fixed | The crash of a service's only host, among up to eleven such services: `TestCrashOfTheOnlyHostOfAServiceReversesAStageOfManyHosts`. Its CPU, among up to 50: `TestLastingCPUExcessOfTheOnlyHostOfAServiceReversesAFleetWideRollout`. XF for more services, also `other-version-clears-one-host-crash`. |
 | K34 | A value that hangs hosts after their bake can complete (`hosts-lost-one-stage-later-pass`) | Partly fixed | `TestValueThatHangsHalfOfTheHostsAfterTheirBakeIsReversed`. A quarter of the hosts, or two, still pass. |
 | K35 | Without `desired_hosts`, evictions in the last stage pass (`last-evictions-equal-scale-down`) | No fix | They equal a scale-down. |
 | K36 | An agent that loses its data in a stage escapes the CPU check (`erased-agent-passes-without-reload`) | Fixed | `TestRulesOfLateWrites` |
-| K37 | A stalled recording rule, or a sum of ports, passes a stage (`stalled-rule-passes-stages`, `ended-port-passes-stages`) | Partly fixed | A sum that loses 95% of its requests: `TestHostThatAloneLosesNearlyAllRequestsIsNoEvidence`. XF for a smaller share, and for a rule that the store does not list. |
+| K37 | A stalled recording rule, or a sum of ports, passes a stage (`stalled-rule-passes-stages`, `ended-port-passes-stages`) | Partly fixed | The rule: `TestRuleWhoseInputsHaveEndedIsNoEvidence`. A sum that loses 95% of its requests: `TestHostThatAloneLosesNearlyAllRequestsIsNoEvidence`. XF for a smaller share. |
 | K38 | A catch-up without its snapshot has no modelled effect or check of callers | Not reached | |
 | K39 | A merged catch-up has one member's error limit, a revert releases a failed one's other members, and a second disconnection does not hold it (`catch-up-group-skips-longer-bake`) | Partly fixed | The limit: `TestCatchUpHasTheLowestErrorLimitOfItsRollouts`. The rest seems gone, only by reading. |
 | K40 | An aborted rollout's values become defaults (`start-makes-aborted-value-default`, `adoption-makes-aborted-value-default`) | Fixed | `TestRulesOfVotes` |
@@ -70,7 +70,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K54 | Later edits are rehearsed on an admission that was never stored (`unstored-edit-refuses-its-correction`) | Partly fixed | For its correction: `TestAnEditIsNotRehearsedOnOneThatWasNeverStored`. It still counts for other edits. |
 | K55 | A restored server counts one halt's confirmations for the next (`halt-id-ignored-after-restore`) | Fixed | `TestAConfirmationEndsOnceItsHostHasDroppedTheHalt` |
 | K56 | The console checks a rollout's state before an action's commit, not in it (`key-of-start-disables-expected-state`) | Partly fixed | `TestExpectedStateHoldsWithTheKeyOfAStart`. It remains for a resume. |
-| K57 | Outcomes take retries for demand, blame the last rollout, ignore callers, and can stay `pending` (`retries-pass-as-demand`) | Partly fixed | Retries of recorded callers: `TestRetriesOfStableCallersAreNoDemand`. XF for entry points. The other three remain. |
+| K57 | Outcomes take retries for demand, blame the last rollout, ignore callers, and can stay `pending` (`retries-pass-as-demand`) | Partly fixed | Retries of recorded callers: `TestRetriesOfStableCallersAreNoDemand`. Of outside clients, from the completion on: `TestRetriesOfOutsideClientsSinceTheRolloutAreNoDemand`. XF for a later onset. The other three remain. |
 | K58 | An explanation lacks the chain through two controllers (`explanation-lacks-joint-chain`) | Failed attempt | XF. For 0.6.0, naming a joint cause gained nothing. 54 of 55 new failures have the chain. |
 | K59 | The import confuses a removed crashed host with a scale-down (`known-19`) | Not reached | |
 | K60 | The README, changelog and manual have stale figures and claims | Partly fixed | The README says which figures predate model version 8, and they await new measurements. No test. |
@@ -167,7 +167,6 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Servers | A server was once unreachable for 60 s after a fault. | Tester |
 | Servers | A test of agents with many halts failed once on a stalled disk write. | Developer |
 | Stages | Two services on one machine may dilute each other's error rate. | Tester |
-| Stages | MetricsQL's `default` may hide an error series that awaits its sample, as `or` did. | Tester |
 | Stages | The CPU before an outage is unknown after a day, on a new or older agent, and for Kubernetes replicas. A costly fix of hosts that were all down then completes. | Developer |
 | Stages | A stage that a halt seals waits the rehearsed restart time, once 187 s, for hosts that never applied. | Developer |
 | Stages | Hosts that join while a stage waits for its own CPU excess keep the failing value. | Developer |

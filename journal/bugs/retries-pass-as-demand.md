@@ -5,8 +5,10 @@
 - Cause: On a busy service every request counted as demand, and a demand above the baseline's peak excuses errors and CPU.
 - Fix: The callers' own request rates bound the demand. If they send at least 95% of it and are within their baseline's peak, the requests that the service itself has failed are left out.
 - Wrong guess: Leaving out all failed requests would blame the service for the retries of its callee's errors.
-- Open: An entry point has no recorded caller. Its 300 requests a second with 60 successes are the same numbers after a surge that collapses it, and after a regression that its clients retry.
+- Second fix: An entry point has no recorded caller. Its 300 requests a second with 60 successes are the same numbers after a surge that collapses it, and after a regression that its clients retry. Only the onset differs.
+  So the failed requests are left out while the service has served fewer than its baseline's peak ever since the completion, unless it was overloaded before the start, or a caller has a surge. A surge that collapses it during its rollout is now harm.
+- Open: a collapse that begins later, or whose first ten minutes no recording has.
   Counting only the callers' successful requests was rejected: a real surge that collapses the callee would then be harm.
 - The rest of K57 is unchanged. A recording holds no cause, so harm names the last rollout. `pending` is true of a service that has no 15 minutes without a rollout. Comparing callers would be a new feature.
-- Tests: `TestRetriesOfStableCallersAreNoDemand`, and the expected failure `TestRetriesOfOutsideClientsAreNoDemand`, of `internal/push/outcome`.
+- Tests: `TestRetriesOfStableCallersAreNoDemand`, `TestRetriesOfOutsideClientsSinceTheRolloutAreNoDemand`, and the expected failure `TestRetriesOfOutsideClientsAreNoDemand`, of `internal/push/outcome`.
 - Cost: one index of the calls for each loaded recording.

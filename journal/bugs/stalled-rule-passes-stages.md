@@ -1,7 +1,11 @@
-# stalled-rule-passes-stages (open)
+# stalled-rule-passes-stages
 
 - Found by: a reader of the manual's limits (K37).
-- Symptom: A recording rule whose inputs ended before the apply gives current samples of old data, and the host counts as measured. A rule that the queried store lists is expanded, and gives no evidence.
+- Symptom: A recording rule whose inputs ended before the apply gave current samples of old data, and the host counted as measured. Only a rule that the queried store lists was expanded.
 - Cause: twin cannot see the inputs of a rule that another program evaluates.
-- No fix was attempted.
-- Expected failure: `TestRuleWhoseInputsHaveEndedIsNoEvidence` of `internal/push/signals`.
+- Fix: Such a rule gives samples for one window after its inputs end. So a host is evidence only with a sample from one window after the middle of the bake. Errors beyond the limit count at once.
+  A metric is recorded if its name has a colon. Its window is the duration in that name, as in `host:errors:rate1m`, or 5 minutes.
+- Rejected: `up`, which stays 1 when only the rule's inputs end. The decay of a recorded request rate looks like less demand.
+- Cost: With such a rule, a stage of 2 minutes takes 6, and each reading has two more queries. Other policies have no cost.
+- Limit: a recorded metric without a colon, or with a longer window than its name says.
+- Tests: `TestRuleWhoseInputsHaveEndedIsNoEvidence` of `internal/push/signals`, `TestStageWaitsForTheWindowOfARuleThatItCannotExpand` of `test/stagesim`.

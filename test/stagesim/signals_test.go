@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/model/health"
@@ -244,4 +245,16 @@ func TestHostThatAloneLosesNearlyAllRequestsIsNoEvidence(t *testing.T) {
 		f := runWithRequestFactors(t, spec.One/100, controlFactor)
 		testsupport.AssertEqual(t, f.describeState(), []bool{f.Rollout.IsReversed, f.Rollout.Status == plan.StatusComplete}, []bool{expectsReversal, !expectsReversal})
 	}
+}
+
+func TestStageWaitsForTheWindowOfARuleThatItCannotExpand(t *testing.T) {
+	f := newTestFleet(t, 3)
+	f.exportSeries("api")
+	f.Services, f.Signals.IsUnconfirmed, f.Signals.RuleWindow = []string{"api"}, map[string]bool{}, 5*time.Minute
+	f.onApply = func(host string) { f.Signals.IsUnconfirmed[host] = true }
+	f.runFor(400)
+	testsupport.AssertEqual(t, "stages within the window", f.Rollout.StageCount, 1)
+	f.onApply, f.Signals.IsUnconfirmed = func(string) {}, nil
+	f.runFor(3000)
+	testsupport.AssertEqual(t, f.describeState(), f.Rollout.Status, plan.StatusComplete)
 }

@@ -38,18 +38,21 @@ func (a *assessment) requireSamples(service *watchedService) {
 		coverage.AddHost(entry.Cohort, hasSamples)
 		// A sum of ports hides that the series of the failing requests have ended. Errors of the remaining ones still count.
 		factor, hasFactor := a.Signals.RequestFactors[name]
-		hasLostRequests := hasFactor && maxRequestDecrease*factor < controlFactor &&
-			entry.ErrorRate.After-entry.ErrorRate.Before <= int64(a.Limits.Services[service.name].MaxErrorRate)
-		if entry.Cohort == health.CohortStage && hasSeries && (!entry.ErrorRate.IsKnown || hasLostRequests) {
-			if entry.State = health.StateUnknown; !hasSamples {
+		hasLostRequests := hasFactor && maxRequestDecrease*factor < controlFactor
+		hasExcess := entry.ErrorRate.After-entry.ErrorRate.Before > int64(a.Limits.Services[service.name].MaxErrorRate)
+		isUnreliable := (hasLostRequests || a.Signals.IsUnconfirmed[name]) && !hasExcess
+		if entry.Cohort == health.CohortStage && hasSeries && (!entry.ErrorRate.IsKnown || isUnreliable) {
+			if entry.State = health.StateUnknown; !hasSamples || a.Signals.IsUnconfirmed[name] {
 				a.unsampled.AddHost(name, "")
 			}
 		}
 	}
 	if a.unsampled.Count > previousCount {
-		if a.sampleTimeout = max(a.sampleTimeout, scrapeTimeout); !coverage.HasSamples() {
-			a.sampleTimeout = outageTimeout
+		timeout := scrapeTimeout
+		if !coverage.HasSamples() {
+			timeout = outageTimeout
 		}
+		a.sampleTimeout = max(a.sampleTimeout, timeout+convertDuration(a.Signals.RuleWindow))
 	}
 	if coverage.IsMissing() {
 		a.unmonitoredService = cmp.Or(a.unmonitoredService, service.name)

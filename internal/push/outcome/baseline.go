@@ -31,7 +31,7 @@ type Baseline struct {
 	// cpuPerRequest is the mean of loads. recentFactor is at least 1, and is by how much all of the last ones exceed it.
 	cpuPerRequest, recentFactor     float64
 	meanRequestRate, maxRequestRate float64
-	// maxCallerRates holds the highest request rate of each caller. It is nil if the callers do not bound the demand.
+	// maxCallerRates holds the highest request rate of each caller.
 	maxCallerRates map[string]float64
 	// hasMetrics is true if the error rates are known.
 	hasMetrics                   bool
@@ -39,6 +39,13 @@ type Baseline struct {
 	// hostCount and hostCapacity are those of the last interval.
 	hostCount, hostCapacity float64
 	failureCount, hostHours float64
+	// endedAt is the start of the rollout.
+	endedAt time.Time
+}
+
+// isExceededBy reports whether an interval has a request rate that may explain errors and restarts.
+func (b *Baseline) isExceededBy(i *interval) bool {
+	return i.requestRate > maxDemandFactor*b.maxRequestRate
 }
 
 // ReadBaseline returns that of the samples before a time and outside gaps, or nil if those are too few.
@@ -56,9 +63,9 @@ func ReadBaseline(recording *Recording, service string, before time.Time, gaps [
 	last := intervals[len(intervals)-1]
 	baseline := &Baseline{
 		hostCount: math.Round(last.hostCount), hostCapacity: cmp.Or(divide(last.capacity, last.hostCount), 1), recentFactor: 1,
-		failureCount: sumIntervals(intervals, countFailures), hostHours: sumIntervals(intervals, getHostHours),
-		maxCallerRates: recording.readCallerRates(service, Span{intervals[0].Start, last.End}),
+		failureCount: sumIntervals(intervals, countFailures), hostHours: sumIntervals(intervals, getHostHours), endedAt: before,
 	}
+	baseline.maxCallerRates, _ = recording.readCallerRates(service, Span{intervals[0].Start, last.End})
 	if measured := selectIntervals(intervals, hasMetrics); isEvidence(measured) {
 		baseline.addErrorRates(measured)
 		baseline.addLoads(measured, predecessors)

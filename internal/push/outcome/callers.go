@@ -25,10 +25,10 @@ func NewRecording(fleet *snapshot.Fleet) *Recording {
 }
 
 // readCallerRates returns the highest request rate of each caller of a service in the points that overlap span.
-// It returns nil unless callers with known rates send minCallerShare of the service's demand.
-func (r *Recording) readCallerRates(service string, span Span) map[string]float64 {
+// share is the part of the service's demand that the callers with known rates send.
+func (r *Recording) readCallerRates(service string, span Span) (rates map[string]float64, share float64) {
 	callee, _ := r.FindService(service)
-	rates, share := map[string]float64{}, 0.0
+	rates = map[string]float64{}
 	for _, call := range r.callsByCallee[callee] {
 		caller := &r.Services[call.Caller]
 		for index, point := range caller.Metrics {
@@ -40,20 +40,46 @@ func (r *Recording) readCallerRates(service string, span Span) map[string]float6
 			share += call.Share.Float64()
 		}
 	}
-	if share < minCallerShare {
-		return nil
-	}
-	return rates
+	return rates, share
 }
 
-// hasStableCallers reports whether the callers send all of the demand, and none has more requests during span than the baseline allows.
+// hasCallerSurge reports whether a caller has more requests during span than the baseline allows. It also returns the callers' share of the demand.
+func (p *Prediction) hasCallerSurge(recording *Recording, span Span) (hasSurge bool, share float64) {
+	rates, share := recording.readCallerRates(p.Service, span)
+	for caller, rate := range rates {
+		hasSurge = hasSurge || rate > maxDemandFactor*p.Baseline.maxCallerRates[caller]
+	}
+	return hasSurge, share
+}
+
+// hasStableCallers reports whether the callers send all of the demand, and none has a surge during span.
 // A higher request rate of the service then consists of their retries.
 func (p *Prediction) hasStableCallers(recording *Recording, span Span) bool {
-	rates := recording.readCallerRates(p.Service, span)
-	for caller, rate := range rates {
-		if rate > maxDemandFactor*p.Baseline.maxCallerRates[caller] {
-			return false
+	hasSurge, share := p.hasCallerSurge(recording, span)
+	return !hasSurge && share >= minCallerShare
+}
+
+// countIntervalsOfCollapse returns the number of leading intervals of span in which the service, ever since its rollout, gets more requests
+// than in the baseline and serves fewer. A surge can cause that too, but rarely begins during a rollout, so those requests count as retries.
+func (p *Prediction) countIntervalsOfCollapse(recording *Recording, intervals []interval, span Span) (count int) {
+	if intervals[0].Start.Sub(span.Start) > 2*blockLength {
+		return 0
+	}
+	for ; count < len(intervals); count++ {
+		i := &intervals[count]
+		if !p.Baseline.isExceededBy(i) || i.requestRate*(1-i.errorRate) >= p.Baseline.maxRequestRate {
+			break
+		}
+		if hasSurge, _ := p.hasCallerSurge(recording, i.Span); hasSurge {
+			break
 		}
 	}
-	return rates != nil
+	if count == 0 {
+		return 0
+	}
+	earlier := readIntervals(recording.Fleet, p.Service, Span{p.Baseline.endedAt.Add(-2 * blockLength), p.Baseline.endedAt}, nil)
+	if len(earlier) > 0 && p.Baseline.isExceededBy(&earlier[len(earlier)-1]) {
+		return 0
+	}
+	return count
 }

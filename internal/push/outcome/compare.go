@@ -34,9 +34,10 @@ func (p *Prediction) Compare(recording *Recording, span Span, gaps []Span) (resu
 	if p.Baseline == nil || !isEvidence(intervals) {
 		return result, false
 	}
+	collapsedCount := p.countIntervalsOfCollapse(recording, intervals, span)
 	for index := range intervals {
 		// The requests that the service itself has failed are no demand, because the callers have sent them again.
-		if i := &intervals[index]; i.requestRate > maxDemandFactor*p.Baseline.maxRequestRate && p.hasStableCallers(recording, i.Span) {
+		if i := &intervals[index]; p.Baseline.isExceededBy(i) && (index < collapsedCount || p.hasStableCallers(recording, i.Span)) {
 			i.requestRate = max(p.Baseline.maxRequestRate, i.requestRate*(1-max(0, i.errorRate-i.calleeErrorRate)))
 		}
 	}

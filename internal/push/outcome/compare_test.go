@@ -15,6 +15,8 @@ import (
 
 // level is the constant load of api, on 10 hosts unless hostCount is set.
 type level struct {
+	// endOffset is added to the end of the later recording, which otherwise starts an hour after the rollout.
+	endOffset                                    time.Duration
 	cpu, requestRate, errorRate, calleeErrorRate float64
 	hostCount                                    int
 	// callerRequestRate is that of web, which sends callerShare of api's demand.
@@ -56,7 +58,7 @@ func compareLevels(t *testing.T, changeText string, before, after level, predece
 		Change: fleet.Config.StartFit(&change, envelope), Service: "api", Tolerance: envelope,
 	}
 	prediction := Prediction{Service: "api", Baseline: ReadBaseline(NewRecording(fleet), "api", testStart, nil, predecessors), Effect: testsupport.RequireValue(ComputeEffect(input))}
-	result, isCompared := prediction.Compare(NewRecording(after.buildFleet(t, testStart.Add(7*time.Hour))), Span{testStart, testStart.Add(observationTime)}, nil)
+	result, isCompared := prediction.Compare(NewRecording(after.buildFleet(t, testStart.Add(7*time.Hour+after.endOffset))), Span{testStart, testStart.Add(observationTime)}, nil)
 	testsupport.AssertEqual(t, "isCompared", isCompared, true)
 	return result
 }
@@ -122,6 +124,22 @@ func TestRetriesOfStableCallersAreNoDemand(t *testing.T) {
 	testsupport.AssertEqual(t, "surge of the caller", listSaturationHarms(t, 1, 150, 0), nil)
 	testsupport.AssertEqual(t, "retries of a callee's errors", listSaturationHarms(t, 1, 50, 0.8), nil)
 	testsupport.AssertEqual(t, "half of the demand from outside", listSaturationHarms(t, 0.5, 50, 0), nil)
+}
+
+func TestRetriesOfOutsideClientsSinceTheRolloutAreNoDemand(t *testing.T) {
+	for name, c := range map[string]struct {
+		after             level
+		expectedHarmCount int
+	}{
+		"collapse since the rollout":  {level{requestRate: 300, errorRate: 0.8, endOffset: -time.Hour}, 2},
+		"collapse before the rollout": {level{requestRate: 300, errorRate: 0.8, endOffset: -2 * time.Hour}, 0},
+		"surge that is partly served": {level{requestRate: 300, errorRate: 0.2, endOffset: -time.Hour}, 0},
+		"surge of a caller":           {level{requestRate: 300, errorRate: 0.8, endOffset: -time.Hour, callerShare: 0.5, callerRequestRate: 150}, 0},
+	} {
+		before := level{cpu: 0.4, requestRate: 100, callerShare: c.after.callerShare, callerRequestRate: 50}
+		c.after.cpu = 1
+		testsupport.AssertEqual(t, name, len(compareLevels(t, "set: {version: v2}", before, c.after).Harms), c.expectedHarmCount)
+	}
 }
 
 func TestRetriesOfOutsideClientsAreNoDemand(t *testing.T) {

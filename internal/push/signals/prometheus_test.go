@@ -180,6 +180,15 @@ func TestVictoriaMetricsGivesTheSameEvidence(t *testing.T) {
 	)
 	assertFallbackNeedsAbsence(t, url, appliedAt, fallbackQueries...)
 	assertFallbackNeedsAbsence(t, url, appliedAt, `WITH (r = REQUESTS) (sum(rate(logged_total[5m])) by (instance) or 0 * r) / r if served_total`)
+	for _, errorRate := range []string{
+		`(sum(rate(logged_total[5m])) by (instance) default 0) / sum(rate(served_total[5m])) by (instance)`,
+		`(sum(rate(logged_total{instance="a:80"}[5m])) by (instance) default 0) / sum(rate(served_total[5m])) by (instance)`,
+		`sum(rate(logged_total[5m])) by (instance) / sum(rate(served_total[5m])) by (instance) default 0`,
+	} {
+		testsupport.AssertEqual(t, errorRate+": evidence of a series that awaits its sample", hasEvidence(t, spec.Signals{Prometheus: url, ErrorRate: errorRate}, appliedAt), false)
+	}
+	withoutErrors := spec.Signals{Prometheus: url, ErrorRate: `(sum(rate(absent_total[5m])) by (instance) default 0) / sum(rate(served_total[5m])) by (instance)`}
+	testsupport.AssertEqual(t, "evidence without any series of errors", hasEvidence(t, withoutErrors, appliedAt), true)
 }
 
 func TestRecordedSamplesAreOnlyAsCurrentAsTheirInputs(t *testing.T) {

@@ -223,15 +223,28 @@ func (r metricsQLRestriction) restrict(expression metricsql.Expr) metricsql.Expr
 		}
 	case *metricsql.BinaryOpExpr:
 		node.Right = r.restrict(node.Right)
-		if strings.EqualFold(node.Op, "or") && !r.keepsUnsampled {
-			if left, err := metricsql.Parse(string(node.Left.AppendString(nil))); err == nil {
-				existing := metricsQLRestriction{r.sampleLimits, r.isInSubquery, true}.restrict(left)
-				node.Right = &metricsql.BinaryOpExpr{Op: "unless", GroupModifier: node.GroupModifier, Left: node.Right, Right: existing}
-			}
-		}
-		node.Left = r.restrict(node.Left)
+		return r.restrictLeftSide(node)
 	}
 	return expression
+}
+
+// restrictLeftSide keeps the right side of `or` and of `default` from standing for the series that the limits have removed.
+func (r metricsQLRestriction) restrictLeftSide(node *metricsql.BinaryOpExpr) metricsql.Expr {
+	operator, unrestricted := strings.ToLower(node.Op), string(node.Left.AppendString(nil))
+	node.Left = r.restrict(node.Left)
+	left, err := metricsql.Parse(unrestricted)
+	if err != nil || r.keepsUnsampled || operator != "or" && operator != "default" {
+		return node
+	}
+	existing := metricsQLRestriction{r.sampleLimits, r.isInSubquery, true}.restrict(left)
+	if operator == "or" {
+		node.Right = &metricsql.BinaryOpExpr{Op: "unless", GroupModifier: node.GroupModifier, Left: node.Right, Right: existing}
+		return node
+	}
+	// If the left side has no series at all, the result is the right side, which may lack the labels of hosts.
+	unsampled := fmt.Sprintf("((%s) unless (%s))", existing.AppendString(nil), node.Left.AppendString(nil))
+	node.Right = rawExpression(fmt.Sprintf("((%s) unless on () (count(%s) unless on () count(%s)))", node.Right.AppendString(nil), unsampled, node.Left.AppendString(nil)))
+	return rawExpression(fmt.Sprintf("((%s) unless %s)", node.AppendString(nil), unsampled))
 }
 
 // restrictRollup takes a selector or a subquery, with or without a range. filter is empty unless it selects the recent series of a selector.

@@ -140,7 +140,7 @@ func TestRestrictionKeepsEachDialect(t *testing.T) {
 	for query, expected := range map[string]string{
 		`histogram_count(rate({"http.duration"}[5m]))`: `histogram_count((rate({__name__="http.duration"}[2m]) and last_over_time({__name__="http.duration"}[1m])))`,
 		`a - a offset 1w`:               `(a and last_over_time(a[1m])) - a offset 1w`,
-		`sum(rate(a)) default 0`:        `sum((rate(a[120000ms]) and last_over_time(a[60000ms]))) default 0`,
+		`sum(rate(a)) ifnot 0`:          `sum((rate(a[120000ms]) and last_over_time(a[60000ms]))) ifnot 0`,
 		`rate(a[5m] offset 30s) if b`:   `(rate(a[90000ms] offset 30s) and last_over_time(a[30000ms] offset 30s)) if (b and last_over_time(b[60000ms]))`,
 		`median_over_time(sum(a)[5m:])`: `median_over_time(sum((a[60000ms] and last_over_time(a[60000ms] @ end())))[60000ms:15000ms])`,
 	} {
