@@ -40,9 +40,9 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K24 | A harmful object passes with a compensating one that is never applied (`edit-passes-by-unapplied-object`) | Partly fixed | Modelled keys and stated envelopes: `TestAnEditDoesNotPassByAnotherObjectThatIsNeverApplied`. It remains for a default or fitted envelope, and for objects that the webhook does not gate. |
 | K25 | The webhook gates no Services, routes or Secrets; Argo's and Flagger's steps check no approval or ConfigMap | Partly fixed | Flagger's blue/green, A/B and mirroring now count as steps: `TestNextStepFollowsTheController`. The rest remains. |
 | K26 | An admission that commits after its timeout escapes the mutex (`late-admission-escapes-its-mutex`) | Fixed | `TestACommandIsRefusedOnceItsPremisesAreOutdated` |
-| K27 | Other rollouts see a Kubernetes change only once a recording has it | Not reached | |
+| K27 | Other rollouts see a Kubernetes change only once a recording has it | Partly fixed | Forward stages: `TestStageIsAlsoRehearsedWithTheAdmittedEditsThatNoRecordingHas`. It remains for incidents, catch-ups and reverts, and for an admission during a stage's rehearsal. |
 | K28 | A chart's unusual values file passes as an application's (`unrecognized-chart-values-pass-as-opaque`) | Partly fixed | In `twin review`: `TestEveryChangedFileIsAccountedFor`. It remains for a file that no deployer names. |
-| K29 | Conditional fields and `lookup` are not reviewed (`conditional-template-is-not-reviewed`) | Partly fixed | Same test. `lookup` in packaged dependencies or helpers may remain. |
+| K29 | Conditional fields and `lookup` are not reviewed (`conditional-template-is-not-reviewed`) | Fixed | Same test, and `TestEditBehindAHelperOrADependencyNeedsAnApproval` |
 | K30 | The import ignores node selectors and volumes' zones, and pools share spares (`tainted-nodes-count-as-spares`, `small-workload-lacks-spares`) | Not reached | The model needs several pools. |
 | K31 | A short startup deadline is not simulated, and a pushed target shifts with a sidecar (`diff-drops-probe-timing`, `pushed-target-keeps-old-capacity`) | Not reached | |
 | K32 | A pod escapes a stage's hold if the webhook dies (`reinstalled-chart-holds-no-pods`) | Fixed | `TestStagesUnderDisturbances` |
@@ -51,7 +51,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K35 | Without `desired_hosts`, evictions in the last stage pass (`last-evictions-equal-scale-down`) | No fix | They equal a scale-down. |
 | K36 | An agent that loses its data in a stage escapes the CPU check (`erased-agent-passes-without-reload`) | Fixed | `TestRulesOfLateWrites` |
 | K37 | A stalled recording rule, or a sum of ports, passes a stage (`stalled-rule-passes-stages`, `ended-port-passes-stages`) | Partly fixed | The rule: `TestRuleWhoseInputsHaveEndedIsNoEvidence`. A sum that loses 95% of its requests: `TestHostThatAloneLosesNearlyAllRequestsIsNoEvidence`. XF for a smaller share. |
-| K38 | A catch-up without its snapshot has no modelled effect or check of callers | Not reached | |
+| K38 | A catch-up without its snapshot has no modelled effect or check of callers | Partly fixed | The callers: `TestCatchUpChecksItsCallersAfterItsSnapshotIsDeleted`. A change that no longer fits the recording has no modelled effect to allow, so the envelope alone bounds it. |
 | K39 | A merged catch-up has one member's error limit, a revert releases a failed one's other members, and a second disconnection does not hold it (`catch-up-group-skips-longer-bake`) | Partly fixed | The limit: `TestCatchUpHasTheLowestErrorLimitOfItsRollouts`. The rest seems gone, only by reading. |
 | K40 | An aborted rollout's values become defaults (`start-makes-aborted-value-default`, `adoption-makes-aborted-value-default`) | Fixed | `TestRulesOfVotes` |
 | K41 | After an agent's data is erased, a revert nests a dotted name (`erased-agent-data-nests-dotted-name`) | Fixed | `TestRollbackRestoresADottedNameAfterTheAgentsDataWasErased` |
@@ -153,11 +153,10 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Push | Seed 3 of `scripts/check-faults` did not name a scaled-away host. That matches what ed2e71d0 fixed, but was not rerun. | Developer |
 | Restore | An agent of 0.5.0 or earlier to which the lost ledger had named no key counts as a new host. | Developer |
 | Restore | With an agent of 0.5.0, a new host whose file is invalid at the agent's start still gets no committed config after a restore. | Developer |
-| Review | It may exit 0 for an umbrella chart's override, a source with values files that its deployer lacks, `lookup` in a helper template, or a `KubeVersion` branch beside another edit. | Tester |
-| Review | It may miss deployers outside the reviewed directory, `lookup` in packaged dependencies, or a plain manifest that moves to a directory which no deployer names. | Developer |
+| Review | It may miss deployers outside the reviewed directory. | Developer |
 | Review | `.Files.Get` with a computed name may need an approval for nothing. With only omissions, `twin approve` still prints "Next: twin rollout start". | Developer |
-| Review | It misses a decision by release or namespace behind a helper's result or in a packaged dependency, imports of programs, and remote Terraform modules. | Developer |
-| Review | A production overlay below `base`, or named `common` or `shared`, with an includer outside that directory counts as a base. An application's file named swagger, openapi or mkdocs is inert unless its source is stated. | Developer |
+| Review | It misses imports of programs, and remote Terraform modules. | Developer |
+| Review | A production overlay below `base`, or named `common` or `shared`, with an includer outside that directory counts as a base. | Developer |
 | Review | An ApplicationSet's `{{path}}` with values or patches needs an approval in every directory. | Developer |
 | Scale | Observed: 517,000 stand-ins that start at once on 8 cores never all connect. Suspects are `maintainLeaderWatch` and `presenceTable.mutex`. No fleet-wide push has run at that size. | Developer |
 | Scale | At 470,000 instances, a stage had only 350 of 2,850 hosts, `/v1/status` once stopped answering after a halt, and a reverse stage after a leader's death had 350 of 351 hosts. | Developer |

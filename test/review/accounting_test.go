@@ -1,7 +1,10 @@
 package review
 
 import (
+	"archive/tar"
+	"compress/gzip"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -220,6 +223,53 @@ func TestEditThatTheRenderingHidesNeedsAnApproval(t *testing.T) {
 		"release":          {mergeFiles(formatChart(`eq .Release.Name "eu"`), formatSet("source: {path: charts/web, helm: {releaseName: eu}}")), chartCut, "approval: charts/web"},
 		"overlay below a base's name": {files{"base/eu/kustomization.yaml": "resources: [web.yaml]", "base/eu/web.yaml": formatWeb("6", ""),
 			"base/preview/kustomization.yaml": "{resources: [../eu], replicas: [{name: web, count: 1}]}"}, files{"base/eu/web.yaml": formatWeb("2", "")}, "approval: base/eu"},
+	})
+}
+
+// formatArchive returns a packaged chart with the files of set.
+func formatArchive(t *testing.T, set files) string {
+	var packed strings.Builder
+	compressor := gzip.NewWriter(&packed)
+	archive := tar.NewWriter(compressor)
+	for path, content := range set {
+		testsupport.RequireNoError(t, archive.WriteHeader(&tar.Header{Name: path, Mode: 0o600, Size: int64(len(content))}))
+		testsupport.RequireValue(archive.Write([]byte(content)))
+	}
+	testsupport.RequireNoError(t, errors.Join(archive.Close(), compressor.Close()))
+	return packed.String()
+}
+
+func TestEditBehindAHelperOrADependencyNeedsAnApproval(t *testing.T) {
+	formatChart := func(directory, condition, helper string) files {
+		return mergeFiles(newChart(directory, "{{ if "+condition+" }}{{ .Values.count }}{{ else }}6{{ end }}"), files{
+			directory + "/templates/_helpers.tpl": `{{ define "name" }}web{{ end }}{{ define "inner" }}` + helper + `{{ end }}{{ define "outer" }}{{ include "inner" . }}{{ end }}`,
+		})
+	}
+	formatUmbrella := func(dependency files) files {
+		return files{"shop/Chart.yaml": "{apiVersion: v2, name: shop, version: 1.0.0}", "shop/values.yaml": "web: {count: 6}", "shop/charts/web-1.0.0.tgz": formatArchive(t, dependency)}
+	}
+	formatArgo := func(path string) files {
+		return files{"argo.yaml": formatObject("argoproj.io/v1alpha1", "Application", "web", "spec: {source: {path: "+path+"}, destination: {namespace: shop}}")}
+	}
+	const lookup, isOfShop = `{{ if lookup "v1" "Secret" "a" "b" }}a{{ end }}`, `eq (include "outer" .) "shop"`
+	umbrellaCut, otherObject := files{"shop/values.yaml": "web: {count: 1}"}, files{"charts/web/templates/a.yaml": formatObject("v1", "Service", "a", "")}
+	checkCommits(t, map[string]commitCase{
+		"lookup in a helper":        {formatChart("charts/web", `include "outer" .`, lookup), chartCut, "approval: charts/web/templates/web.yaml"},
+		"helper without lookup":     {formatChart("charts/web", `include "name" .`, lookup), chartCut, changedWeb},
+		"lookup in a dependency":    {formatUmbrella(formatChart("web", `include "outer" .`, lookup)), umbrellaCut, "approval: shop/charts/web/templates/web.yaml"},
+		"other value of it":         {formatUmbrella(formatChart("web", `include "outer" .`, lookup)), files{"shop/values.yaml": "web: {count: 6, a: 1}"}, ""},
+		"namespace in a helper":     {mergeFiles(formatChart("charts/web", isOfShop, "{{ .Release.Namespace }}"), formatArgo("charts/web")), chartCut, "approval: charts/web"},
+		"namespace in a dependency": {mergeFiles(formatUmbrella(formatChart("web", `eq .Release.Namespace "shop"`, "")), formatArgo("shop")), umbrellaCut, "approval: shop"},
+		"version beside another edit": {formatChart("charts/web", `semverCompare "<1.30-0" .Capabilities.KubeVersion.Version`, ""), mergeFiles(chartCut, otherObject),
+			"changed: Service a (new); approval: charts/web/templates/web.yaml"},
+		"obsolete version": {formatChart("charts/web", `semverCompare ">=1.19-0" .Capabilities.KubeVersion.Version`, ""), chartCut, changedWeb},
+		"values that the deployer lacks": {mergeFiles(chartFiles, formatArgo("charts/web"),
+			files{"eu.yaml": "count: 6", "twin-review.yaml": "sources: [{path: charts/web, values: [eu.yaml]}]"}), chartCut, "approval: charts/web"},
+		"override of an umbrella": {mergeFiles(chartFiles, files{"preview/values.yaml": "web: {count: 2}",
+			"preview/Chart.yaml": "{apiVersion: v2, name: preview, version: 1.0.0, dependencies: [{name: web, version: 1.0.0, repository: 'file://../charts/web'}]}"}), chartCut, "approval: charts/web"},
+		"application's file with a tool's name": {files{"swagger.yaml": "threads: 6"}, files{"swagger.yaml": "threads: 1"}, "file: swagger.yaml"},
+		"manifest that leaves its deployer": {mergeFiles(formatArgo("eu"), files{"eu/web.yaml": formatWeb("6", ""), "eu/a.yaml": formatObject("v1", "Service", "a", "")}),
+			files{"eu/web.yaml": "", "old/web.yaml": formatWeb("6", "")}, "approval: Deployment web"},
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/access"
+	"github.com/kobaltline/twin/internal/cluster/catalog"
 	"github.com/kobaltline/twin/internal/cluster/rehearsalrecord"
 	"github.com/kobaltline/twin/internal/cluster/rehearsals"
 	"github.com/kobaltline/twin/internal/cluster/reviews"
@@ -151,6 +152,21 @@ func (c *checkedReview) checkPartialChange(ctx context.Context, binding *manifes
 			strings.Join(pendingKeys, ", "), err)
 	}
 	return err
+}
+
+// ListConcurrentPushes returns the modelled edits of Kubernetes objects that pinned lacks, and that concern a stage of the rollout of rehearsalID to services.
+func (s *Service) ListConcurrentPushes(pinned *catalog.PinnedConfig, rehearsalID string, services []string) ([]snapshot.Push, error) {
+	admitted, err := s.listAdmittedReviews(pinned.RecordingID)
+	if err != nil || len(admitted) == 0 {
+		return nil, err
+	}
+	var own *reviews.Review
+	err = s.ledger.ReadLocal(func(view *ledger.View) error {
+		found, err := s.reviewIndex.FindRehearsals(view, rehearsalID)
+		own = cmp.Or(found...)
+		return err
+	})
+	return reviews.ListConcurrentPushes(&pinned.Fleet, admitted, services, own, s.reviewIndex.WasAdmitted), err
 }
 
 // listAdmittedReviews returns the review of each admission since the end of a recording, oldest first.

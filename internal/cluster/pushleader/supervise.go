@@ -137,5 +137,9 @@ func (s *Service) loadSupervisedRehearsal(ctx context.Context, rolloutID string)
 	if err == nil {
 		rehearsal.Change, rehearsal.Topology, err = s.loadRolloutRehearsal(ctx, rolloutID)
 	}
+	if err == nil && rehearsal.Topology == nil {
+		pinned, _ := s.catalog.PinCommitted(ctx) // Without any recording, no caller is known.
+		rehearsal.Committed = pinned.Snapshot
+	}
 	return rehearsal, err
 }

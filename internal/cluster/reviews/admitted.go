@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/manifest"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/push/mix"
@@ -12,7 +13,6 @@ import (
 // ListAdmittedPushes returns the modelled edits that the admitted objects of reviews have for the services of next, and for related ones.
 // Consecutive admissions of one review are its objects or a client's retries, so they count once, and not at all if next is that review.
 func ListAdmittedPushes(fleet *snapshot.Fleet, admitted []*Review, next *Review, isAdmitted func(*manifest.Binding) bool) (pushes []snapshot.Push) {
-	hasSameEdits := func(a, b *Review) bool { return reflect.DeepEqual(a.bindings, b.bindings) }
 	var services []string
 	for _, review := range admitted {
 		services = append(services, review.Change.Services.Names...)
@@ -29,7 +29,7 @@ func ListAdmittedPushes(fleet *snapshot.Fleet, admitted []*Review, next *Review,
 		reviews := slices.DeleteFunc(slices.Clone(admitted), func(review *Review) bool {
 			return review.selectStoredEdit(&fleet.Config, service, isAdmitted).Modelled.IsEmpty()
 		})
-		reviews = slices.CompactFunc(append(reviews, next), hasSameEdits)
+		reviews = slices.CompactFunc(append(reviews, next), (*Review).hasSameEdits)
 		reviews = reviews[:len(reviews)-1]
 		for len(reviews) > 0 && next.disprovesEdit(reviews[len(reviews)-1]) {
 			reviews = reviews[:len(reviews)-1]
@@ -62,4 +62,22 @@ func findRelatedServices(fleet *snapshot.Fleet, services []string) (isRelated []
 		isRelated = append(isRelated, isSelected[group])
 	}
 	return isRelated
+}
+
+// ListConcurrentPushes is ListAdmittedPushes for a stage of a rollout to services. own is nil, or the review whose edit the rollout delivers.
+func ListConcurrentPushes(fleet *snapshot.Fleet, admitted []*Review, services []string, own *Review, isAdmitted func(*manifest.Binding) bool) []snapshot.Push {
+	next := &Review{Change: &spec.Change{Services: spec.ServiceSet{Names: services}}}
+	if own != nil {
+		next.bindings = own.bindings
+		admitted = slices.DeleteFunc(slices.Clone(admitted), own.hasSameEdits)
+	}
+	pushes := ListAdmittedPushes(fleet, admitted, next, isAdmitted)
+	for index := range pushes {
+		pushes[index].IsConcurrent = true
+	}
+	return pushes
+}
+
+func (r *Review) hasSameEdits(other *Review) bool {
+	return reflect.DeepEqual(r.bindings, other.bindings)
 }

@@ -218,39 +218,6 @@ func (c *Comparison) checkDeployment(r *revisions, before, after *renderedSource
 	}
 }
 
-var (
-	lookupPattern  = regexp.MustCompile(`\{\{[^}]*\blookup\s+[("$.]`)
-	versionPattern = regexp.MustCompile(`Capabilities\.KubeVersion`)
-)
-
-// findUnrenderedTemplate returns a template of a source that calls `lookup`, and that differs or names values that do, or "". Without
-// kube_version, one that tests the cluster's version counts too, unless the rendering shows an edit.
-func (r *revisions) findUnrenderedTemplate(path string, changedInputs []string, isDifferent bool) string {
-	editedNames := map[string]bool{}
-	for _, input := range changedInputs {
-		oldValues, newValues := r.base.readMapping(input), r.head.readMapping(input)
-		for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(oldValues)), maps.Keys(newValues)) {
-			editedNames[name] = editedNames[name] || !reflect.DeepEqual(oldValues[name], newValues[name])
-		}
-	}
-	for _, input := range slices.Sorted(maps.Keys(r.head.inputs[path].isRead)) {
-		if !strings.Contains("/"+input, "/templates/") {
-			continue
-		}
-		text := r.head.readText(input)
-		if !lookupPattern.MatchString(text) && (isDifferent || r.head.config.KubeVersion != "" || !versionPattern.MatchString(text)) {
-			continue
-		}
-		if slices.Contains(changedInputs, input) ||
-			slices.ContainsFunc(valueNamePattern.FindAllStringSubmatch(text, -1), func(match []string) bool { return editedNames[match[1]] }) {
-			return input
-		}
-	}
-	return ""
-}
-
-var valueNamePattern = regexp.MustCompile(`\.Values\.(\w+)`)
-
 // checkDeployerInputs adds an omission for each changed component that a deployer adds, even if a kustomization includes it too.
 func (c *Comparison) checkDeployerInputs(r *revisions) {
 	for _, current := range r.deployers[r.head] {
@@ -272,8 +239,7 @@ func (r *revisions) mayBeDeployed(included source) bool {
 	isBase := directory != "" && slices.ContainsFunc(r.head.includers[included.Path], func(includer string) bool {
 		return !isWithin(r.head.locate(includer), r.head.locate(directory))
 	})
-	return slices.ContainsFunc(r.deployers[r.head], func(current deployer) bool { return current.path == included.Path }) ||
-		!r.head.isChart(included.Path) && !isBase
+	return !isBase || slices.ContainsFunc(r.deployers[r.head], func(current deployer) bool { return current.path == included.Path })
 }
 
 // checkIncludedSource adds an omission if a field of an included source differs, and no source that includes it shows that.

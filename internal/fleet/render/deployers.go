@@ -189,21 +189,33 @@ func listValues(documents ...any) map[string]string {
 	return values
 }
 
-// isMatchedBy reports whether a source renders its chart with all values that the deployer gives it.
+// isMatchedBy reports whether a source renders its chart with the values that the deployer gives it.
+// The source may have further ones only if the deployer reads a file that the repository lacks.
 func (d *deployer) isMatchedBy(t *tree, chart source) bool {
-	paths := append([]string{filepath.Join(chart.Path, "values.yaml")}, chart.Values...)
-	var documents []any
-	for _, path := range paths {
-		documents = append(documents, t.readMapping(path))
+	defaultsPath := filepath.Join(chart.Path, "values.yaml")
+	readValues := func(paths []string) map[string]string {
+		documents := []any{t.readMapping(defaultsPath)}
+		for _, path := range paths {
+			documents = append(documents, t.readMapping(path))
+		}
+		return listValues(documents...)
 	}
-	values := listValues(documents...)
-	for path, value := range d.values {
-		if values[path] != value {
+	rendered, deployed := readValues(chart.Values), d.values
+	if !slices.ContainsFunc(d.inputs, func(path string) bool { return !t.hasPath(path) }) {
+		deployed = readValues(d.inputs)
+		if maps.Copy(deployed, d.values); len(deployed) != len(rendered) {
+			return false
+		}
+	}
+	for path, value := range deployed {
+		if rendered[path] != value {
 			return false
 		}
 	}
 	return len(d.alteredKinds) == 0 &&
-		!slices.ContainsFunc(d.inputs, func(path string) bool { return t.hasPath(path) && !slices.Contains(paths, path) })
+		!slices.ContainsFunc(d.inputs, func(path string) bool {
+			return t.hasPath(path) && path != defaultsPath && !slices.Contains(chart.Values, path)
+		})
 }
 
 // hasReleaseOf is false if a template decides by the release's name or namespace, and the source renders its chart with another than the deployer's.
@@ -213,10 +225,19 @@ func (d *deployer) hasReleaseOf(t *tree, chart source) bool {
 		"Name":      d.release == t.getReleaseName(chart) || chart.Release != "" && actionPattern.MatchString(d.release),
 		"Namespace": d.namespace == "" || d.namespace == cmp.Or(chart.Namespace, unstatedNamespace) || chart.Namespace != "" && actionPattern.MatchString(d.namespace),
 	}
+	templates := t.readTemplates(chart.Path)
+	readsOtherRelease := templates.buildIncluderMatcher(func(text string) bool {
+		return slices.ContainsFunc(releaseFieldPattern.FindAllStringSubmatch(text, -1), func(match []string) bool { return !isEqual[match[1]] })
+	})
+	texts := slices.Collect(maps.Values(templates))
 	for input := range t.inputs[chart.Path].isRead {
-		for _, action := range actionPattern.FindAllString(t.readText(input), -1) {
-			if slices.ContainsFunc(releaseFieldPattern.FindAllStringSubmatch(action, -1), func(match []string) bool { return !isEqual[match[1]] }) &&
-				decisionPattern.MatchString(action) {
+		if !isTemplatePath(input) { // A template may evaluate values and other files.
+			texts = append(texts, t.readText(input))
+		}
+	}
+	for _, text := range texts {
+		for _, action := range actionPattern.FindAllString(text, -1) {
+			if decisionPattern.MatchString(action) && readsOtherRelease(action) {
 				return false
 			}
 		}

@@ -21,6 +21,9 @@ var (
 	// programPattern matches source code, scripts and pipelines.
 	programPattern = regexp.MustCompile(`\.(go|py|rb|rs|java|kts?|scala|cs|csproj|sln|c|cc|cpp|h|php|[cm]?[jt]sx?|vue|proto|html|s?css|sql|gradle|(ba|z)?sh|ps1|mk|tf)$|` +
 		`(^|/)((Docker|Container)file[\w.-]*|Makefile|[Jj]ustfile|Jenkinsfile|Taskfile\.ya?ml|\.gitlab-ci\.yml|\.travis\.yml|cloudbuild\.yaml)$|(^|/)\.(github|circleci)/`)
+	// documentationPathPattern matches the names of tools' files that an application's may have too, and documentationTextPattern the content of the former.
+	documentationPathPattern = regexp.MustCompile(`(^|/)(swagger|openapi|mkdocs)\.\w+$`)
+	documentationTextPattern = regexp.MustCompile(`\b(swagger|openapi|site_name|INHERIT)["']?\s*:`)
 	// versionLinePattern matches the apiVersion of a YAML document, also of one that does not parse.
 	versionLinePattern = regexp.MustCompile(`(?m)^apiVersion:.*`)
 	backstagePattern   = regexp.MustCompile(`^\W*apiVersion\W+[\w.]*backstage\.io/`)
@@ -40,6 +43,9 @@ func (t *tree) isToolFile(path string) bool {
 		return isMatch
 	}
 	text := t.readText(path)
+	if text != "" && documentationPathPattern.MatchString(path) && !documentationTextPattern.MatchString(text) {
+		return false
+	}
 	if !strings.Contains(text, "apiVersion") {
 		return true
 	}

@@ -213,7 +213,7 @@ var clockPattern = regexp.MustCompile(`\{\{[^}"]*\bnow\b|\{\{[^}]*[ (]now\s*(\||
 // readsClock reports whether a template of the source at path calls `now`.
 func (t *tree) readsClock(path string) bool {
 	for input := range t.inputs[path].isRead {
-		if strings.Contains("/"+input, "/templates/") && clockPattern.MatchString(t.readText(input)) {
+		if isTemplatePath(input) && clockPattern.MatchString(t.readText(input)) {
 			return true
 		}
 	}

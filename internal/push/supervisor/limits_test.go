@@ -47,6 +47,16 @@ func TestCatchUpKeepsItsEnvelopeAfterItsSnapshotIsDeleted(t *testing.T) {
 	testsupport.AssertEqual(t, "envelope", limits.Envelope, spec.Envelope{CPUCost: 2 * spec.One, StartupTime: policy.Envelope.StartupTime})
 }
 
+func TestCatchUpChecksItsCallersAfterItsSnapshotIsDeleted(t *testing.T) {
+	rehearsal := newRehearsal(&spec.Change{}, nil)
+	rehearsal.Committed = snapshottest.New(t, snapshottest.Fleet{
+		Services: []snapshottest.Service{{Name: "api", HostCount: 4, CPU: 0.4}, {Name: "web", HostCount: 4, CPU: 0.4}},
+		Calls:    []snapshottest.Call{{Caller: "web", Callee: "api", Share: 1}},
+	})
+	limits := testsupport.RequireValue(computeLimits(rehearsal, new(spec.NewDefaultPolicy())))
+	testsupport.AssertEqual(t, "callers", limits.Services["api"].Callers, []string{"web"})
+}
+
 func TestMergedLimitsIncludeTheEffectOfEachMember(t *testing.T) {
 	const tenth = spec.One / 10
 	newLimits := func(factor spec.Ratio) *evidence.Limits {
