@@ -31,16 +31,16 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K15 | An aborted rollout's revert can give a host that is behind an unrehearsed config (`catch-up-creates-unrehearsed-configs`) | Not reproduced | Only by reading: the push core seems to exclude it. |
 | K16 | A reverse stage during another rollout's rehearsal leaves outdated verdicts valid (`step-starts-on-outdated-mix`) | Fixed | `TestRulesOfInterventionsDuringARehearsal` |
 | K17 | A second recording or intervention does not void a step's pass (same file) | Partly fixed | Same test, `TestRecordingVoidsAPassAlsoAfterAnIntervention` and `TestPassWaitsWhileTheLeaderLoadsANewRecording`. It remains for an incident's steps, and for a recording with the same `fleet.yaml`. |
-| K18 | A new host gets the committed config without a rehearsal under a later policy | Not reached | |
+| K18 | A new host gets the committed config without a rehearsal under a later policy | Not reached | XF `new-host-skips-later-policy`. Withholding the config would leave the host on its image, which no policy has rehearsed. |
 | K19 | Entry points beyond the tenth get no surge (`surge-omits-small-entry-points`) | Fixed | `TestEntryPointsBeyondTheTenthGetTheirSurge`. At most ten of them double at once. |
-| K20 | A controller can depend on the date unnoticed (`controller-may-depend-on-date`) | Not reached | |
+| K20 | A controller can depend on the date unnoticed (`controller-may-depend-on-date`) | Partly fixed | A rule that starts on a future date: `TestCheckFindsADependencyOnAFutureDate`. XF for one future period. A date that needs a state, and Go on arm64, remain. |
 | K21 | After two edits, a recording counts as reflecting an undone value (`recording-assumes-replaced-aborted-value`) | Not reproduced | `TestRecordingReflectsAnAbortedValueUntilTheFirstOfTwoEdits` passes. |
 | K22 | Kubernetes stages measure neither CPU nor startup time (`envelope-of-pods-not-enforced`) | Partly fixed | CPU, with `metrics.k8s.io`: `TestStagesUnderDisturbances`. Startup time remains, and the CPU once the last old pod is gone. |
 | K23 | Only a Deployment's pod template is staged and reversed, and a complete update cannot be reverted | Not reached | |
-| K24 | A harmful object passes with a compensating one that is never applied (`edit-passes-by-unapplied-object`) | Partly fixed | Modelled keys and stated envelopes: `TestAnEditDoesNotPassByAnotherObjectThatIsNeverApplied`. It remains for a default or fitted envelope, and for objects that the webhook does not gate. |
+| K24 | A harmful object passes with a compensating one that is never applied (`edit-passes-by-unapplied-object`) | Partly fixed | Modelled keys and stated envelopes: `TestAnEditDoesNotPassByAnotherObjectThatIsNeverApplied`. XF `version-passes-by-unapplied-object` for a default or fitted envelope. It also remains for a count that is dropped for a new autoscaler, and for objects that the webhook does not gate. |
 | K25 | The webhook gates no Services, routes or Secrets; Argo's and Flagger's steps check no approval or ConfigMap | Partly fixed | Flagger's blue/green, A/B and mirroring now count as steps: `TestNextStepFollowsTheController`. The rest remains. |
 | K26 | An admission that commits after its timeout escapes the mutex (`late-admission-escapes-its-mutex`) | Fixed | `TestACommandIsRefusedOnceItsPremisesAreOutdated` |
-| K27 | Other rollouts see a Kubernetes change only once a recording has it | Partly fixed | Forward stages: `TestStageIsAlsoRehearsedWithTheAdmittedEditsThatNoRecordingHas`. It remains for incidents, catch-ups and reverts, and for an admission during a stage's rehearsal. |
+| K27 | Other rollouts see a Kubernetes change only once a recording has it | Partly fixed | Forward stages and rehearsed reverts: `TestStageIsAlsoRehearsedWithTheAdmittedEditsThatNoRecordingHas`. XF `revert-ignores-admitted-edit`. It also remains for incidents, and for an admission after the start of a last stage's rehearsal. |
 | K28 | A chart's unusual values file passes as an application's (`unrecognized-chart-values-pass-as-opaque`) | Partly fixed | In `twin review`: `TestEveryChangedFileIsAccountedFor`. It remains for a file that no deployer names. |
 | K29 | Conditional fields and `lookup` are not reviewed (`conditional-template-is-not-reviewed`) | Fixed | Same test, and `TestEditBehindAHelperOrADependencyNeedsAnApproval` |
 | K30 | The import ignores node selectors and volumes' zones, and pools share spares (`tainted-nodes-count-as-spares`, `small-workload-lacks-spares`) | Not reached | The model needs several pools. |
@@ -153,6 +153,7 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Push | Seed 3 of `scripts/check-faults` did not name a scaled-away host. That matches what ed2e71d0 fixed, but was not rerun. | Developer |
 | Restore | An agent of 0.5.0 or earlier to which the lost ledger had named no key counts as a new host. | Developer |
 | Restore | With an agent of 0.5.0, a new host whose file is invalid at the agent's start still gets no committed config after a restore. | Developer |
+| Review | Reproduced: an umbrella's override hides the edit of a chart that is also deployed alone (XF `umbrella-hides-edit-of-dependency`). | Tester |
 | Review | It may miss deployers outside the reviewed directory. | Developer |
 | Review | `.Files.Get` with a computed name may need an approval for nothing. With only omissions, `twin approve` still prints "Next: twin rollout start". | Developer |
 | Review | It misses imports of programs, and remote Terraform modules. | Developer |
@@ -165,7 +166,6 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Searches | Scoped scan probes missed four loops that exact ones find. | Tester |
 | Servers | A server was once unreachable for 60 s after a fault. | Tester |
 | Servers | A test of agents with many halts failed once on a stalled disk write. | Developer |
-| Stages | Two services on one machine may dilute each other's error rate. | Tester |
 | Stages | The CPU before an outage is unknown after a day, on a new or older agent, and for Kubernetes replicas. A costly fix of hosts that were all down then completes. | Developer |
 | Stages | A stage that a halt seals waits the rehearsed restart time, once 187 s, for hosts that never applied. | Developer |
 | Stages | Hosts that join while a stage waits for its own CPU excess keep the failing value. | Developer |

@@ -10,6 +10,8 @@
 - Fix: The check sends one batch to seven further processes with earlier dates, which cover every weekday. A timeout then expires early and never hangs, and only a valid decision
   that differs counts, so a process that breaks fails nothing. No rehearsal runs this way. The seccomp listener that answers `uname` answers the clock too. At the first `brk` or `arch_prctl`
   it renames the symbols in that process's copy of the vDSO, which needs neither `ptrace` nor machine code. `date`, Perl, Python, Java and static Go programs read the shifted date on amd64.
-- Not covered: One future date; a branch that needs a state; and Go on arm64, whose runtime looks up the vDSO before its first system call (from its source; not run). A worker keeps repeating a sample of earlier
+- Later: One more process runs ten years ahead, which finds a rule that starts on a future date. It gets ten times the usual time and a second, because its absolute timeouts never expire.
+  Test: TestCheckFindsADependencyOnAFutureDate, whose expected failure has a single future year.
+- Not covered: A future period that ends before then; a branch that needs a state; and Go on arm64, whose runtime looks up the vDSO before its first system call (from its source; not run). A worker keeps repeating a sample of earlier
   decisions, and audits and `--no-reuse` [ask the controller again](no-reuse-reuses-controller-decisions.md), which exposes those on a later day.
 - Tests: TestCheckFindsADependencyOnTheUTCDate, TestCheckPassesAControllerWithAnAbsoluteTimeout.

@@ -7,9 +7,11 @@ Found by a tester and a developer (models), as leads. In each case, a cut from 6
 | `lookup`, or the release's namespace, behind a helper or in a packaged dependency | Only the text of one unpacked template was searched. | Archives are read, and inclusions are followed. |
 | A test of `KubeVersion` beside another edit | Any rendered difference excused it. | That excuses only a test for an unsupported version. |
 | A source with values that its deployer lacks | Only the deployer's values had to be in the source. | Both sets of values must be equal. |
-| A chart whose edit an umbrella overrides | An included chart never counted as deployed on its own. | It has the rule of an overlay. |
+| A chart whose edit an umbrella overrides | An included chart never counted as deployed on its own. | It does if a script passes values to it. |
 | An application's `swagger.yaml` | The name made it inert. | Its content must be that tool's. |
 
+- Failed attempt: an approval for every edit that an umbrella overrides. It also hit charts that are only dependencies, which `TestChartIsRenderedWithItsDependencies` expects to pass.
+  So a chart that is also deployed alone, by no deployer or script with values, needs a stated source (`umbrella-hides-edit-of-dependency`, an expected failure).
 - Not reproduced: a plain manifest that moves out of its deployer's directory needs an approval.
 - Test: `TestEditBehindAHelperOrADependencyNeedsAnApproval`.
 - Cost: More approvals. An edit of values that a dependency's template names beside `lookup` needs one, as does a new version of such a template. The share of ordinary pull requests was not measured again on public repositories.

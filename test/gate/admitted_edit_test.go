@@ -6,6 +6,8 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
@@ -35,4 +37,20 @@ func TestStageIsAlsoRehearsedWithTheAdmittedEditsThatNoRecordingHas(t *testing.T
 			c.assertTripledCalls(isExpectedToStart)
 		})
 	}
+}
+
+func TestRevertIsAlsoRehearsedWithTheAdmittedEditsThatNoRecordingHas(t *testing.T) {
+	c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.55}, "")
+	saving := c.completeChange("set: {cpu_cost: 0.2}")
+	c.waitForStatus(c.pushCallFactor("1.01"), api.RolloutComplete)
+	c.admitCPULimit(400)
+	c.assertRefusal("the change fails", "rollout", "revert", saving)
+}
+
+func TestRevertIsRehearsedIfOnlyAnAdmittedEditDependsOnIt(t *testing.T) {
+	c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.55}, "")
+	saving := c.completeChange("set: {cpu_cost: 0.2}")
+	c.admitCPULimit(400)
+	isAccepted := clustertest.RunCommand(c, c.Cluster, "rollout", "revert", saving).ExitCode == 0
+	knownbug.Expect(t, "revert-ignores-admitted-edit", isAccepted, "the revert of a saving overloads the pods whose CPU was cut")
 }

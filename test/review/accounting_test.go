@@ -21,6 +21,7 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/render"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/reviewtest"
 )
 
@@ -226,6 +227,17 @@ func TestEditThatTheRenderingHidesNeedsAnApproval(t *testing.T) {
 	})
 }
 
+var previewUmbrella = mergeFiles(chartFiles, files{"preview/values.yaml": "web: {count: 2}",
+	"preview/Chart.yaml": "{apiVersion: v2, name: preview, version: 1.0.0, dependencies: [{name: web, version: 1.0.0, repository: 'file://../charts/web'}]}"})
+
+func TestUmbrellaHidesNoEditOfAChartThatIsAlsoDeployedAlone(t *testing.T) {
+	reviewtest.RequirePrograms(t, "helm")
+	r := reviewtest.NewRepository(t)
+	commitFiles(t, r, mergeFiles(previewUmbrella, files{"README.md": "Production runs `helm upgrade web charts/web`."}))
+	commitFiles(t, r, chartCut)
+	knownbug.Expect(t, "umbrella-hides-edit-of-dependency", describeLastCommit(t, r.Directory) == "", "the cut is neither rehearsed nor listed")
+}
+
 // formatArchive returns a packaged chart with the files of set.
 func formatArchive(t *testing.T, set files) string {
 	var packed strings.Builder
@@ -265,8 +277,7 @@ func TestEditBehindAHelperOrADependencyNeedsAnApproval(t *testing.T) {
 		"obsolete version": {formatChart("charts/web", `semverCompare ">=1.19-0" .Capabilities.KubeVersion.Version`, ""), chartCut, changedWeb},
 		"values that the deployer lacks": {mergeFiles(chartFiles, formatArgo("charts/web"),
 			files{"eu.yaml": "count: 6", "twin-review.yaml": "sources: [{path: charts/web, values: [eu.yaml]}]"}), chartCut, "approval: charts/web"},
-		"override of an umbrella": {mergeFiles(chartFiles, files{"preview/values.yaml": "web: {count: 2}",
-			"preview/Chart.yaml": "{apiVersion: v2, name: preview, version: 1.0.0, dependencies: [{name: web, version: 1.0.0, repository: 'file://../charts/web'}]}"}), chartCut, "approval: charts/web"},
+		"override of an umbrella":               {mergeFiles(previewUmbrella, files{"up.sh": "helm upgrade web charts/web --set a=1"}), chartCut, "approval: charts/web"},
 		"application's file with a tool's name": {files{"swagger.yaml": "threads: 6"}, files{"swagger.yaml": "threads: 1"}, "file: swagger.yaml"},
 		"manifest that leaves its deployer": {mergeFiles(formatArgo("eu"), files{"eu/web.yaml": formatWeb("6", ""), "eu/a.yaml": formatObject("v1", "Service", "a", "")}),
 			files{"eu/web.yaml": "", "old/web.yaml": formatWeb("6", "")}, "approval: Deployment web"},

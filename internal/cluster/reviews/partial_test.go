@@ -3,6 +3,7 @@ package reviews
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/fleet/manifest"
@@ -75,4 +76,11 @@ func TestALaterReviewIsRehearsedOnOnlyTheAdmittedObjects(t *testing.T) {
 		pushes := ListAdmittedPushes(fleet, []*Review{first}, next, newKeyMatcher(admittedKeys...))
 		testsupport.AssertEqual(t, fmt.Sprint("min_hosts after ", admittedKeys), pushes[0].Set["autoscaler.min_hosts"] != "", len(admittedKeys) == 2)
 	}
+}
+
+func TestAWorkloadDropsItsCountBeforeItsNewAutoscalerIsStored(t *testing.T) {
+	fleet, withoutCount := newFleet(t), formatDeployment("web", 1, 1000)
+	review := newReview(t, fleet, strings.Replace(withoutCount, `"spec": {`, `"spec": {"replicas": 4,`, 1), withoutCount+formatAutoscaler(4))
+	_, pendingKeys := review.BuildPartialChange(fleet, review.FindBinding(webKey, newKeyMatcher(webKey)), newKeyMatcher())
+	testsupport.AssertEqual(t, "pending objects", pendingKeys, nil)
 }

@@ -85,8 +85,8 @@ func (r *partialReview) addObject(id objectID, edit *ObjectEdit, binding *Bindin
 	}
 }
 
-// addPartialEdits sets Binding.PartialEdits.
-func (r *partialReview) addPartialEdits(bindings []Binding, fleet *snapshot.Fleet) error {
+// addPartialEdits sets Binding.PartialEdits for the review of complete.
+func (r *partialReview) addPartialEdits(bindings []Binding, complete *spec.Change, fleet *snapshot.Fleet) error {
 	firstBindings, objectCount := map[string]*Binding{}, 0
 	for index := range slices.Backward(bindings) {
 		for _, service := range bindings[index].Services {
@@ -119,9 +119,12 @@ func (r *partialReview) addPartialEdits(bindings []Binding, fleet *snapshot.Flee
 			if binding.PartialEdits[service] == nil {
 				binding.PartialEdits[service] = map[ObjectMask]PartialEdit{}
 			}
-			binding.PartialEdits[service][pending] = PartialEdit{
-				SelectModelledEdit(&fleet.Config, change, service), slices.ContainsFunc(change.GetEdit(service, "").ListKeys(), fleet.Config.IsOpaque),
+			modelled := SelectModelledEdit(&fleet.Config, change, service)
+			// A chart that gets an autoscaler drops its count in the same upgrade, and Helm applies the workload first.
+			if stated := complete.GetEdit(service, "").Set; stated["replicas"]+stated[spec.AppliedReplicasKey] == "" {
+				delete(modelled.Set, "replicas")
 			}
+			binding.PartialEdits[service][pending] = PartialEdit{modelled, slices.ContainsFunc(change.GetEdit(service, "").ListKeys(), fleet.Config.IsOpaque)}
 		}
 	}
 	return nil

@@ -38,7 +38,7 @@ func ReviewObjects(baseText, headText string, fields map[string]json.RawMessage,
 	review := newPartialReview(oldObjects, newObjects, services)
 	bindings, err := review.bindObjects(listConfigOwners(before, after), findCommonNamespace(change, fleet), mayResetCount)
 	if err == nil && slices.ContainsFunc(change.ListKeys(), func(key string) bool { return len(fleet.Config.ListAffectedKeys(key)) > 0 }) {
-		err = review.addPartialEdits(bindings, fleet)
+		err = review.addPartialEdits(bindings, change, fleet)
 	}
 	if err == nil {
 		change, err = MergeChanges(fields, change, other)

@@ -239,6 +239,9 @@ func (r *revisions) mayBeDeployed(included source) bool {
 	isBase := directory != "" && slices.ContainsFunc(r.head.includers[included.Path], func(includer string) bool {
 		return !isWithin(r.head.locate(includer), r.head.locate(directory))
 	})
+	if r.head.isChart(included.Path) { // A dependency is usually deployed only through its umbrella.
+		isBase = r.findOtherRenderer(included.Path) == ""
+	}
 	return !isBase || slices.ContainsFunc(r.deployers[r.head], func(current deployer) bool { return current.path == included.Path })
 }
 

@@ -237,3 +237,18 @@ func TestDesiredSizeAddsTheDecreasesOfAllSeries(t *testing.T) {
 		t.Errorf("the error is %v; expected one that names the label", err)
 	}
 }
+
+func TestAnotherServiceOnTheMachineDilutesNoErrors(t *testing.T) {
+	returnConstant := func(value float64) func(int) float64 { return func(int) float64 { return value } }
+	url, appliedAt := startPrometheus(t, []testSeries{
+		{`errors{instance="a:80",service="api"}`, 120, func(second int) float64 { return min(0.5, float64(max(0, second))) }},
+		{`errors{instance="a:81",service="cache"}`, 120, returnZero},
+		{`requests{instance="a:80",service="api"}`, 120, returnConstant(1)}, {`requests{instance="a:81",service="cache"}`, 120, returnConstant(99)},
+	})
+	for hostService, expected := range map[string]int64{"api": 500_000, "web": 5000} {
+		query := newQuery(spec.Signals{Prometheus: url, ErrorRate: "errors", RequestsPerSecond: "requests"})
+		query.BaselineAt, query.AppliedAt, query.Now, query.Bake = appliedAt, appliedAt.Add(time.Second), appliedAt.Add(121*time.Second), 2*time.Minute
+		query.GetService, query.IsService = func(string) string { return hostService }, func(name string) bool { return name != "" }
+		testsupport.AssertEqual(t, "error rate of a host of "+hostService, testsupport.RequireValue(query.ReadSignals(t.Context())).ErrorRates["a"].After, expected)
+	}
+}

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -146,27 +147,38 @@ func (p *program) generateFirstRequests() [][]byte {
 	return requests
 }
 
-// probeDates returns a Fault if a decision differs on an earlier date. Absolute timeouts expire at once there, so a process
-// that fails or returns an error shows nothing.
+// probeDates returns a Fault if a decision differs on another date. Absolute timeouts expire at once on an earlier one, and never
+// on a later one, so a process that fails, hangs or returns an error shows nothing.
 func (p *program) probeDates(ctx context.Context) error {
 	// The multiples of dateStep have every day of the week, and differ in their hours, months and years.
-	const dateCount, dateStep = 7, 414*24*time.Hour + 3*time.Hour + 13*time.Minute
-	requests, identity := p.generateFirstRequests(), standardIdentity
-	expected, err := p.runOnce(ctx, identity, requests)
-	for count := 0; err == nil && count < dateCount; count++ {
-		identity.clockOffset -= dateStep
+	const dateCount, dateStep, futureOffset = 7, 414*24*time.Hour + 3*time.Hour + 13*time.Minute, 10 * 365 * 24 * time.Hour
+	requests, startedAt := p.generateFirstRequests(), time.Now()
+	expected, err := p.runOnce(ctx, standardIdentity, requests)
+	if err != nil {
+		return err
+	}
+	futureTimeout := time.Second + 10*time.Since(startedAt)
+	compareReplies := func(ctx context.Context, clockOffset time.Duration) (isAnswered bool, fault error) {
+		identity := standardIdentity
+		identity.clockOffset = clockOffset
 		replies, runError := p.runOnce(ctx, identity, requests)
-		if runError != nil {
-			return context.Cause(ctx)
-		}
 		for index, reply := range replies {
-			if canonicalizeReply(reply) != nil && !areRepliesEqual(expected[index], reply) {
-				return p.newFault(FaultNondeterministic, "it probably reads the date: it decided %s today and %s on %s for the input %s", formatReply(expected[index]),
-					formatReply(reply), time.Now().Add(identity.clockOffset).UTC().Format(time.DateOnly), formatRequest(p.role, requests[index]))
+			if runError == nil && canonicalizeReply(reply) != nil && !areRepliesEqual(expected[index], reply) {
+				return true, p.newFault(FaultNondeterministic, "it probably reads the date: it decided %s today and %s on %s for the input %s", formatReply(expected[index]),
+					formatReply(reply), time.Now().Add(clockOffset).UTC().Format(time.DateOnly), formatRequest(p.role, requests[index]))
 			}
 		}
+		return runError == nil, nil
 	}
-	return err
+	for count, isAnswered := 1, true; isAnswered && count <= dateCount; count++ {
+		if isAnswered, err = compareReplies(ctx, -time.Duration(count)*dateStep); err != nil {
+			return err
+		}
+	}
+	futureContext, cancel := context.WithTimeout(ctx, futureTimeout)
+	defer cancel()
+	_, err = compareReplies(futureContext, futureOffset)
+	return cmp.Or(err, context.Cause(ctx))
 }
 
 // probeSupport returns nil if the program answers any input without an error.

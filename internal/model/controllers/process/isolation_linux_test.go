@@ -15,6 +15,7 @@ import (
 	"github.com/kobaltline/twin/controller/wire"
 	"github.com/kobaltline/twin/internal/model/controllers/sandbox"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func writePythonScript(t *testing.T, script string) []string {
@@ -74,6 +75,16 @@ func TestCheckFindsADependencyOnTheUTCDate(t *testing.T) {
 	} {
 		testsupport.AssertEqual(t, "status with "+expression, checkWakeExpression(t, expression).Status, expected)
 	}
+}
+
+func TestCheckFindsADependencyOnAFutureDate(t *testing.T) {
+	t.Parallel()
+	nextYear := time.Now().UTC().Year() + 1
+	testsupport.AssertEqual(t, "status", checkWakeExpression(t, fmt.Sprintf("(time.gmtime().tm_year > %d)", nextYear)).Status, CheckFailed)
+	t.Run("one year", func(t *testing.T) {
+		status := checkWakeExpression(t, fmt.Sprintf("(time.gmtime().tm_year == %d)", nextYear+1)).Status
+		knownbug.Expect(t, "controller-may-depend-on-date", status == CheckPassed, "a controller that decides otherwise in one future year passes")
+	})
 }
 
 func TestCheckPassesAControllerWithAnAbsoluteTimeout(t *testing.T) {
