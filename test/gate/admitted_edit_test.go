@@ -41,15 +41,15 @@ func TestStageIsAlsoRehearsedWithTheAdmittedEditsThatNoRecordingHas(t *testing.T
 
 func TestRevertIsAlsoRehearsedWithTheAdmittedEditsThatNoRecordingHas(t *testing.T) {
 	c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.55}, "")
-	saving := c.completeChange("set: {cpu_cost: 0.2}")
-	c.waitForStatus(c.pushCallFactor("1.01"), api.RolloutComplete)
+	saving := c.waitForStatus(c.pushCallFactor("0.2"), api.RolloutComplete).ID
+	c.completeChange("set: {cpu_cost: 0.99}")
 	c.admitCPULimit(400)
 	c.assertRefusal("the change fails", "rollout", "revert", saving)
 }
 
 func TestRevertIsRehearsedIfOnlyAnAdmittedEditDependsOnIt(t *testing.T) {
 	c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.55}, "")
-	saving := c.completeChange("set: {cpu_cost: 0.2}")
+	saving := c.waitForStatus(c.pushCallFactor("0.2"), api.RolloutComplete).ID
 	c.admitCPULimit(400)
 	isAccepted := clustertest.RunCommand(c, c.Cluster, "rollout", "revert", saving).ExitCode == 0
 	knownbug.Expect(t, "revert-ignores-admitted-edit", isAccepted, "the revert of a saving overloads the pods whose CPU was cut")
