@@ -272,3 +272,17 @@ func TestATimeoutBelowTheLatencyOfASlowPeriodIsNoPlainPass(t *testing.T) {
 		testsupport.AssertEqual(t, "plain pass of "+test.timeout+" with a median of "+(test.slowP50*spec.One).String(), result.isPlainPass(), test.isPlainPass)
 	}
 }
+
+func TestCallsThatAPushHasRemovedAreNoRestoredTraffic(t *testing.T) {
+	fleet := newStatedFleet(t, snapshottest.Fleet{
+		Services: []snapshottest.Service{{Name: "db", HostCount: 3, CPU: 0.55}, {Name: "web", HostCount: 3, CPU: 0.1}},
+		Calls:    []snapshottest.Call{{Caller: "web", Callee: "db", Share: 1, Kind: snapshot.CallAsync}},
+	})
+	for _, pushedFactor := range []string{"1", "0.5", "0.2"} {
+		pushed := derivePushes(fleet, newPush("web", "call_factor", pushedFactor))
+		for factor, expectedFailureCount := range map[string]int{"1.1": 0, "2.5": 1} {
+			result := rehearseChange(t, pushed, parseChange(pushed, "services: [web], set: {call_factor: "+factor+"}"), "steady-state")
+			testsupport.AssertEqual(t, "failures of a call_factor from "+pushedFactor+" to "+factor, len(result.failed), expectedFailureCount)
+		}
+	}
+}
