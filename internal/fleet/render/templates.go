@@ -19,12 +19,12 @@ import (
 const minSupportedMinorVersion = 30
 
 var (
-	lookupPattern       = regexp.MustCompile(`\{\{[^}]*\blookup\s+[("$.]`)
-	versionPattern      = regexp.MustCompile(`Capabilities\.KubeVersion`)
-	minorVersionPattern = regexp.MustCompile(`\b1\.(\d+)`)
-	valueNamePattern    = regexp.MustCompile(`\.Values\.(\w+)`)
-	helperDefinitionPattern   = regexp.MustCompile(`\{\{-?\s*define\s+"([^"]+)"`)
-	inclusionPattern    = regexp.MustCompile(`\b(?:include|template)\s+"([^"]+)"`)
+	lookupPattern           = regexp.MustCompile(`\{\{[^}]*\blookup\s+[("$.]`)
+	versionPattern          = regexp.MustCompile(`Capabilities\.KubeVersion`)
+	minorVersionPattern     = regexp.MustCompile(`\b1\.(\d+)`)
+	valueNamePattern        = regexp.MustCompile(`\.Values\.(\w+)`)
+	helperDefinitionPattern = regexp.MustCompile(`\{\{-?\s*define\s+"([^"]+)"`)
+	inclusionPattern        = regexp.MustCompile(`\b(?:include|template)\s+"([^"]+)"`)
 )
 
 // templateSet holds the texts of templates by their paths. A packaged dependency counts as unpacked beside its archive.
