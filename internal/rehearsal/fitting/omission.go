@@ -50,7 +50,7 @@ func (f *fitter) removeStaged(scenarioIndexes []int) []int {
 	return slices.DeleteFunc(scenarioIndexes, func(index int) bool { return isStaged(f.Modes[index]) })
 }
 
-// listProbeObjections returns a subset of the objections in all scenarios from which selectProbes selects the same.
+// listProbeObjections returns a subset of the objections in all scenarios that leads to the same result.
 func (f *fitter) listProbeObjections(current candidate) []objection {
 	indexes := f.listScenarioIndexes()
 	// Without an assumed effect, a deployed objection is the change's own, and current still needs all verdicts.
@@ -61,6 +61,10 @@ func (f *fitter) listProbeObjections(current candidate) []objection {
 	known := f.listKnownObjections(current, deployed)
 	if len(known) == 0 {
 		return f.listObjections(current, indexes)
+	}
+	// Many services then have only one narrower cpu_cost left. If that has no objection in any scenario, all probes lead to it.
+	if len(f.services) > maxSeparateCount && slices.Min(current.cpuSteps) == lastEnvelopeStep-1 && !f.hasObjection(f.removeCPUCost(current), indexes) {
+		return known
 	}
 	// Equal objections are ordered by their digests.
 	if len(known) >= maxProbeCount && f.ScenarioDigests != nil {

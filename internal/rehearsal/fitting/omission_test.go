@@ -139,3 +139,14 @@ func TestADeployedObjectionOmitsTheStagedScenariosOnlyIfTheEnvelopeCanChange(t *
 		testsupport.AssertEqual(t, "missing verdicts of "+fields, len(p.missing.ScenarioIndexes), expectedCount)
 	}
 }
+
+func TestOneObjectionToTheLastCPUStepOfManyServicesEndsItsRound(t *testing.T) {
+	p := newPartialFit(newFleet(t, maxSeparateCount+1), "services: all, set: {flag: true}", func(key verdictKey, change *spec.Change) *verdict.Verdict {
+		if key.scenarioIndex == 0 {
+			return failAbove(spec.One)(key, change)
+		}
+		return failAbove(101*percent)(key, change)
+	})
+	testsupport.AssertEqual(t, "fitted cpu_cost", p.complete(p.Input, selectFirst).Envelope.CPUCost, spec.One)
+	testsupport.AssertEqual(t, "verdicts at 1.01", p.countVerdicts(101*percent), maxProbeCount+1)
+}
