@@ -17,7 +17,9 @@ import (
 	"github.com/kobaltline/twin/internal/model"
 	"github.com/kobaltline/twin/internal/rehearsal"
 	"github.com/kobaltline/twin/internal/rehearsal/scenario"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 var (
@@ -165,4 +167,35 @@ func TestAddedCapacityNeverCutsAPushedSize(t *testing.T) {
 			}
 		}
 	}
+}
+
+// judgeAddedHosts adds two hosts to each of the first pushCount services, and then rehearses that for one more in a rack loss.
+func judgeAddedHosts(t *testing.T, seed uint64, pushCount, service int) (verdict.Result, oracle.Label) {
+	t.Helper()
+	f := newAgedFleet(t, generator.Options{Seed: seed, HostCount: 800, ServiceCount: 100, CallCount: 300})
+	services := f.recorded.Snapshot.Services
+	buildEdit := func(index int) spec.Edit {
+		config, _, err := f.recorded.Prepared.ResolveEdit(index, spec.Edit{})
+		testsupport.RequireNoError(t, err)
+		return addHosts(&target{config: config, hostCount: len(services[index].Slots), addableHostCount: 2}, 2)
+	}
+	for index := range pushCount {
+		f.pushes = append(f.pushes, snapshot.Push{Service: services[index].Name, Edit: buildEdit(index)})
+	}
+	fleet, change := f.deriveFleet(0), spec.NewChange(spec.ServiceSet{Names: []string{services[service].Name}}, buildEdit(service))
+	source := &testsupport.RequireValue(spec.SelectScenarios(f.scenarios, []string{"rack-loss"}))[0]
+	finding := testsupport.RequireValue((&oracle.Oracle{Fleet: fleet, Executor: f.executor}).JudgeScenario(t.Context(), change, source))
+	return testsupport.RequireValue(f.executor.Evaluate(t.Context(), fleet, change, source)).Verdict.Result, finding.Label
+}
+
+func TestConesDoNotFailAddedHostsInARaceForSpares(t *testing.T) {
+	result, label := judgeAddedHosts(t, 4, 8, 52)
+	testsupport.AssertEqual(t, "label", label, oracle.Harmless)
+	testsupport.AssertEqual(t, "result", result, verdict.Pass)
+}
+
+func TestHarmlessAddedHostsPassAfterPushesHaveTakenTheSpares(t *testing.T) {
+	result, label := judgeAddedHosts(t, 28, 12, 50)
+	testsupport.AssertEqual(t, "label", label, oracle.Harmless)
+	knownbug.Expect(t, "added-hosts-fail-without-spares", result == verdict.Fail, "two more hosts fail the rack loss")
 }

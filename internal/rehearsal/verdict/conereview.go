@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/model"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 )
 
 const (
@@ -118,7 +119,8 @@ func (t *trial) reviewConfirmation() {
 // boundaries harm it. So some harm that decides the result must not depend on them.
 func (t *trial) reviewBoundaries() {
 	// A cone lacks small differences around it, so its mean is too low more often than too high.
-	if t.test.result == Pass && slices.ContainsFunc(t.test.estimates, isBarelyCleared) && t.countConePairs() > 0 {
+	isDoubtful := t.test.result == Pass && slices.ContainsFunc(t.test.estimates, isBarelyCleared) || len(t.test.listProbable()) > 0 && t.competesForSpares()
+	if isDoubtful && t.countConePairs() > 0 {
 		t.rejectCones()
 		return
 	}
@@ -130,6 +132,16 @@ func (t *trial) reviewBoundaries() {
 	if t.isReviewed = isAccepted && len(t.missing) == 0; !isAccepted && len(t.missing) == 0 {
 		t.rejectBoundaries()
 	}
+}
+
+// competesForSpares reports whether the change requests hosts while other services wait for them in vain. Outside a cone
+// nobody reacts to a missing host, so the few services inside it would bear the shortage of all.
+func (t *trial) competesForSpares() bool {
+	first := t.getFirstPair()
+	requestsMore := func(group scenario.Effect) bool { return requestsHosts(group.Before, group.After) }
+	// A pair that ListLaterPairs assumes has no control.
+	return !t.startsWithCone() && slices.ContainsFunc(t.effects.Groups, requestsMore) &&
+		first != nil && first.control != nil && first.control.getSummary(t.prepared).starvedCount > 1
 }
 
 // isIndependentOfBoundaries reports whether one of subjects has half of its mean on each shared boundary, and also in a few pairs
