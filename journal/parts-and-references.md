@@ -48,7 +48,7 @@ and pushed all that passed, with or without an approval. Then 150 common-sense c
 | 813502; 1,020 | 2; 30 | 2; 29 | 0; 0 |
 
 The references add one failure in 450 rehearsals, and no approval in sum. My wrong guess was that they caused the ten failures.
-Every failing change adds hosts, to a fleet in which the earlier pushes have used up spares and altered limits. That also accounts for the rise against the fresh fleet.
+Every failing change adds hosts, to a fleet in which the earlier pushes have used up spares and altered limits. That also accounts for the rise against the fresh fleet. [A later measurement](old-cluster.md#harmless-changes) corrects this one.
 
 ## Cones
 
