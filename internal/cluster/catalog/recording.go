@@ -17,9 +17,12 @@ import (
 // recordingRetryInterval is the time between two attempts to load the newest recording.
 const recordingRetryInterval = time.Second
 
+// emptyRecording is shared, because the hub visits every host again for a recording at another address.
+var emptyRecording = &rollout.Recording{}
+
 // GetRecording returns the newest recording that FollowRecordings has loaded, or an empty one.
 func (c *Catalog) GetRecording() *rollout.Recording {
-	return cmp.Or(c.current.recording.Load(), &rollout.Recording{})
+	return cmp.Or(c.current.recording.Load(), emptyRecording)
 }
 
 // FollowRecordings loads each new recording until ctx ends. Permits wait only for the first.

@@ -147,6 +147,17 @@ func (g *hostGroup) selectDialer(dialers dialerPair) *dialer {
 	return dialers.background
 }
 
+// acquireSlot keeps an urgent slot only if the group still has no link after the wait for it.
+func (g *hostGroup) acquireSlot(ctx context.Context, dialers dialerPair) (releaseSlot func()) {
+	for {
+		selected := g.selectDialer(dialers)
+		if releaseSlot = selected.acquireSlot(ctx); selected == dialers.background || g.selectDialer(dialers) == selected {
+			return releaseSlot
+		}
+		releaseSlot()
+	}
+}
+
 // maintainLink keeps a connection to one of addresses until ctx ends. The first attempts follow each other at
 // once: only agents that lose a relay together need to be spread out.
 func (g *hostGroup) maintainLink(ctx context.Context, linkIndex int, addresses []string, dialers dialerPair, releaseSlot func()) {
@@ -168,7 +179,7 @@ func (g *hostGroup) maintainLink(ctx context.Context, linkIndex int, addresses [
 		if relay.conn != nil || attempt+1 >= len(addresses) {
 			sleep(ctx, rand.N(maxReconnectDelay))
 		}
-		releaseSlot = g.selectDialer(dialers).acquireSlot(ctx)
+		releaseSlot = g.acquireSlot(ctx, dialers)
 	}
 }
 
@@ -190,7 +201,7 @@ func (g *hostGroup) acquireSecondSlot(ctx context.Context, dialers dialerPair) (
 	case <-g.linkEnded:
 	case <-time.After(secondLinkDelay + rand.N(maxReconnectDelay)):
 	}
-	return g.selectDialer(dialers).acquireSlot(ctx)
+	return g.acquireSlot(ctx, dialers)
 }
 
 // receiveMessages follows openStreams, and returns when the link has ended.

@@ -124,6 +124,14 @@ func TestSecondLinkOpensSoonerIfTheFirstDoesNotAnswer(t *testing.T) {
 }
 
 func TestHostThatConnectsWhileItWaitsForASlotLeavesItToOthers(t *testing.T) {
+	assertUrgentSlotIsReleased(t, (*hostGroup).acquireSecondSlot)
+}
+
+func TestHostThatReconnectsWhileItWaitsForASlotLeavesItToOthers(t *testing.T) {
+	assertUrgentSlotIsReleased(t, (*hostGroup).acquireSlot)
+}
+
+func assertUrgentSlotIsReleased(t *testing.T, acquireSlot func(*hostGroup, context.Context, dialerPair) func()) {
 	synctest.Test(t, func(t *testing.T) {
 		group, dialers := newHostGroup(&Agent{}, nil), newDialerPair(nil)
 		for range urgentSlotCount {
@@ -134,7 +142,7 @@ func TestHostThatConnectsWhileItWaitsForASlotLeavesItToOthers(t *testing.T) {
 			wakeup.Send(group.linkAnswered)
 			<-dialers.urgent.slots
 		})
-		defer group.acquireSecondSlot(t.Context(), dialers)()
+		defer acquireSlot(group, t.Context(), dialers)()
 		slotCounts := []int{len(dialers.urgent.slots), len(dialers.background.slots)}
 		testsupport.AssertEqual(t, "urgent and background slots in use", slotCounts, []int{urgentSlotCount - 1, 1})
 	})
