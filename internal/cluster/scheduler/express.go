@@ -55,7 +55,7 @@ func (s *Scheduler) chargeJob(t *task, cpuSeconds float64) {
 	if !j.blockedAt.IsZero() {
 		runCount = blockedExpressRunCount
 	}
-	if j.isExpress && j.cpuSeconds > runCount*j.maxControlSeconds {
+	if j.isExpress && j.countSpentRuns() > runCount {
 		s.demoteJob(j)
 	}
 }
@@ -113,9 +113,11 @@ func (s *Scheduler) limitExpressShare(elapsed time.Duration) {
 	}
 }
 
+// hasRegularJob ignores the blocked rehearsals, which must not delay others.
 func (s *Scheduler) hasRegularJob(priority int) bool {
+	isRegular := func(j *job) bool { return (!j.isExpress || j.isWide) && !j.isBlocked(s.lastStep) }
 	return slices.ContainsFunc(s.flows, func(f *flow) bool {
-		return f.priority == priority && f.hasClients() && slices.ContainsFunc(f.jobs, func(j *job) bool { return !j.isExpress || j.isWide })
+		return f.priority == priority && f.hasClients() && slices.ContainsFunc(f.jobs, isRegular)
 	})
 }
 

@@ -57,7 +57,8 @@ func (p *placement) placeQueues(queueIndex int, mayPrewarm bool) {
 		if f.priority != p.priority || !mayPrewarm && f == p.prewarming.flow {
 			continue
 		}
-		if c := (cursor{flow: f, queueIndex: queueIndex, isExpress: isExpress, now: p.now}); c.findTask() != nil {
+		c := cursor{flow: f, queueIndex: queueIndex, isExpress: isExpress, favorsCheapJobs: !p.expressLimits[p.priority].isSuspended, now: p.now}
+		if c.findTask() != nil {
 			cursors = append(cursors, new(c))
 		}
 	}
