@@ -17,6 +17,7 @@ Only the last was built. The others were rejected for the reasons given, without
 | Rounds of ordinary verdicts on ever narrower changes | Chosen. A change that passes costs nothing more. The result is an ordinary change, so the gate and the live stages needed no new rule. |
 
 `fitting.Fit` is written as a blocking search. The leader interrupts it at the first missing verdict and repeats it later, so saved verdicts are its only state, and a new leader needs no checkpoint.
+[Idle cores](parallel-fitting.md) start its probable later rounds.
 
 ## Cost
 
