@@ -12,10 +12,10 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// knownHostsLifetime is how long a list of known hosts is reused. Presence has those that connected since.
+// knownHostsLifetime is how long a list of known hosts is reused. It is far below hostRetention, so Presence has all others.
 const knownHostsLifetime = time.Minute
 
-// knownHosts caches the hosts of the latest recording whose agents have ever asked for a permit.
+// knownHosts caches the hosts of the latest recording whose agents have ever asked for a permit, and were not connected at readAt.
 type knownHosts struct {
 	mutex     sync.Mutex
 	recording *rollout.Recording
@@ -32,14 +32,15 @@ func (h *Hub) listKnownHosts() []string {
 	if known.recording == recording && time.Since(known.readAt) < knownHostsLifetime {
 		return known.names
 	}
+	names, agents := slices.Clone(recording.Spares), h.Presence.Agents()
+	for _, service := range recording.ListServices() {
+		for _, member := range recording.ListMembers(service) {
+			names = append(names, member.Name)
+		}
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return agents.ByName[name] != nil })
 	// A recovering replica keeps the previous list.
 	_ = h.store.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) error {
-		names := slices.Clone(recording.Spares)
-		for _, service := range recording.ListServices() {
-			for _, member := range recording.ListMembers(service) {
-				names = append(names, member.Name)
-			}
-		}
 		known.names = slices.DeleteFunc(names, func(name string) bool { return recording.IsDown[name] || mirror.State.GetHost(name) == nil })
 		known.recording, known.readAt = recording, time.Now()
 		return nil
@@ -52,25 +53,24 @@ func (h *Hub) DescribeHalt(halt api.Halt, nameLimit int) api.HaltProgress {
 	known, p := h.listKnownHosts(), h.Presence
 	p.mutex.Lock()
 	hasConfirmed, _ := p.confirmations.Peek(halt.ID)
+	// The copies take a small part of the time of the lookups.
+	hasConfirmed, lastSeen, departed := maps.Clone(hasConfirmed), maps.Clone(p.lastSeen), maps.Clone(p.departed)
+	p.mutex.Unlock()
 	progress := api.HaltProgress{Halt: halt, ConfirmedCount: len(hasConfirmed)}
-	var confirmed, unconfirmed []string
-	for host := range p.lastSeen {
-		if !hasConfirmed[host] && !p.departed[host] {
+	var unconfirmed []string
+	for host := range lastSeen {
+		if !hasConfirmed[host] && !departed[host] {
 			unconfirmed = append(unconfirmed, host)
 		}
 	}
 	for _, host := range known {
-		if !hasConfirmed[host] && p.lastSeen[host].IsZero() {
+		if !hasConfirmed[host] && lastSeen[host].IsZero() {
 			unconfirmed = append(unconfirmed, host)
 		}
 	}
-	if nameLimit > 0 {
-		confirmed = slices.Collect(maps.Keys(hasConfirmed))
-	}
-	p.mutex.Unlock()
 	progress.AgentCount = progress.ConfirmedCount + len(unconfirmed)
 	if nameLimit > 0 {
-		slices.Sort(confirmed)
+		confirmed := slices.Sorted(maps.Keys(hasConfirmed))
 		slices.Sort(unconfirmed)
 		progress.ConfirmedHosts = confirmed[:min(nameLimit, len(confirmed))]
 		progress.UnconfirmedHosts = unconfirmed[:min(nameLimit, len(unconfirmed))]

@@ -9,7 +9,7 @@ import (
 func (h *Hub) ListDisconnectedHosts() []string {
 	known, p := h.listKnownHosts(), h.Presence
 	p.mutex.Lock()
-	hosts := slices.AppendSeq(slices.Clone(known), maps.Keys(p.lastSeen))
+	hosts := slices.AppendSeq(slices.Clone(known), maps.Keys(p.disconnected))
 	hosts = slices.DeleteFunc(hosts, func(host string) bool { return len(p.agents[host]) > 0 || p.departed[host] })
 	p.mutex.Unlock()
 	slices.Sort(hosts)

@@ -30,7 +30,7 @@ func TestIncrementalViewsOfTheAgentsEqualFullOnes(t *testing.T) {
 				update := &twinv1.HostPresence{
 					Host: fmt.Sprint("host-", random.IntN(8)), Service: fmt.Sprint("service-", random.IntN(2)), Instance: "instance", Version: 4*version + change + 1,
 					DiskId: fmt.Sprint(random.IntN(2)), Unavailable: random.IntN(4) == 0, Stopping: random.IntN(3) == 0,
-					Controller: random.IntN(8) == 0, Disconnected: random.IntN(3) == 0,
+					Controller: random.IntN(8) == 0, Disconnected: random.IntN(3) == 0, CertificateExpirySeconds: int64(random.IntN(3)) * 200_000,
 				}
 				if connected[update.GetHost()] = update; update.GetDisconnected() {
 					delete(connected, update.GetHost())
@@ -39,6 +39,7 @@ func TestIncrementalViewsOfTheAgentsEqualFullOnes(t *testing.T) {
 			}
 			snapshot := presence.selectAgents()
 			checkAgents(t, snapshot, connected)
+			checkIndexes(t, presence, connected, time.Unix(int64(version)*10_000, 0))
 
 			expected, _ := lifecycles.ObserveAgents(snapshot.agents, "recording", now.UnixMilli())
 			lifecycles, _ = lifecycles.ObserveChanges(previous, snapshot.agents, "recording", now.UnixMilli())
@@ -87,4 +88,18 @@ func checkAgents(t *testing.T, snapshot *agentSnapshot, connected map[string]*tw
 			t.Fatalf("the snapshot lacks %v", expected)
 		}
 	}
+}
+
+func checkIndexes(t *testing.T, presence *Presence, connected map[string]*twinv1.HostPresence, deadline time.Time) {
+	t.Helper()
+	disconnected, expiringCount := map[string]bool{}, 0
+	for host := range presence.lastSeen {
+		if agent := connected[host]; agent == nil {
+			disconnected[host] = true
+		} else if seconds := agent.GetCertificateExpirySeconds(); seconds > 0 && seconds < deadline.Unix() {
+			expiringCount++
+		}
+	}
+	testsupport.AssertEqual(t, "disconnected hosts", presence.disconnected, disconnected)
+	testsupport.AssertEqual(t, "expiring certificates", len(presence.ListExpiringCertificates(deadline)), expiringCount)
 }
