@@ -20,7 +20,8 @@ func TestHostWithManyHaltsConnects(t *testing.T) {
 	}
 	c := addConnection(New(Config{}))
 	testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{Presence: presence}))
-	testsupport.AssertEqual(t, "confirmed halts", len(c.streams[0].presence.GetHalts()), 3000)
+	changes, _ := c.relay.presence.subscribe()
+	testsupport.AssertEqual(t, "confirmed halts", len(changes.popAll()[0].GetHalts()), 3000)
 
 	sentCount := 0
 	for _, message := range batchPresences(slices.Repeat([]*twinv1.HostPresence{presence}, 600)) {

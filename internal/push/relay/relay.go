@@ -63,7 +63,7 @@ type Relay struct {
 func New(config Config) *Relay {
 	r := &Relay{
 		config: config, requests: newQueue[*stream](), connections: map[*connection]bool{}, watches: map[*link.Conn]bool{},
-		presence:          presenceTable{hosts: map[string][]*stream{}, subscribers: map[*presenceQueue]bool{}},
+		presence:          presenceTable{updates: newQueue[presenceUpdate](), hosts: map[string][]*stream{}, subscribers: map[*subscription]bool{}},
 		enrollmentLimiter: newEnrollmentLimiter(),
 		agentWarnings:     rate.Sometimes{Interval: warningInterval}, serverWarnings: rate.Sometimes{Interval: warningInterval},
 	}
@@ -84,6 +84,7 @@ func (r *Relay) Serve(ctx context.Context, listener net.Listener) {
 		running.Go(func() { r.maintainWatch(ctx, address) })
 	}
 	running.Go(func() { r.maintainLeaderWatch(ctx) })
+	running.Go(func() { r.presence.applyUpdates(ctx) })
 	running.Go(func() { r.forwardRequests(ctx) })
 	running.Go(func() { r.reportIsolation(ctx) })
 	archive := trustlink.NewRevocationArchive(r.config.Identity, r.config.Servers, r.config.DataDirectory, r.config.Logger)

@@ -151,6 +151,10 @@ func (r *Relay) sendPresences(conn *link.Conn, probes *queue[int64]) {
 	for {
 		dueProbes := probes.popAll()
 		for _, message := range batchPresences(changes.popAll()) {
+			// The backlog stays in changes, where it is bounded, and a halt does not wait behind it.
+			for conn.GetQueuedByteCount() > presenceBatchBytes && conn.Context().Err() == nil {
+				time.Sleep(time.Millisecond)
+			}
 			conn.SendMessage(message)
 		}
 		if len(dueProbes) > 0 {

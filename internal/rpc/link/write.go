@@ -81,6 +81,16 @@ func (c *Conn) queueFrame(size int, appendPayload func([]byte) ([]byte, error)) 
 	*c.queued = buffer
 }
 
+// GetQueuedByteCount returns the size of the frames that await a write.
+func (c *Conn) GetQueuedByteCount() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.queued == nil {
+		return 0
+	}
+	return len(*c.queued)
+}
+
 // Flush writes the queued frames in the background.
 func (c *Conn) Flush() {
 	if c.startWriting() {

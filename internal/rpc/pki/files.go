@@ -8,41 +8,47 @@ import (
 	"log/slog"
 	"os"
 	"slices"
-	"sync"
+	"sync/atomic"
 )
 
 // watchedFile holds the parsed content of a file, and parses it again after the file changes.
 type watchedFile[Value any] struct {
 	path string
 	read func(path string) (Value, error)
+	// current has no lock, for which thousands of handshakes would wait during each other's system calls.
+	current atomic.Pointer[fileVersion[Value]]
+}
 
-	mutex    sync.Mutex
+type fileVersion[Value any] struct {
 	value    Value
 	fileInfo os.FileInfo
 }
 
 func (f *watchedFile[Value]) reloadValue() error {
-	fileInfo, err := os.Stat(f.path)
-	if err != nil {
-		return err
+	for {
+		previous := f.current.Load()
+		fileInfo, err := os.Stat(f.path)
+		if err != nil {
+			return err
+		}
+		if previous != nil && os.SameFile(fileInfo, previous.fileInfo) && fileInfo.ModTime().Equal(previous.fileInfo.ModTime()) {
+			return nil
+		}
+		value, err := f.read(f.path)
+		if err != nil || f.current.CompareAndSwap(previous, &fileVersion[Value]{value, fileInfo}) {
+			return err
+		}
 	}
-	if f.fileInfo != nil && os.SameFile(fileInfo, f.fileInfo) && fileInfo.ModTime().Equal(f.fileInfo.ModTime()) {
-		return nil
-	}
-	value, err := f.read(f.path)
-	if err == nil {
-		f.value, f.fileInfo = value, fileInfo
-	}
-	return err
 }
 
-func (f *watchedFile[Value]) getValue() Value {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+func (f *watchedFile[Value]) getValue() (value Value) {
 	if err := f.reloadValue(); err != nil {
 		slog.Warn("certificate reload failed; the previous certificate stays in use", "error", err)
 	}
-	return f.value
+	if current := f.current.Load(); current != nil {
+		value = current.value
+	}
+	return value
 }
 
 // authoritySet is the content of a CA file. It has two authorities while one replaces the other.
