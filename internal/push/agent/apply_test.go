@@ -2,6 +2,7 @@ package agent
 
 import (
 	"os"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -148,4 +149,27 @@ func TestPermitDoesNotOverwriteAnUnreportedValue(t *testing.T) {
 		return value != "1" && value != ""
 	})
 	testsupport.AssertEqual(t, "next reported value", value, "2")
+}
+
+// The last check of a permit lies between prepareWrite and writeValues, so the work of the latter must not depend on the file's size.
+func TestContentIsComputedOnceAndBeforeTheLastCheckOfThePermit(t *testing.T) {
+	const itemCount = 20000
+	config := newConfig(t)
+	testsupport.RequireNoError(t, os.WriteFile(config.File.ConfigPath, []byte(`{"key": 1, "list": [`+strings.Repeat(`"a",`, itemCount)+`1]}`), 0o600))
+	a := testsupport.RequireValue(Open(config))
+	defer a.Close()
+	target, permit := a.hosts[0].target.(*fileTarget), newPermit("2", false)
+	testsupport.RequireNoError(t, target.prepareWrite(newPermit("3", false)))
+	testsupport.RequireNoError(t, target.prepareWrite(permit))
+	edit := target.edit
+	permit.IssuedUnixMs++
+	testsupport.RequireNoError(t, target.prepareWrite(permit))
+	testsupport.AssertEqual(t, "reuse of the content after an expiry", target.edit == edit, true)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	testsupport.RequireNoError(t, target.writeValues(permit.GetValues()))
+	if runtime.ReadMemStats(&after); after.Mallocs-before.Mallocs >= itemCount {
+		t.Errorf("the write of %d items needs %d allocations", itemCount, after.Mallocs-before.Mallocs)
+	}
+	testsupport.AssertEqual(t, "values", testsupport.RequireValue(target.readValues([]string{"key"})), map[string]string{"key": "2"})
 }

@@ -61,10 +61,10 @@ type fileTarget struct {
 	logger      *slog.Logger
 	cpu         cpuMeter
 	cpuWarnings rate.Sometimes
-	// The next write requires that the file still has the content of document, unless that is nil, and restores the spellings of originals.
-	document  *configfile.Document
-	originals []configfile.Original
-	spelling  atomic.Pointer[fileSpelling]
+	// edit is the result of prepareWrite for editPermit, until its write.
+	edit       *configfile.Edit
+	editPermit *twinv1.Permit
+	spelling   atomic.Pointer[fileSpelling]
 	// isReloadFailed makes the host unhealthy until the next successful reload.
 	isReloadFailed, isCheckFailed atomic.Bool
 	// ownValuesMutex guards storedOwnValues, which mirrors ownValuesKey.
@@ -110,19 +110,20 @@ func (t *fileTarget) readValues(keys []string) (map[string]string, error) {
 
 func (t *fileTarget) getSpelling() fileSpelling { return *cmp.Or(t.spelling.Load(), &fileSpelling{}) }
 
-func (t *fileTarget) writeValues(values map[string]string) (err error) {
-	document := t.document
-	if t.document = nil; document == nil {
-		document, err = t.readDocument()
+func (t *fileTarget) writeValues(values map[string]string) error {
+	edit := t.edit
+	if t.edit, t.editPermit = nil, nil; edit == nil {
+		document, err := t.readDocument()
+		if err != nil {
+			return err
+		}
+		edit = document.PrepareEdit(values)
 	}
-	if err != nil {
-		return err
-	}
-	if err := t.file.WriteValues(document, values, t.originals...); err != nil {
+	if err := t.file.WriteEdit(edit); err != nil {
 		return err
 	}
 	// The next request has the written values, and may precede the next read.
-	t.spelling.Store(newFileSpelling(document, t.getSpelling().keys))
+	t.spelling.Store(newFileSpelling(edit.Document, t.getSpelling().keys))
 	if err := t.store.bufferValue(writtenDigestKey, t.file.GetDigest()); err != nil {
 		t.logger.Error("cannot store the digest of the config file", "error", err)
 	}
@@ -130,15 +131,21 @@ func (t *fileTarget) writeValues(values map[string]string) (err error) {
 }
 
 // prepareWrite does not wait for the disk: the host's state is stored before the write, and that covers these values.
+// It computes the new content, so that the last check of the permit follows that. If the permit expires meanwhile, an equal one reuses the content.
 func (t *fileTarget) prepareWrite(permit *twinv1.Permit) error {
 	document, err := t.readDocument()
 	if err != nil {
 		return err
 	}
-	t.document = document
-	spellings := SpellingStore{GetValue: t.store.getValue, PutValue: t.store.bufferValue, ListKeys: t.store.listKeys}
-	if t.originals, err = spellings.PrepareDocument(document, permit, t.service); err != nil {
-		return err
+	undated := proto.CloneOf(permit)
+	if undated.IssuedUnixMs = 0; t.edit == nil || !t.edit.IsBasedOn(document) || !proto.Equal(t.editPermit, undated) {
+		t.edit = nil
+		spellings := SpellingStore{GetValue: t.store.getValue, PutValue: t.store.bufferValue, ListKeys: t.store.listKeys}
+		originals, err := spellings.PrepareDocument(document, permit, t.service)
+		if err != nil {
+			return err
+		}
+		t.edit, t.editPermit = document.PrepareEdit(permit.GetValues(), originals...), undated
 	}
 	encoded, err := proto.Marshal(&twinv1.Permit{Stages: permit.GetStages()})
 	if err != nil {

@@ -57,7 +57,7 @@ func writeFileValue(file *File, key, value string) error {
 	if err != nil {
 		return err
 	}
-	return file.WriteValues(document, map[string]string{key: value})
+	return file.WriteEdit(document.PrepareEdit(map[string]string{key: value}))
 }
 
 func TestFileIsNotWrittenDuringARewriteInPlace(t *testing.T) {

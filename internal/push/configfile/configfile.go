@@ -154,14 +154,37 @@ func (d *Document) GetValue(key string) (string, error) {
 // WriteValues sets or removes keys, and durably replaces the file's content. A value that equals that of
 // one of originals gets its spelling. After an error other than ErrIncompleteWrite, the file is unchanged.
 func (d *Document) WriteValues(values map[string]string, originals ...Original) error {
+	return d.PrepareEdit(values, originals...).WriteContent()
+}
+
+// Edit is a write whose content has been computed.
+type Edit struct {
+	// Document has the new values.
+	Document *Document
+	data     []byte
+	err      error
+}
+
+// PrepareEdit does all of WriteValues that needs no access to the file. Edit.WriteContent returns its error.
+func (d *Document) PrepareEdit(values map[string]string, originals ...Original) *Edit {
 	data, err := d.applyValues(values, originals)
-	if err != nil {
+	return &Edit{d, data, err}
+}
+
+// IsBasedOn reports whether current has the content that the edit replaces.
+func (e *Edit) IsBasedOn(current *Document) bool {
+	return bytes.Equal(e.Document.content, current.content)
+}
+
+// WriteContent completes WriteValues.
+func (e *Edit) WriteContent() error {
+	if e.err != nil {
+		return e.err
+	}
+	if err := replaceContent(e.Document.path, e.Document.content, e.data); err != nil {
 		return err
 	}
-	if err := replaceContent(d.path, d.content, data); err != nil {
-		return err
-	}
-	d.content = data
+	e.Document.content = e.data
 	return nil
 }
 

@@ -100,10 +100,10 @@ func (f *File) readCompleteContent() ([]byte, error) {
 	return data, nil
 }
 
-// WriteValues is Document.WriteValues for a result of ReadDocument.
-func (f *File) WriteValues(document *Document, values map[string]string, originals ...Original) error {
-	err := document.WriteValues(values, originals...)
-	f.SetDigest(computeDigest(document.content))
+// WriteEdit is Edit.WriteContent for an edit of a result of ReadDocument.
+func (f *File) WriteEdit(edit *Edit) error {
+	err := edit.WriteContent()
+	f.SetDigest(computeDigest(edit.Document.content))
 	return err
 }
 

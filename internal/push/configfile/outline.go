@@ -178,6 +178,10 @@ func visitPaths(node *yaml.Node, path []string, visit func(path []string, node *
 	}
 }
 
+func (u anchorUse) formatPointers() [2]string {
+	return [2]string{formatPointer(u.Path), formatPointer(u.AliasPath)}
+}
+
 func (u anchorUse) isMerge() bool {
 	return len(u.AliasPath) > 0 && u.AliasPath[len(u.AliasPath)-1] == "<<"
 }
@@ -199,27 +203,46 @@ func (u anchorUse) overlapsAny(keys []string) bool {
 	return overlaps(u.Path) || len(u.AliasPath) > 0 && overlaps(u.AliasPath)
 }
 
-// indexedNode is a value with its position in the file's order.
+// indexedNode is a value with the index of each node on its path, by which values sort in the file's order.
 type indexedNode struct {
 	*yaml.Node
-	index int
+	indexes []int
 }
 
-// indexNodes returns the values by their JSON pointers.
-func (d *Document) indexNodes() map[string]indexedNode {
-	nodes := map[string]indexedNode{}
-	visitPaths(d.root.Content[0], nil, func(path []string, node *yaml.Node) { nodes[formatPointer(path)] = indexedNode{node, len(nodes)} })
-	return nodes
+func (n indexedNode) isBefore(other indexedNode) bool {
+	return slices.Compare(n.indexes, other.indexes) < 0
+}
+
+// findIndexedNode returns the value that visitPaths visits with path, or no Node.
+func (d *Document) findIndexedNode(path []string) indexedNode {
+	found := indexedNode{Node: d.root.Content[0]}
+	for _, name := range path {
+		index := 1
+		if found.Kind == yaml.SequenceNode {
+			var err error
+			if index, err = strconv.Atoi(name); err != nil {
+				return indexedNode{}
+			}
+		}
+		for found.Kind == yaml.MappingNode && index < len(found.Content) && found.Content[index-1].Value != name {
+			index += 2
+		}
+		if index < 0 || index >= len(found.Content) {
+			return indexedNode{}
+		}
+		found = indexedNode{found.Content[index], append(found.indexes, index)}
+	}
+	return found
 }
 
 // findEnds returns nil unless the file has the anchor's value, and after it an equal one in the place of the alias if u has any.
-func (u anchorUse) findEnds(nodes map[string]indexedNode) (anchored, alias *yaml.Node) {
-	first, second := nodes[formatPointer(u.Path)], nodes[formatPointer(u.AliasPath)]
+func (u anchorUse) findEnds(d *Document) (anchored, alias *yaml.Node) {
+	first, second := d.findIndexedNode(u.Path), d.findIndexedNode(u.AliasPath)
 	switch {
 	case first.Node == nil || first.Kind == yaml.AliasNode:
 	case len(u.AliasPath) == 0:
 		return first.Node, nil
-	case second.Node != nil && second.index > first.index && isEqualNode(first.Node, second.Node) && len(listRespelledKeys(first.Node, second.Node, "")) == 0:
+	case second.Node != nil && first.isBefore(second) && isEqualNode(first.Node, second.Node) && len(listRespelledKeys(first.Node, second.Node, "")) == 0:
 		return first.Node, second.Node
 	}
 	return nil, nil
@@ -227,16 +250,16 @@ func (u anchorUse) findEnds(nodes map[string]indexedNode) (anchored, alias *yaml
 
 // updateAnchors also forgets the uses that a revert has restored, so that no later one undoes their removal by hand.
 func (d *Document) updateAnchors(keys []string) {
-	uses := d.Outline.Anchors
-	if len(uses) > 0 {
-		nodes := d.indexNodes()
-		uses = slices.DeleteFunc(uses, func(use anchorUse) bool {
-			anchored, _ := use.findEnds(nodes)
-			isUnmerged := func(name string) bool {
-				return findMember(anchored, name) == nil || nodes[formatPointer(append(use.getMappingPath(), name))].Node != nil
-			}
-			return use.IsReverted && anchored != nil && !slices.ContainsFunc(use.MergedNames, isUnmerged)
-		})
+	uses := slices.DeleteFunc(d.Outline.Anchors, func(use anchorUse) bool {
+		anchored, _ := use.findEnds(d)
+		isUnmerged := func(name string) bool {
+			return findMember(anchored, name) == nil || d.findIndexedNode(append(use.getMappingPath(), name)).Node != nil
+		}
+		return use.IsReverted && anchored != nil && !slices.ContainsFunc(use.MergedNames, isUnmerged)
+	})
+	storedIndexes := map[[2]string]int{}
+	for index, use := range uses {
+		storedIndexes[use.formatPointers()] = index
 	}
 	paths := map[*yaml.Node][]string{}
 	visitPaths(d.root.Content[0], nil, func(path []string, node *yaml.Node) {
@@ -246,20 +269,19 @@ func (d *Document) updateAnchors(keys []string) {
 		} else if node.Kind == yaml.AliasNode {
 			use = anchorUse{Name: node.Value, Path: paths[node.Alias], AliasPath: path}
 		}
-		isSame := func(other anchorUse) bool {
-			return slices.Equal(other.Path, use.Path) && slices.Equal(other.AliasPath, use.AliasPath)
-		}
 		if len(use.Path) == 0 || !use.overlapsAny(keys) {
 			return
 		}
-		if mapping := d.findNode(use.getMappingPath()); use.isMerge() && mapping != nil {
+		if mapping := d.findIndexedNode(use.getMappingPath()).Node; use.isMerge() && mapping != nil {
 			use.MergedNames = slices.DeleteFunc(listNames(node.Alias), func(name string) bool { return findOwnIndex(mapping, name) >= 0 })
 		}
-		if index := slices.IndexFunc(uses, isSame); index >= 0 {
+		if index, isStored := storedIndexes[use.formatPointers()]; isStored {
 			use.MergedNames = slices.Compact(slices.Sorted(slices.Values(append(use.MergedNames, uses[index].MergedNames...))))
+			uses[index] = anchorUse{}
 		}
-		uses = append(slices.DeleteFunc(uses, isSame), use)
+		uses = append(uses, use)
 	})
+	uses = slices.DeleteFunc(uses, func(use anchorUse) bool { return len(use.Path) == 0 })
 	for index, use := range uses {
 		if use.overlapsAny(keys) {
 			uses[index].IsReverted = d.IsRevert
@@ -270,6 +292,12 @@ func (d *Document) updateAnchors(keys []string) {
 
 // restoreAnchors follows a revert. It changes no value: an alias returns only in the place of an equal value.
 func (d *Document) restoreAnchors() {
+	anchoredNodes := map[string][]*yaml.Node{}
+	visitNodes(d.root, func(node *yaml.Node) {
+		if node.Anchor != "" {
+			anchoredNodes[node.Anchor] = append(anchoredNodes[node.Anchor], node)
+		}
+	})
 	for _, use := range d.Outline.Anchors {
 		if !use.IsReverted || !d.isYAML() {
 			continue
@@ -277,12 +305,12 @@ func (d *Document) restoreAnchors() {
 		if use.isMerge() {
 			d.restoreMergedMembers(use)
 		}
-		anchored, alias := use.findEnds(d.indexNodes())
-		isNameTaken := false
-		visitNodes(d.root, func(node *yaml.Node) { isNameTaken = isNameTaken || node.Anchor == use.Name && node != anchored })
+		anchored, alias := use.findEnds(d)
+		isNameTaken := slices.ContainsFunc(anchoredNodes[use.Name], func(node *yaml.Node) bool { return node.Anchor == use.Name && node != anchored })
 		if anchored == nil || isNameTaken || anchored.Anchor != "" && anchored.Anchor != use.Name {
 			continue
 		}
+		anchoredNodes[use.Name] = []*yaml.Node{anchored}
 		if anchored.Anchor = use.Name; alias != nil && alias.Kind != yaml.AliasNode {
 			d.expandAliases(alias)
 			replaceKeepingComments(alias, &yaml.Node{Kind: yaml.AliasNode, Value: use.Name, Alias: anchored})
@@ -293,9 +321,8 @@ func (d *Document) restoreAnchors() {
 // restoreMergedMembers gives the merge key of use a copy of its anchor's value if that changes no member of its mapping,
 // and removes the own members that were merged before and equal the anchor's.
 func (d *Document) restoreMergedMembers(use anchorUse) {
-	nodes := d.indexNodes()
-	source, mapping := nodes[formatPointer(use.Path)], nodes[formatPointer(use.getMappingPath())]
-	if source.Node == nil || mapping.Node == nil || source.Kind != yaml.MappingNode || mapping.Kind != yaml.MappingNode || source.index >= mapping.index {
+	source, mapping := d.findIndexedNode(use.Path), d.findIndexedNode(use.getMappingPath())
+	if source.Node == nil || mapping.Node == nil || source.Kind != yaml.MappingNode || mapping.Kind != yaml.MappingNode || !source.isBefore(mapping) {
 		return
 	}
 	merge := []*yaml.Node{{Kind: yaml.ScalarNode, Tag: mergeTag, Value: "<<"}, copyNode(source.Node)}
