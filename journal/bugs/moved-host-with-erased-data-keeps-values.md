@@ -6,4 +6,4 @@
 - Fix: Such an agent must first report the keys that twin wrote for the previous service. If the file has all of those values, they are drift with the old ones beside them.
   It gets no write, because an image of the new service can have the same values.
 - Test: `TestHostThatMovesAndLosesItsAgentsDataShowsDrift` of `test/pushsim`.
-- Cost: one more request, and drift for such an image. Secret keys are left out, because the host's new service may not read them.
+- Cost: one more request, and drift for such an image, [unless its service has that value](reimage-into-other-service-is-false-drift.md). Secret keys are left out, because the host's new service may not read them.

@@ -31,6 +31,9 @@ var errReadOnly = errors.New("read-only file system")
 
 // agent drives the agent's state machine and a real config file, in the order of package agent but without its goroutines.
 type agent struct {
+	// omitsStyles makes the requests those of release 0.5.0.
+	omitsStyles bool
+
 	dottedNames map[string]uint64
 	styles      map[string]string
 	*checker.Host
@@ -220,7 +223,9 @@ func (a *agent) step() {
 	}
 	a.nextPollAt = w.now + pollInterval/2 + w.random.IntN(pollInterval/2)
 	request.Host, request.Service, request.Controller, request.Unavailable = a.Name, a.Service, a.IsController, !a.isHealthy
-	request.DottedNames, request.Styles = a.dottedNames, a.styles
+	if request.DottedNames = a.dottedNames; !a.omitsStyles {
+		request.Styles, request.ReportsStyles = a.styles, true
+	}
 	if request.DiskId = a.diskID; a.isConnected {
 		w.sendMessage(func() { w.servers[w.random.IntN(len(w.servers))].answerRequest(a, request) })
 	}

@@ -2,6 +2,8 @@ package pushsim
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/push/plan"
@@ -69,5 +71,77 @@ func TestNewHostGetsThePlaceholderQuotesOfTheStagedHosts(t *testing.T) {
 			testsupport.AssertEqual(t, "file from the image "+image, f.addHostWithContent("new", image).readContent(), expected)
 			f.requireDriftedHosts("")
 		}
+	}
+}
+
+func TestNewHostGetsTheQuotesThatAnOperatorHasAdded(t *testing.T) {
+	const corrected = "mode: \"NO\"\n"
+	for _, isPushedAgain := range []bool{false, true} {
+		f := newFleet(t, "", 0)
+		a := f.addHostWithContent("h0", "mode: NO\n")
+		f.pushValues("A", "mode=SE", atOnce)
+		f.revertRollouts("A")
+		a.writeContent(corrected)
+		if f.advanceTime(2 * pollInterval); isPushedAgain {
+			f.pushValues("B", "mode=SE", atOnce)
+		}
+		added := f.addHostWithContent("new", "size: 1\n")
+		if isPushedAgain {
+			f.revertRollouts("B")
+		}
+		testsupport.AssertEqual(t, "files", []string{a.readContent(), added.readContent()}, []string{corrected, "size: 1\n" + corrected})
+	}
+}
+
+// A push of an earlier release has left the same state: a committed value without styles, which the files have without quotes.
+func TestNewHostKeepsThePlainValueThatTheOtherHostsHave(t *testing.T) {
+	const content = "mode: no\n"
+	f := newFleet(t, "", 0)
+	a := f.addHostWithContent("h0", "mode: old\n")
+	f.pushValues("A", "mode=no", atOnce)
+	a.writeContent(content)
+	f.advanceTime(2 * pollInterval)
+	for index, image := range []string{content, "mode: old\n"} {
+		testsupport.AssertEqual(t, "file from the image "+image, f.addHostWithContent(fmt.Sprint("new", index), image).readContent(), content)
+	}
+}
+
+func TestNewHostKeepsAPlainValueWhileTheOtherAgentsReportNoStyles(t *testing.T) {
+	const content = "mode: no\n"
+	f := newFleet(t, "", 0)
+	a := f.addHostWithContent("h0", "mode: old\n")
+	a.omitsStyles = true
+	f.advanceTime(2 * pollInterval)
+	f.pushValues("A", "mode=no", atOnce)
+	a.writeContent(content)
+	f.advanceTime(2 * pollInterval)
+	testsupport.AssertEqual(t, "file of the new host", f.addHostWithContent("new", content).readContent(), content)
+}
+
+func TestEachRevertRestoresTheQuotesThatItsRolloutHasReplaced(t *testing.T) {
+	f := newFleet(t, "", 0)
+	a := f.addHostWithContent("h0", "mode: off\n")
+	var contents []string
+	for index, value := range []string{"on", "off", "auto"} {
+		contents = append(contents, a.readContent())
+		f.pushValues(fmt.Sprint("R", index), "mode="+value, atOnce)
+	}
+	for index, content := range slices.Backward(contents) {
+		f.revertRollouts(fmt.Sprint("R", index))
+		testsupport.AssertEqual(t, fmt.Sprint("file after the revert of R", index), a.readContent(), content)
+	}
+}
+
+func TestRevertRestoresTheTagOfAMapping(t *testing.T) {
+	for key, text := range map[string]string{
+		"mode": "mode: !Vault\n  inner: !Secret\n    path: 1\n  size: 2\n", "mode.path": "mode: !Vault\n  path: 1\n",
+	} {
+		f := newFleet(t, "", 0)
+		a := f.addHostWithContent("h0", "size: 1\n"+text)
+		f.pushValues("A", key+"=", atOnce)
+		added := f.addHostWithContent("new", "size: 1\n")
+		f.revertRollouts("A")
+		testsupport.AssertEqual(t, "file of h0", a.readContent(), "size: 1\n"+text)
+		testsupport.AssertEqual(t, "file of the new host", strings.ReplaceAll(added.readContent(), `"`, ""), "size: 1\n"+text)
 	}
 }

@@ -27,6 +27,23 @@ func TestHostThatMovesAndLosesItsAgentsDataShowsDrift(t *testing.T) {
 	testsupport.AssertEqual(t, "drift after the correction", f.getState().ListDrift("api"), nil)
 }
 
+func TestMovedHostWithTheValueOfItsNewServiceShowsNoDrift(t *testing.T) {
+	f := newFleet(t, "mode=old", 4)
+	for _, name := range []string{"h1", "h2"} {
+		f.findAgent(name).reimage(parseDocument("mode=pushed"))
+		f.findAgent(name).moveToService("api")
+	}
+	f.advanceTime(2 * pollInterval)
+	f.pushValues("A", "mode=pushed", atOnce)
+	f.setHostsConnected(false, "h0")
+	f.findAgent("h0").reimage(parseDocument("mode=pushed"))
+	f.findAgent("h0").moveToService("api")
+	f.setHostsConnected(true, "h0")
+	f.advanceTime(4 * pollInterval)
+	f.requireFiles("mode=pushed")
+	testsupport.AssertEqual(t, "drift", f.getState().ListDrift("api"), nil)
+}
+
 func TestLostWriteOutlastsAnErasureBeforeTheFirstReportAfterARestore(t *testing.T) {
 	f := newFleet(t, "mode=old", 3)
 	f.pushValues("A", "mode=first", atOnce)

@@ -173,3 +173,26 @@ func TestContentIsComputedOnceAndBeforeTheLastCheckOfThePermit(t *testing.T) {
 	}
 	testsupport.AssertEqual(t, "values", testsupport.RequireValue(target.readValues([]string{"key"})), map[string]string{"key": "2"})
 }
+
+func TestEditOfOnlyQuotesMakesARequestDue(t *testing.T) {
+	config := newConfig(t)
+	config.File.ConfigPath += ".yaml"
+	a := testsupport.RequireValue(Open(config))
+	defer a.Close()
+	h := a.hosts[0]
+	requestsAfterWrite := func(content string) bool {
+		testsupport.RequireNoError(t, os.WriteFile(config.File.ConfigPath, []byte(content), 0o600))
+		h.nextReadAt = 0
+		h.readConfig(0)
+		request, _ := h.machine.PollRequest(0)
+		if request != nil {
+			h.machine.ReceiveReply(0, &twinv1.PermitReply{RequestId: request.GetId(), Generation: request.GetGeneration(), Keys: []string{"key"}})
+		}
+		return request != nil
+	}
+	for range 3 {
+		requestsAfterWrite("key: NO\n")
+	}
+	testsupport.AssertEqual(t, "request without an edit", requestsAfterWrite("key: NO\n"), false)
+	testsupport.AssertEqual(t, "request after the edit", requestsAfterWrite("key: 'NO'\n"), true)
+}

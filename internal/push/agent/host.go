@@ -3,7 +3,9 @@ package agent
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -105,11 +107,16 @@ func (h *host) readConfig(now time.Duration) {
 	if !isDue {
 		return
 	}
+	previous := h.target.getSpelling()
 	values, err := h.target.readValues(keys)
 	conditions := h.target.readWriteConditions()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.machine.ObserveValues(generation, keys, values, err)
+	// An edit of only quotes or a tag changes no value, but decides what new hosts get.
+	if slices.Equal(previous.keys, keys) && !maps.Equal(previous.styles, h.target.getSpelling().styles) {
+		h.machine.ScheduleRequest(nil)
+	}
 	if conditions.HaveImproved(h.writeConditions) {
 		h.machine.ClearWriteError()
 	}
@@ -160,7 +167,7 @@ func (h *host) pollRequest(now time.Duration) *twinv1.PermitRequest {
 	if request != nil {
 		request.Controller, request.Unavailable = h.agent.config.IsController, !h.isHealthy(now)
 		spelling := h.target.getSpelling()
-		request.DottedNames, request.Styles = spelling.dottedNames, spelling.styles
+		request.DottedNames, request.Styles, request.ReportsStyles = spelling.dottedNames, spelling.styles, true
 		request.DiskId, request.Positions = h.agent.store.diskID, h.agent.positions.List()
 		h.nextPollAt = now + minPollInterval + rand.N(rollout.MaxPollInterval-minPollInterval)
 	}

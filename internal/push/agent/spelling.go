@@ -53,7 +53,7 @@ func (s SpellingStore) PrepareDocument(document *configfile.Document, permit *tw
 		return nil, fmt.Errorf("save the order of names and the anchors: %w", err)
 	}
 	for _, key := range configfile.ListOriginalKeys(keys...) {
-		originals, err := s.saveOriginal(document, key, service)
+		originals, err := s.saveOriginal(document, permit, key, service)
 		if err != nil {
 			return nil, fmt.Errorf("save the value of key %q: %w", key, err)
 		}
@@ -146,13 +146,16 @@ func (s SpellingStore) loadMemberOriginals(key string) (originals []configfile.O
 }
 
 // saveOriginal adds the current spelling of key to the stored ones, and returns them all.
-func (s SpellingStore) saveOriginal(document *configfile.Document, key, service string) ([]configfile.Original, error) {
+func (s SpellingStore) saveOriginal(document *configfile.Document, permit *twinv1.Permit, key, service string) ([]configfile.Original, error) {
 	originals, err := s.loadOriginals(key)
 	if err != nil {
 		return nil, err
 	}
 	if originals, err = document.AddOriginal(originals, key, service); err != nil {
 		return nil, err
+	}
+	if next, isWritten := permit.GetValues()[key]; isWritten {
+		originals = document.WithdrawOriginal(originals, key, next)
 	}
 	return originals, s.saveJSON(spellingKeyPrefix+key, originals)
 }

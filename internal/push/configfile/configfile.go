@@ -202,6 +202,9 @@ func (d *Document) applyValues(values map[string]string, originals []Original) (
 				d.restorePosition(missingPath, previous)
 			}
 			if err == nil {
+				if findClosestOriginal(originals, key, values[key]) == nil {
+					d.applyParentTags(key, previous)
+				}
 				err = d.restoreMemberOriginals(key, originals, previous)
 			}
 		}

@@ -32,6 +32,8 @@ type originalEntry struct {
 	Successors [][]string `json:"successors"`
 	// ParentComments holds the comments of the entries that contain this one. Removing their last member removes those too.
 	ParentComments []entryComments `json:"parent_comments,omitempty"`
+	// ParentTags holds the tags of those entries' mappings, or "".
+	ParentTags []string `json:"parent_tags,omitempty"`
 	// RemovedNames holds, for each name of Path, the names that writes had removed from its mapping, and whose comments it may have taken over.
 	RemovedNames [][]outlineName `json:"removed_names,omitempty"`
 	// MergedDepth is the length of the shortest prefix of Path that came from a merge key, or 0.
@@ -49,7 +51,7 @@ type entryComments struct {
 }
 
 // AddOriginal adds the current spelling of a result of ListOriginalKeys to originals, which all belong to that key. Beyond
-// maxOriginalCount it drops the second, because the first is the host's own value.
+// maxOriginalCount it drops the second, because the first is the host's own value. It keeps an equal value of another type, such as off beside "off".
 func (d *Document) AddOriginal(originals []Original, key, service string) ([]Original, error) {
 	if section, isSection := strings.CutSuffix(key, sectionSuffix); isSection {
 		return d.updateEmptySection(originals, section)
@@ -66,13 +68,36 @@ func (d *Document) AddOriginal(originals []Original, key, service string) ([]Ori
 		}
 		original.Entries = append(original.Entries, entry)
 	}
-	if index := findOriginal(originals, key, value); index >= 0 {
+	if index := findOriginal(originals, key, value); index >= 0 && !original.isRespelled(originals[index]) {
 		return slices.Concat(originals[:index], []Original{original}, originals[index+1:]), nil
 	}
 	if len(originals) >= maxOriginalCount {
 		originals = slices.Concat(originals[:1], originals[2:])
 	}
 	return append(originals, original), nil
+}
+
+// isRespelled reports whether other, whose value has the same JSON text, has another type for some reader.
+func (o Original) isRespelled(other Original) bool {
+	for index := range min(len(o.Entries), len(other.Entries)) {
+		own, err := o.Entries[index].parseText()
+		earlier, otherError := other.Entries[index].parseText()
+		if err == nil && otherError == nil && len(listRespelledKeys(own.Content[0], earlier.Content[0], "")) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// WithdrawOriginal follows AddOriginal if the next write gives key the JSON text next. A revert that replaces the current value
+// removes its spelling if an earlier one has the same JSON text, so that the revert of the earlier rollout restores that.
+func (d *Document) WithdrawOriginal(originals []Original, key, next string) []Original {
+	current, err := d.GetValue(key)
+	index := findOriginal(originals, key, current)
+	if !d.IsRevert || err != nil || index < 0 || isEqualValue(current, next) || findOriginal(originals[:index], key, current) < 0 {
+		return originals
+	}
+	return slices.Concat(originals[:index], originals[index+1:])
 }
 
 func (d *Document) describeEntry(path []string) (originalEntry, error) {
@@ -91,6 +116,7 @@ func (d *Document) describeEntry(path []string) (originalEntry, error) {
 		}))
 		if node = findMember(node, name); depth < len(path)-1 {
 			entry.ParentComments = append(entry.ParentComments, entryComments{key.HeadComment, cmp.Or(key.LineComment, node.LineComment), key.FootComment})
+			entry.ParentTags = append(entry.ParentTags, describeStyle(node, false))
 		}
 	}
 	formatDocument := formatYAML
@@ -145,9 +171,14 @@ func (e *originalEntry) parseText() (*yaml.Node, error) {
 	return root, parseYAML([]byte(e.Text), root)
 }
 
-// findOriginal returns the index of the original of key that has a value, or -1.
+// findOriginal returns the index of the latest original of key that has a value, or -1.
 func findOriginal(originals []Original, key, value string) int {
-	return slices.IndexFunc(originals, func(original Original) bool { return original.Key == key && isEqualValue(original.Value, value) })
+	for index, original := range slices.Backward(originals) {
+		if original.Key == key && isEqualValue(original.Value, value) {
+			return index
+		}
+	}
+	return -1
 }
 
 // isEqualValue compares two JSON texts, whatever the order of their members.
@@ -312,7 +343,7 @@ func (d *Document) restoreEntry(entry originalEntry) error {
 	}
 	if entry.IsJSON == d.isYAML() { // The host's file has had another format, whose comments this one cannot hold.
 		visitNodes(parsed, func(node *yaml.Node) { node.HeadComment, node.LineComment, node.FootComment = "", "", "" })
-		entry.ParentComments = nil
+		entry.ParentComments, entry.ParentTags = nil, nil
 	}
 	key, value := parsed.Content[0].Content[0], parsed.Content[0].Content[1]
 	existingDepth := len(entry.Path)
@@ -329,6 +360,9 @@ func (d *Document) restoreEntry(entry originalEntry) error {
 		} else if depth < len(entry.ParentComments) {
 			comments := entry.ParentComments[depth]
 			(*added).HeadComment, (*added).LineComment, (*added).FootComment = comments.Head, comments.Line, comments.Foot
+		}
+		if depth < len(entry.ParentTags) {
+			applyStyle(mapping.Content[len(mapping.Content)-1], entry.ParentTags[depth])
 		}
 	}
 	for depth, name := range entry.Path {

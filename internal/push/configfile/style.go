@@ -60,14 +60,37 @@ func applyStyle(node *yaml.Node, style string) {
 }
 
 // visitLeaves calls visit for the values within node, which is that of key, that are no mappings with members.
-func visitLeaves(node *yaml.Node, key string, visit func(key string, value *yaml.Node)) {
+// parentTags holds the fields of revision.Styles for the mappings that contain a value.
+func visitLeaves(node *yaml.Node, key string, parentTags []string, visit func(key string, value *yaml.Node, parentTags []string)) {
 	if node.Kind != yaml.MappingNode || len(node.Content) == 0 {
-		visit(key, node)
+		visit(key, node, parentTags)
 		return
 	}
+	parentTags = appendParentTag(parentTags, node, key)
 	for _, entry := range listMembers(node) {
-		visitLeaves(entry.value, key+"."+entry.name, visit)
+		visitLeaves(entry.value, key+"."+entry.name, parentTags, visit)
 	}
+}
+
+func formatParentIndex(key string) string {
+	return revision.ParentTagPrefix + strconv.Itoa(strings.Count(key, ".")+1)
+}
+
+func appendParentTag(parentTags []string, mapping *yaml.Node, key string) []string {
+	if tag := describeStyle(mapping, false); tag != "" {
+		return append(slices.Clip(parentTags), formatParentIndex(key)+"="+tag)
+	}
+	return parentTags
+}
+
+// parseStyles returns the styles of a revision.Styles by their indexes.
+func parseStyles(text string) map[string]string {
+	styles := map[string]string{}
+	for field := range strings.FieldsSeq(text) {
+		index, style, _ := strings.Cut(field, "=")
+		styles[index] = style
+	}
+	return styles
 }
 
 // visitIndexedNodes visits a leaf and its content with their indexes in revision.Styles.
@@ -97,20 +120,27 @@ func (d *Document) IndexStyles(keys []string) map[string]string {
 	if !d.isYAML() {
 		return styles
 	}
-	addLeaf := func(key string, leaf *yaml.Node) {
+	addLeaf := func(key string, leaf *yaml.Node, parentTags []string) {
 		var fields []string
 		visitIndexedNodes(leaf, func(index string, node *yaml.Node, isName bool) {
 			if style := describeStyle(node, isName); style != "" {
 				fields = append(fields, index+"="+style)
 			}
 		})
-		if len(fields) > 0 {
+		if fields = append(fields, parentTags...); len(fields) > 0 {
 			styles[key] = strings.Join(fields, " ")
 		}
 	}
 	for _, key := range keys {
 		for _, path := range d.listPaths(key) {
-			visitLeaves(d.findNode(path), strings.Join(path, "."), addLeaf)
+			var parentTags []string
+			node := d.root.Content[0]
+			for depth, name := range path {
+				if node = findMember(node, name); depth < len(path)-1 {
+					parentTags = appendParentTag(parentTags, node, strings.Join(path[:depth+1], "."))
+				}
+			}
+			visitLeaves(node, strings.Join(path, "."), parentTags, addLeaf)
 		}
 	}
 	return styles
@@ -121,15 +151,27 @@ func (d *Document) applyStyles(key string, value *yaml.Node) {
 	if len(d.Styles) == 0 || !d.isYAML() {
 		return
 	}
-	visitLeaves(value, key, func(key string, leaf *yaml.Node) {
-		styles, styled := map[string]string{}, copyNode(leaf)
-		for field := range strings.FieldsSeq(d.Styles[key]) {
-			index, style, _ := strings.Cut(field, "=")
-			styles[index] = style
-		}
+	visitLeaves(value, key, nil, func(key string, leaf *yaml.Node, _ []string) {
+		styles, styled := parseStyles(d.Styles[key]), copyNode(leaf)
 		visitIndexedNodes(styled, func(index string, node *yaml.Node, _ bool) { applyStyle(node, styles[index]) })
 		if hasEqualJSON(styled, leaf) {
 			*leaf = *styled
 		}
 	})
+}
+
+// applyParentTags gives the mappings that the write of key has added since previous their tags from d.Styles.
+func (d *Document) applyParentTags(key string, previous *Document) {
+	for leafKey, text := range d.Styles {
+		if !d.isYAML() || !strings.Contains(text, revision.ParentTagPrefix) || !revision.Path(key).Contains(revision.Path(leafKey)) {
+			continue
+		}
+		path, styles := d.resolvePath(leafKey), parseStyles(text)
+		for depth := 1; depth < len(path); depth++ {
+			mapping, replaced := d.findNode(path[:depth]), previous.findNode(path[:depth])
+			if mapping != nil && mapping.Kind == yaml.MappingNode && (replaced == nil || replaced.Kind != yaml.MappingNode) {
+				applyStyle(mapping, styles[formatParentIndex(strings.Join(path[:depth], "."))])
+			}
+		}
+	}
 }

@@ -97,6 +97,7 @@ func newReport(request Request) *plan.Report {
 	report.RequestID, report.Challenge, report.Error = request.GetId(), request.GetChallenge(), cmp.Or(report.Error, request.GetError())
 	report.IsUpgradedDisk, report.WasAnswered = strings.HasPrefix(report.DiskID, twinv1.UpgradedDiskIDPrefix), request.GetWasAnswered()
 	report.IsUnavailable, report.IsUnhealthy, report.Styles = request.GetUnavailable(), request.GetUnhealthy(), request.GetStyles()
+	report.ReportsStyles = request.GetReportsStyles()
 	for _, key := range slices.Sorted(maps.Keys(request.GetDottedNames())) {
 		report.DottedNames = append(report.DottedNames, revision.Leaf{Path: revision.Path(key), DottedNames: request.GetDottedNames()[key]})
 	}

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/kobaltline/twin/internal/push/revision"
 )
@@ -11,11 +12,31 @@ import (
 // listVotingFiles returns the values of the hosts whose files decide a service's styles.
 func (s *State) listVotingFiles(service *serviceState) (files []revision.Values) {
 	for _, host := range service.hosts {
-		if host.Trust == TrustVerified && !host.IsController && s.hasVote(host) {
+		if host.Trust == TrustVerified && !host.IsController && host.ReportsStyles && s.hasVote(host) {
 			files = append(files, host.Observed)
 		}
 	}
 	return files
+}
+
+// newStyleLookup returns a function that gives a value the styles that it now has on most hosts, because an edit of only quotes is no drift,
+// and earlier releases have committed no styles. A value of an open rollout keeps its own, since few hosts may have it yet.
+// The styles are unknown if only agents of earlier releases have reported the value.
+func (s *State) newStyleLookup(service *serviceState) func(revision.Leaf) (styles revision.Styles, isKnown bool) {
+	sampleOnce := func(reportsStyles bool) func() []revision.Values {
+		return sync.OnceValue(func() []revision.Values {
+			return s.sampleFiles(service, func(host *Host) bool { return host.ReportsStyles == reportsStyles })
+		})
+	}
+	listFiles, listOlderFiles := sampleOnce(true), sampleOnce(false)
+	return func(leaf revision.Leaf) (revision.Styles, bool) {
+		if leaf.Value == "" || slices.ContainsFunc(service.locks, func(l lock) bool { return l.rollout.Status.isRunning() && l.Paths.Overlaps(leaf.Path) }) {
+			return leaf.Styles, true
+		}
+		hasValue := func(file revision.Values) bool { return file.GetValue(leaf.Path) == leaf.Value }
+		isKnown := leaf.Styles != "" || slices.ContainsFunc(listFiles(), hasValue) || !slices.ContainsFunc(listOlderFiles(), hasValue)
+		return revision.FindCommonStyles(leaf, listFiles()), isKnown
+	}
 }
 
 // checkStyles refuses a value that a host of the fleet has with another type, because that host would get no write.
@@ -38,25 +59,28 @@ func (s *State) checkStyles(target *Target) error {
 
 // omitRestyledLeaves returns host.Observed without the pushed values that a new file has in other styles than the hosts of their rollout.
 // The host thus gets a write of them, and they stay omitted until then.
-func (service *serviceState) omitRestyledLeaves(host, previous *Host, written revision.Paths, isNewFile bool) revision.Values {
+func (s *State) omitRestyledLeaves(service *serviceState, host, previous *Host, written revision.Paths, isNewFile bool) revision.Values {
 	if host.IsController || !slices.ContainsFunc(host.Observed, func(leaf revision.Leaf) bool { return leaf.Styles != "" }) {
 		return host.Observed
 	}
 	committed := service.Committed.SelectConfig(host.GetScope())
-	values := committed.ListValues()
+	values, findStyles := committed.ListValues(), s.newStyleLookup(service)
 	return host.Observed.Select(func(path revision.Path) bool {
 		held, pushed, earlier := host.Observed.GetLeaf(path), values.GetLeaf(path), previous.Observed.GetLeaf(path)
-		isRestyled := held.Value == pushed.Value && held.Styles.Contradicts(pushed.Styles) && committed.FindSource(path).Rollout != ""
 		isUnseen := isNewFile && earlier != held || earlier.Value == "" && previous.ReportedPaths.Covers(path)
-		return !isRestyled || !isUnseen || written.Covers(path)
+		if held.Styles == "" || held.Value != pushed.Value || !isUnseen || written.Covers(path) || committed.FindSource(path).Rollout == "" {
+			return true
+		}
+		styles, isKnown := findStyles(pushed)
+		return !isKnown || !held.Styles.Contradicts(styles)
 	})
 }
 
 // indexStyles returns Answer.Styles.
-func indexStyles(write *Write) map[string]string {
-	styles := map[string]string{}
+func (s *State) indexStyles(service *serviceState, write *Write) map[string]string {
+	styles, findStyles := map[string]string{}, s.newStyleLookup(service)
 	for _, change := range write.Changes {
-		if style := write.Target.GetLeaf(change.Path).Styles; style != "" {
+		if style, _ := findStyles(write.Target.GetLeaf(change.Path)); style != "" {
 			styles[string(change.Path)] = string(style)
 		}
 	}

@@ -7,19 +7,30 @@ import (
 
 // Styles says how a YAML file spells the parts of a leaf whose JSON text does not give their type, such as the plain no, a tagged value
 // or a placeholder. Each field is INDEX=STYLE, where INDEX counts the leaf's nodes in preorder, with names sorted. It has no part of the value.
+// A field ^INDEX=TAG is the tag of the mapping whose key is the first INDEX segments of the leaf's path.
 // It is empty for JSON files and for agents of earlier releases.
 type Styles string
 
 // TemplateStylePrefix starts the styles of a placeholder, symbol or ERB template, which a push leaves as the file has them.
 const TemplateStylePrefix = "template-"
 
+// ParentTagPrefix starts the fields of the tagged mappings that contain a leaf. They follow its own.
+const ParentTagPrefix = "^"
+
+func (s Styles) omitParentTags() Styles {
+	own, _, _ := strings.Cut(" "+string(s), " "+ParentTagPrefix)
+	return Styles(strings.TrimPrefix(own, " "))
+}
+
 // HasOtherType reports whether some reader takes a part of the leaf for another type than a push of its JSON text would give it.
 func (s Styles) HasOtherType() bool {
+	s = s.omitParentTags()
 	return strings.Count(string(s), "="+TemplateStylePrefix) < len(strings.Fields(string(s)))
 }
 
 // Contradicts reports whether a file with s differs from those to which a push has given the same value with the styles pushed.
 func (s Styles) Contradicts(pushed Styles) bool {
+	s, pushed = s.omitParentTags(), pushed.omitParentTags()
 	return s != "" && s != pushed && (pushed != "" || s.HasOtherType())
 }
 
@@ -35,37 +46,44 @@ func (v Values) AddStyles(styles map[string]string) Values {
 	return styled
 }
 
-// CaptureStyles returns r in which each value of paths has the styles with which most of the files that have this value spell it.
+// FindCommonStyles returns the styles with which most of the files that have the value of leaf spell it, or those of leaf if none has it.
+func FindCommonStyles(leaf Leaf, files []Values) Styles {
+	counts, common := map[Styles]int{}, leaf.Styles
+	for _, file := range files {
+		if held := file.GetLeaf(leaf.Path); held.Value == leaf.Value && held.Value != "" {
+			if counts[held.Styles]++; counts[held.Styles] > counts[common] {
+				common = held.Styles
+			}
+		}
+	}
+	return common
+}
+
+// CaptureStyles returns r in which each value of paths has the result of FindCommonStyles.
 func (r Revision) CaptureStyles(paths Paths, files []Values) Revision {
-	styles := map[Leaf]Styles{}
-	var styledPaths Paths
+	isStyled := map[Path]bool{}
 	for _, file := range files {
 		for _, leaf := range file {
-			if leaf.Styles != "" && paths.Covers(leaf.Path) {
-				styledPaths = styledPaths.Add(leaf.Path)
+			if leaf.Styles != "" {
+				isStyled[leaf.Path] = true
 			}
 		}
 	}
-	if len(styledPaths) == 0 {
-		return r
-	}
-	counts := map[Leaf]int{}
-	for _, file := range files {
-		for _, leaf := range file.Select(styledPaths.Has) {
-			value := Leaf{Path: leaf.Path, Value: leaf.Value}
-			leaf.DottedNames = 0
-			if counts[leaf]++; counts[leaf] > counts[Leaf{Path: leaf.Path, Value: leaf.Value, Styles: styles[value]}] {
-				styles[value] = leaf.Styles
-			}
-		}
-	}
+	styles := map[Leaf]Styles{}
 	return r.MapConfigs(func(_ Scope, config Config) Config {
-		config = slices.Clone(config)
+		captured := config
 		for index, setting := range config {
-			if style, isHeld := styles[Leaf{Path: setting.Path, Value: setting.Value}]; isHeld {
-				config[index].Styles = style
+			if setting.Styles == "" && !isStyled[setting.Path] || !paths.Covers(setting.Path) {
+				continue
 			}
+			if _, isKnown := styles[setting.Leaf]; !isKnown {
+				styles[setting.Leaf] = FindCommonStyles(setting.Leaf, files)
+			}
+			if &captured[0] == &config[0] {
+				captured = slices.Clone(config)
+			}
+			captured[index].Styles = styles[setting.Leaf]
 		}
-		return config
+		return captured
 	})
 }
