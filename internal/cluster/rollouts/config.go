@@ -132,15 +132,25 @@ func (s *Service) CompareAllHosts() api.HostDifferences {
 		return cache.differences
 	}
 	cache.differences = api.HostDifferences{}
-	_ = s.push.ReadLocal(func(view *ledger.View, mirror *records.Mirror) error {
-		reader := s.NewDocumentReader(view, mirror)
-		for _, service := range mirror.State.ListServiceNames() {
-			if service != "" && service != plan.SpareService {
-				reader.CompareHosts(service, &cache.differences)
+	var services []string
+	var duration time.Duration
+	// Each read ends after maxScannedHostCount hosts, so that permits and rollbacks can pass.
+	for isFirst, err := true, error(nil); err == nil && (isFirst || len(services) > 0); isFirst = false {
+		err = s.push.ReadLocal(func(view *ledger.View, mirror *records.Mirror) error {
+			readAt, reader := time.Now(), s.NewDocumentReader(view, mirror)
+			if isFirst {
+				services = mirror.State.ListServiceNames()
 			}
-		}
-		return nil
-	})
-	cache.expiresAt = start.Add(differenceReuseFactor * time.Since(start))
+			for hostCount := 0; len(services) > 0 && hostCount < maxScannedHostCount; services = services[1:] {
+				if service := services[0]; service != "" && service != plan.SpareService {
+					reader.CompareHosts(service, &cache.differences)
+					hostCount += len(mirror.State.ListHosts(service))
+				}
+			}
+			duration += time.Since(readAt)
+			return nil
+		})
+	}
+	cache.expiresAt = start.Add(differenceReuseFactor * duration)
 	return cache.differences
 }
