@@ -76,7 +76,12 @@ func (a *Agents) ReplaceAgents(changes map[string]*twinv1.HostPresence) *Agents 
 	return next
 }
 
-// ScanChangedAgents yields at least the presences that only one of a and previous has. It does not read those of the other hosts.
+// hasEqualConnection ignores what changes with each halt and survey.
+func hasEqualConnection(a, b *twinv1.HostPresence) bool {
+	return a == b || a.GetHost() == b.GetHost() && a.GetInstance() == b.GetInstance() && a.GetDiskId() == b.GetDiskId() && a.GetUnavailable() == b.GetUnavailable()
+}
+
+// ScanChangedAgents yields, from a and from previous, at least the presences of the hosts whose connection, service, disk or health differs.
 func (a *Agents) ScanChangedAgents(previous *Agents) iter.Seq[*twinv1.HostPresence] {
 	return func(yield func(*twinv1.HostPresence) bool) {
 		for _, pair := range [][2]*Agents{{a, previous}, {previous, a}} {
@@ -86,7 +91,7 @@ func (a *Agents) ScanChangedAgents(previous *Agents) iter.Seq[*twinv1.HostPresen
 					continue
 				}
 				for index, presence := range presences {
-					if (index >= len(others) || others[index] != presence) && !yield(presence) {
+					if (index >= len(others) || !hasEqualConnection(others[index], presence)) && !yield(presence) {
 						return
 					}
 				}

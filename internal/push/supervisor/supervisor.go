@@ -28,6 +28,8 @@ const (
 	// planningInterval is the longest time between two steps of the gate, and pollInterval the shortest between two observations.
 	planningInterval = 200 * time.Millisecond
 	pollInterval     = 25 * time.Millisecond
+	// maxStepPause bounds how long a rollback waits for the gate after a slow step.
+	maxStepPause = time.Second
 	// Pausing for observationPauseFactor times an observation's duration keeps it to a fifth of a core.
 	observationPauseFactor = 4
 	warningInterval        = 10 * time.Second
@@ -203,8 +205,11 @@ func (r *gateRun) stepGate(running *sync.WaitGroup) error {
 		err = r.proposeDecision(&output, command, err)
 	}
 	unlock()
-	// Permits and commands get at least half of the store's time.
-	time.Sleep(min(planningInterval, stepDuration))
+	// Permits and commands get at least half of the store's time. The step that follows a decision invites its hosts, and waits less.
+	if output.Decision != nil {
+		stepDuration = min(planningInterval, stepDuration)
+	}
+	sleepUnlessDone(r.ctx, min(maxStepPause, stepDuration))
 	return err
 }
 
