@@ -6,3 +6,5 @@
 - Fix: It saves both if their types differ. A revert restores the later one, and drops that when it replaces it. The permit's style cannot decide this, because it is that of most hosts.
 - Test: `TestEachRevertRestoresTheQuotesThatItsRolloutHasReplaced` of `test/pushsim`.
 - Cost: None.
+- Open: a host that misses both reverts has a value of equal JSON text, and so gets no write. If it has missed a third one too, it restores the later spelling.
+  The expected failure is `TestHostThatMissesSeveralRevertsGetsItsPlainValue`. A fix needs comparisons of values that read styles, which [the design](../value-styles.md) rejects.
