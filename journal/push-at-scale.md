@@ -50,7 +50,7 @@ With 44,000 stand-ins and 100 keys, a stage whose leader was killed ended after 
 
 Single runs with 517,000 stand-ins (100 on a connection), 4 relays, 3 servers and a worker, all on the same 8 cores. Those do not hold such a fleet: they were saturated throughout.
 
-- **Agents that start at once never all connect.** After 300 s, relays and agents still spent most of their time on TLS handshakes, and relays kept resending all presences.
+- **Agents that started at once never all connected** ([since fixed](connection-admission.md)). After 300 s, relays and agents still spent most of their time on TLS handshakes, and relays kept resending all presences.
   Two changes did not end that within 60 s, and were dropped: a relay that serves the newest socket first and delays handshakes while saturated, and an agent that keeps its dial slots while saturated.
 - Started a tenth at a time, with `GOMAXPROCS=3` and a health check every 10 s, all connect within 110 s. Their first reports then keep the servers busy for minutes.
 - A fleet-wide start was not admitted within 400 s: its rehearsal had not ended after 300 core-seconds.

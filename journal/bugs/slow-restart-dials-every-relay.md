@@ -1,5 +1,6 @@
 - Second fix: An agent cannot tell a slow relay from a silent one, but it can tell that it is slow itself. A search waits, for at most 6 s, while over 16 goroutines per core are runnable.
-- Tests: `TestSearchEndsWhenARegularLinkOpens`, `TestSearchWaitsOnlyWhileTheProcessIsSaturated`.
+- [The admission of all handshakes](../connection-admission.md) has since replaced that wait.
+- Tests: `TestSearchEndsWhenARegularLinkOpens`, `TestHandshakeWaitsForTheBacklogButNotForever`.
 - Cost: a saturated agent whose two relays really are silent finds a third one later. The condition `site-lost` with 6,000 agents took 2.7 s before and after.
 
 4,000 stand-ins that restart on two cores of a heavily loaded machine, alternating, by [the earlier method](../halt-packets.md#restarts-on-a-saturated-cpu). 8,000 dials are necessary.
