@@ -46,11 +46,11 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K30 | The import ignores node selectors and volumes' zones, and pools share spares (`tainted-nodes-count-as-spares`, `small-workload-lacks-spares`) | Not reached | The model needs several pools. |
 | K31 | A short startup deadline is not simulated, and a pushed target shifts with a sidecar (`diff-drops-probe-timing`, `pushed-target-keeps-old-capacity`) | Not reached | |
 | K32 | A pod escapes a stage's hold if the webhook dies (`reinstalled-chart-holds-no-pods`) | Fixed | `TestStagesUnderDisturbances` |
-| K33 | A fleet-wide stage misses harm to one service (`stage-misses-harm-to-one-of-many-services`, `known-14`) | Partly fixed | The crash of a service's only host, among up to eleven such services: `TestCrashOfTheOnlyHostOfAServiceReversesAStageOfManyHosts`. Its CPU, among up to 50: `TestLastingCPUExcessOfTheOnlyHostOfAServiceReversesAFleetWideRollout`. XF for more services, also `other-version-clears-one-host-crash`. |
-| K34 | A value that hangs hosts after their bake can complete (`hosts-lost-one-stage-later-pass`) | Partly fixed | `TestValueThatHangsHalfOfTheHostsAfterTheirBakeIsReversed`. A quarter of the hosts, or two, still pass. |
+| K33 | A fleet-wide stage misses harm to one service (`stage-misses-harm-to-one-of-many-services`, `known-14`) | Partly fixed | The crash of a service's only host, among up to eleven such services: `TestCrashOfTheOnlyHostOfAServiceReversesAStageOfManyHosts`. XF for more services (`other-version-clears-one-host-crash`), and for its CPU: that attempt was undone, because it held an outage's fix. |
+| K34 | A value that hangs hosts after their bake can complete (`hosts-lost-one-stage-later-pass`) | Partly fixed | `TestValueThatHangsHalfOfTheHostsAfterTheirBakeIsReversed`. A quarter of the hosts, or two, still pass. XF for up to half in one zone, which looks like its failure (`zone-loss-reverses-harmless-rollout`). |
 | K35 | Without `desired_hosts`, evictions in the last stage pass (`last-evictions-equal-scale-down`) | No fix | They equal a scale-down. |
 | K36 | An agent that loses its data in a stage escapes the CPU check (`erased-agent-passes-without-reload`) | Fixed | `TestRulesOfLateWrites` |
-| K37 | A stalled recording rule, or a sum of ports, passes a stage (`stalled-rule-passes-stages`, `ended-port-passes-stages`) | Partly fixed | The rule: `TestRuleWhoseInputsHaveEndedIsNoEvidence`. A sum that loses 95% of its requests: `TestHostThatAloneLosesNearlyAllRequestsIsNoEvidence`. XF for a smaller share. |
+| K37 | A stalled recording rule, or a sum of ports, passes a stage (`stalled-rule-passes-stages`, `ended-port-passes-stages`) | Partly fixed | The rule: `TestRuleWhoseInputsHaveEndedIsNoEvidence`. XF for the sum: that attempt was undone, because it held an outage's fix (`fix-of-retry-storm-stalls`) and reversed a harmless value (`fewer-requests-reverse-harmless-rollout`). |
 | K38 | A catch-up without its snapshot has no modelled effect or check of callers | Partly fixed | The callers: `TestCatchUpChecksItsCallersAfterItsSnapshotIsDeleted`. A change that no longer fits the recording has no modelled effect to allow, so the envelope alone bounds it. |
 | K39 | A merged catch-up has one member's error limit, a revert releases a failed one's other members, and a second disconnection does not hold it (`catch-up-group-skips-longer-bake`) | Partly fixed | The limit: `TestCatchUpHasTheLowestErrorLimitOfItsRollouts`. The rest seems gone, only by reading. |
 | K40 | An aborted rollout's values become defaults (`start-makes-aborted-value-default`, `adoption-makes-aborted-value-default`) | Fixed | `TestRulesOfVotes` |

@@ -40,3 +40,5 @@ Harmless rollouts to one service that reversed, of 3,000 with generated traces a
 
 The third row reversed none of 600 harmless fleet-wide rollouts to 400 hosts. The real traces were not measured again. Rehearsals do not use this check.
 Test: `TestValueThatHangsHalfOfTheHostsAfterTheirBakeIsReversed`.
+The quarter [reversed a harmless rollout when a zone failed](zone-loss-reverses-harmless-rollout.md), and now needs losses in several zones. The table predates that.
+Expected failure of what remains: `TestValueThatHangsTheHostsOfOneZoneAfterTheirBakeIsReversed`.

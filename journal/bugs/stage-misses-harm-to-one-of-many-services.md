@@ -20,7 +20,7 @@ So a harmless stage of 4,000 hosts has about three hosts whose CPU doubles.
 
 Fix: The service's second host decides, and a decrease on other hosts is no evidence. [stage-evidence](../stage-evidence.md) has the numbers.
 
-A service's only host has no second sample, so its stage waits while the excess lasts. Of 422,400 starting points in those traces, these stay above a factor throughout, as the mean since then over the mean of as long before.
+Fourth attempt, undone: A service's only host has no second sample, so its stage waited while the excess lasted. Of 422,400 starting points in those traces, these stay above a factor throughout, as the mean since then over the mean of as long before.
 The share in parentheses is that of doubled values which do.
 
 | Minutes | Factor 1.4 | 1.6 | 1.75 | 2 |
@@ -30,9 +30,9 @@ The share in parentheses is that of doubled values which do.
 | 30 | 430 (98%) | 133 (94%) | 67 (86%) | 30 (25%) |
 | 60 | 157 (98%) | 46 (93%) | 22 (84%) | 10 (19%) |
 
-A factor of 1.6 therefore reverses after 30 minutes among up to 17 such services, and after an hour among up to 50. Either adds at most one false reversal in 181 rollouts, and one harmless host in 200 delays its stage by 5 minutes or more.
+A factor of 1.6 therefore reversed after 30 minutes among up to 17 such services, and after an hour among up to 50. Either adds at most one false reversal in 181 rollouts, and one harmless host in 200 delays its stage by 5 minutes or more.
 The table chose the constants; `test/stagesim` was not run on the traces again. Among the expected failure's 1,000 such services, an hour would still reverse a tenth of the harmless rollouts.
-Test: `TestLastingCPUExcessOfTheOnlyHostOfAServiceReversesAFleetWideRollout`.
+It [held the fix of an outage](one-host-cpu-holds-outage-fix.md), so the doubled CPU of a service's only host remains a limit.
 
 Tests: `TestSecondSampleDecidesOnTheCPUOfOneServiceAmongThousands`, `TestServiceWhoseOnlyHostWasReimagedGetsASecondSample`, `TestRolloutDoesNotCompleteWhileAllHostsOfAServiceFail`.
 Expected failure of what remains: `TestFleetWideValueThatDoublesTheCPUOfAServiceOfOneHostIsReversed` of `test/stagesim`.

@@ -7,5 +7,5 @@
   A metric is recorded if its name has a colon. Its window is the duration in that name, as in `host:errors:rate1m`, or 5 minutes.
 - Rejected: `up`, which stays 1 when only the rule's inputs end. The decay of a recorded request rate looks like less demand.
 - Cost: With such a rule, a stage of 2 minutes takes 6, and each reading has two more queries. Other policies have no cost.
-- Limit: a recorded metric without a colon, or with a longer window than its name says.
+- Limit: a recorded metric without a colon, or with a longer window than its name says. [The fix of an outage does not wait](rule-window-delays-outage-fix.md).
 - Tests: `TestRuleWhoseInputsHaveEndedIsNoEvidence` of `internal/push/signals`, `TestStageWaitsForTheWindowOfARuleThatItCannotExpand` of `test/stagesim`.

@@ -1,7 +1,6 @@
 package stagesim
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -101,31 +100,4 @@ func TestStagesKeepTheMeanStartupTimeAcrossLeaderChanges(t *testing.T) {
 	testsupport.AssertEqual(t, "status", f.Rollout.Status, plan.StatusComplete)
 	testsupport.AssertEqual(t, "startup times", f.Rollout.Measurements,
 		map[string]plan.Measurement{"api": {StartupTime: 63 * spec.Second, StartupHostCount: 12, StatedStartupTime: spec.Minute}})
-}
-
-func TestLastingCPUExcessOfTheOnlyHostOfAServiceReversesAFleetWideRollout(t *testing.T) {
-	for _, isLasting := range []bool{true, false} {
-		f := newTestFleet(t, 40)
-		f.Policy.MaxServicePercent *= 4
-		for index := range 17 {
-			service := fmt.Sprintf("x%03d-", index)
-			f.Services, f.Limits.Services[service] = append(f.Services, service), f.Limits.Services["api"]
-			f.connectHost(service, 0)
-		}
-		for host := range f.agents {
-			f.answers[host] = &twinv1.HealthReport{Healthy: true, PastCpuMillicores: 1000, CpuMillicores: 1000}
-		}
-		f.onApply = func(host string) {
-			if host == "x007-0" {
-				f.answers[host].CpuMillicores = 2000
-			}
-		}
-		f.runFor(1500)
-		testsupport.AssertEqual(t, f.describeState(), []bool{f.Rollout.IsReversed, f.Rollout.Status == plan.StatusComplete}, []bool{false, false})
-		if !isLasting {
-			f.answers["x007-0"].CpuMillicores = 1400
-		}
-		f.runFor(900)
-		testsupport.AssertEqual(t, f.describeState(), []bool{f.Rollout.IsReversed, f.Rollout.Status == plan.StatusComplete}, []bool{isLasting, !isLasting})
-	}
 }

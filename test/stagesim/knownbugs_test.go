@@ -3,7 +3,6 @@ package stagesim
 import (
 	"testing"
 
-	"github.com/kobaltline/twin/api/spec"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/test/testsupport/knownbug"
@@ -20,7 +19,12 @@ func TestFleetWideValueThatDoublesTheCPUOfAServiceOfOneHostIsReversed(t *testing
 	knownbug.Expect(t, "stage-misses-harm-to-one-of-many-services", f.Rollout.Status == plan.StatusComplete, "the rollout completes")
 }
 
-func TestSumOfPortsThatLosesFourFifthsOfItsRequestsIsNoEvidence(t *testing.T) {
-	f := runWithRequestFactors(t, spec.One/5, spec.One)
-	knownbug.Expect(t, "ended-port-passes-stages", f.Rollout.Status == plan.StatusComplete, "the rollout completes")
+func TestValueThatHangsTheHostsOfOneZoneAfterTheirBakeIsReversed(t *testing.T) {
+	f := newTestFleet(t, 2)
+	f.runWithLateLosses(1, func(name string) {
+		if f.Records[name].Zone == "0" {
+			delete(f.agents, name)
+		}
+	})
+	knownbug.Expect(t, "hosts-lost-one-stage-later-pass", f.Rollout.Status == plan.StatusComplete && f.countRemovedHosts()["api"] >= 3, "the rollout completes")
 }

@@ -430,11 +430,37 @@ func TestEvictionsInAllStagesReverseTheLastOne(t *testing.T) {
 }
 
 func TestValueThatHangsHalfOfTheHostsAfterTheirBakeIsReversed(t *testing.T) {
-	f, hostCount := newTestFleet(t, 2), 0
-	f.runWithLateLosses(1, func(name string) {
-		if hostCount++; hostCount%2 == 0 {
-			delete(f.agents, name)
+	// Each bit of selection says which of the two hosts of a stage hangs.
+	for selection := range 32 {
+		f, lostCountByZone := newTestFleet(t, 2), map[string]int{}
+		f.runWithLateLosses(1, func(name string) {
+			record := f.Records[name]
+			names := slices.DeleteFunc(slices.Sorted(maps.Keys(f.Records)), func(other string) bool { return f.Records[other].Stage != record.Stage })
+			if slices.Index(names, name) == selection>>record.Stage&1 {
+				delete(f.agents, name)
+				lostCountByZone[record.Zone]++
+			}
+		})
+		if isZoneLost := slices.Contains(slices.Collect(maps.Values(lostCountByZone)), 4); !isZoneLost && !f.Rollout.IsReversed {
+			t.Errorf("selection %05b: the rollout is %s after the losses %v; expected a reversal", selection, f.Rollout.Status, lostCountByZone)
 		}
-	})
-	testsupport.AssertEqual(t, f.describeState(), f.Rollout.IsReversed, true)
+	}
+}
+
+func TestLossOfAZoneInTheLastStageDoesNotReverse(t *testing.T) {
+	f := newTestFleet(t, 1, 3, 3, 3, 3)
+	f.Services, f.Policy.MaxServicePercent = []string{"api"}, 100*spec.One
+	for len(f.Records) < 12 {
+		f.runFor(1)
+	}
+	f.runFor(30)
+	lastZones := map[string]bool{}
+	for _, record := range f.Records {
+		lastZones[record.Zone] = lastZones[record.Zone] || record.Stage == f.forwardStageCount-1
+	}
+	lostZone := fmt.Sprint(slices.IndexFunc([]string{"0", "1", "2"}, func(zone string) bool { return !lastZones[zone] }))
+	maps.DeleteFunc(f.agents, func(name string, _ *twinv1.HostPresence) bool { return f.Records[name].Zone == lostZone })
+	testsupport.AssertEqual(t, "remaining hosts of api and web", len(f.agents), 20)
+	f.runFor(1000)
+	testsupport.AssertEqual(t, f.describeState(), f.Rollout.Status, plan.StatusComplete)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kobaltline/twin/api/spec"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -171,5 +172,45 @@ func TestErrorsThatEndedBeforeAFirstStageOfAllHostsAreNoOutage(t *testing.T) {
 		}
 		f.runFor(3000)
 		testsupport.AssertEqual(t, f.describeState(), []bool{f.Rollout.IsReversed, f.Rollout.Status == plan.StatusComplete}, []bool{expectsReversal, false})
+	}
+}
+
+func TestFixOfAnOutageIsNotHeldByTheRestoredCPUOfAServiceOfOneHost(t *testing.T) {
+	f := startRequestErrors(t, spec.One*6/10, 500, 500)
+	f.Stages, f.Policy.MaxServicePercent = []spec.Stage{{Budget: spec.Budget{Hosts: 7}}}, 100*spec.One
+	f.Services, f.Limits.Services["db"] = []string{"api", "db"}, f.Limits.Services["api"]
+	f.connectHost("db", 0)
+	f.Signals.ErrorRates["db0"] = health.Reading{IsKnown: true}
+	f.answers["db0"] = &twinv1.HealthReport{Healthy: true, WasHealthy: true, PastCpuMillicores: 280, CpuMillicores: 280}
+	repairHost := f.onApply
+	f.onApply = func(host string) {
+		// The repaired hosts of api call db again.
+		if f.answers["db0"].CpuMillicores = 500; host != "db0" {
+			repairHost(host)
+		}
+	}
+	f.runFor(1500)
+	testsupport.AssertEqual(t, f.describeState(), f.Rollout.Status, plan.StatusComplete)
+}
+
+func TestFixOfAnOutageDoesNotWaitForTheWindowOfARule(t *testing.T) {
+	withDownHosts, withFailingCaller := startOutage(t, 5, 500), newTestFleet(t, 1, 3)
+	withDownHosts.exportSeries("api")
+	withFailingCaller.exportSeries("")
+	limits := withFailingCaller.Limits.Services["api"]
+	limits.Callers = []string{"web"}
+	withFailingCaller.Services, withFailingCaller.Limits.Services["api"] = []string{"api"}, limits
+	for index := range 12 {
+		withFailingCaller.Signals.ErrorRates[fmt.Sprint("web", index)] = health.Reading{IsKnown: true, Before: int64(spec.One / 2)}
+	}
+	for name, f := range map[string]*testFleet{
+		"failed requests": startRequestErrors(t, spec.One*6/10, 500, 500), "down hosts": withDownHosts, "failing caller": withFailingCaller,
+	} {
+		f.Signals.IsUnconfirmed, f.Signals.RuleWindow = map[string]bool{}, time.Hour
+		for host := range f.agents {
+			f.Signals.IsUnconfirmed[host] = true
+		}
+		f.runFor(1500)
+		testsupport.AssertEqual(t, name+": "+f.describeState(), f.Rollout.Status, plan.StatusComplete)
 	}
 }

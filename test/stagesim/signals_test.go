@@ -227,26 +227,6 @@ func TestErrorRateIsNotMeasuredWithoutItsQuery(t *testing.T) {
 	}
 }
 
-// runWithRequestFactors runs a rollout to api, whose hosts keep those shares of their requests with and without the value.
-func runWithRequestFactors(t *testing.T, updatedFactor, controlFactor spec.Ratio) *testFleet {
-	f := newTestFleet(t, 3)
-	f.exportSeries("api")
-	f.Services, f.Signals.RequestFactors = []string{"api"}, map[string]spec.Ratio{}
-	for name := range f.Signals.ErrorRates {
-		f.Signals.RequestFactors[name] = controlFactor
-	}
-	f.onApply = func(host string) { f.Signals.RequestFactors[host] = updatedFactor }
-	f.runFor(3000)
-	return f
-}
-
-func TestHostThatAloneLosesNearlyAllRequestsIsNoEvidence(t *testing.T) {
-	for controlFactor, expectsReversal := range map[spec.Ratio]bool{spec.One: true, spec.One / 100: false} {
-		f := runWithRequestFactors(t, spec.One/100, controlFactor)
-		testsupport.AssertEqual(t, f.describeState(), []bool{f.Rollout.IsReversed, f.Rollout.Status == plan.StatusComplete}, []bool{expectsReversal, !expectsReversal})
-	}
-}
-
 func TestStageWaitsForTheWindowOfARuleThatItCannotExpand(t *testing.T) {
 	f := newTestFleet(t, 3)
 	f.exportSeries("api")

@@ -10,6 +10,9 @@ const (
 	DemandTolerance = spec.One * 115 / 100
 )
 
+// IsOutageErrorRate reports whether rate, in millionths of the requests, is that of an outage.
+func IsOutageErrorRate(rate int64) bool { return rate >= minOutageErrorRate }
+
 // HasEndedErrors reports whether a host's error rate has fallen as it does at the end of an outage.
 func HasEndedErrors(rate Reading) bool {
 	return rate.IsKnown && rate.Before-rate.After >= minOutageErrorRate

@@ -10,6 +10,8 @@ import (
 // Member is one present or former host of a service.
 type Member struct {
 	Lifecycle
+	// Zone is empty if it is unknown.
+	Zone   string
 	Cohort Cohort
 	State  State
 	// IsOriginal is true if the host belonged to the fleet before the rollout, and IsRecorded if the latest recording has it.
@@ -194,14 +196,45 @@ func (t *Turnover) CountEarlierLosses(scaledDown []int, excess spec.Ratio) (loss
 	pastCount := max(0, int64((excess+spec.One/2)/spec.One))
 	losses.Count, losses.AbruptCount = losses.Count+pastCount, losses.AbruptCount+min(pastCount, past.AbruptCount)
 	losses.ReimagedCount += min(pastCount, past.ReimagedCount)
-	if t.Desired.IsKnown && control.stoppedCount == 0 {
-		losses.AbruptCount = losses.Count // These shutdowns are evictions, which have spared the comparison group.
+	// Such shutdowns are evictions, which have spared the comparison group.
+	areShutdownsEvictions := t.Desired.IsKnown && control.stoppedCount == 0
+	if areShutdownsEvictions {
+		losses.AbruptCount = losses.Count
+	}
+	if losses.AbruptCount > 0 {
+		losses.SameZoneCount = min(losses.AbruptCount, t.countLargestZoneLoss(areShutdownsEvictions))
 	}
 	// Shutdowns that do not spare a comparison group are a scale-down, even if nothing else shows that yet.
 	if control.stoppedCount > 0 || control.hostCount == 0 {
 		updated, control = updated.omitStoppedHosts(), control.omitStoppedHosts()
 	}
 	return losses, excess + updated.computeExcess(control)
+}
+
+// countLargestZoneLoss returns the most lost hosts of CohortEarlier that one failure in one zone can explain. Unless the
+// zone has no host left, that failure took place either in the current stage or before it.
+func (t *Turnover) countLargestZoneLoss(includesShutdowns bool) (largest int64) {
+	hasSurvivor, pastCounts, currentCounts := map[string]bool{}, map[string]int64{}, map[string]int64{}
+	for index := range t.Members {
+		switch member := &t.Members[index]; {
+		case member.State != StateLost && member.State != StateReimaged:
+			hasSurvivor[member.Zone] = hasSurvivor[member.Zone] || member.IsOriginal
+		case member.Cohort != CohortEarlier || member.IsStopped() && !includesShutdowns:
+		case member.GetDisconnectionTime() > t.StageStartedAt:
+			currentCounts[member.Zone]++
+		default:
+			pastCounts[member.Zone]++
+		}
+	}
+	for zone, count := range pastCounts {
+		if largest = max(largest, count); !hasSurvivor[zone] {
+			currentCounts[zone] += count
+		}
+	}
+	for _, count := range currentCounts {
+		largest = max(largest, count)
+	}
+	return largest
 }
 
 // addHost counts a lost host if it belongs to CohortEarlier.

@@ -48,6 +48,31 @@ func (a *assessment) addOutage(service *watchedService, limits *ServiceLimits) {
 	}
 }
 
+// isOutageRelated reports whether service, or a hard caller of it, has an outage with the old value.
+func (a *assessment) isOutageRelated(service *watchedService) bool {
+	callers := a.Limits.Services[service.name].Callers
+	return slices.ContainsFunc(a.watched, func(watched *watchedService) bool {
+		return (watched == service || slices.Contains(callers, watched.name)) && a.hasOutage(watched)
+	})
+}
+
+// hasOutage compares the mean error rate of service before the rollout with that of an outage. A host that is down without the value counts as 1.
+func (a *assessment) hasOutage(service *watchedService) bool {
+	var rateSum, hostCount int64
+	for index := range service.hosts {
+		switch host := &service.hosts[index]; {
+		case host.agent == nil:
+			continue
+		case host.listing == nil && host.agent.GetUnavailable(), host.listing != nil && host.listing.WasDown:
+			rateSum += int64(spec.One)
+		default:
+			rateSum += a.Signals.ErrorRates[host.name].Before
+		}
+		hostCount++
+	}
+	return health.IsOutageErrorRate(rateSum / max(1, hostCount))
+}
+
 // describeOutageHold returns "" unless a reversal would restore an outage, and no check shows that updated hosts or their requests fail.
 func (a *assessment) describeOutageHold() string {
 	isHarm := func(measured health.Measurement) bool { return measured.Decision == health.DecisionReverse }

@@ -13,8 +13,6 @@ const (
 	scrapeTimeout = 2 * spec.Minute
 	// outageTimeout replaces it while no host of a service has samples. It covers the restart of a store, and a query's offset.
 	outageTimeout = 15 * spec.Minute
-	// maxRequestDecrease is the largest factor by which a host's requests may fall beyond those of the others. It admits the daily variation of traffic.
-	maxRequestDecrease = 20
 )
 
 // requireSamples takes the evidence from the stage's hosts that have no error rate. It sets unsampled, sampleTimeout and unmonitoredService.
@@ -28,7 +26,9 @@ func (a *assessment) requireSamples(service *watchedService) {
 		return found
 	})
 	var coverage health.SampleCoverage
-	previousCount, controlFactor := a.unsampled.Count, a.computeControlRequestFactor(service)
+	previousCount := a.unsampled.Count
+	// A stalled rule is rare, and the wait for its window would prolong an outage in each stage of the fix.
+	awaitsRule := len(a.Signals.IsUnconfirmed) > 0 && !a.isOutageRelated(service)
 	for index := range a.entries {
 		entry, name := &a.entries[index], service.hosts[index].name
 		if entry.State != health.StateHealthy {
@@ -36,13 +36,10 @@ func (a *assessment) requireSamples(service *watchedService) {
 		}
 		hasSamples := a.Signals.hasSamples(name)
 		coverage.AddHost(entry.Cohort, hasSamples)
-		// A sum of ports hides that the series of the failing requests have ended. Errors of the remaining ones still count.
-		factor, hasFactor := a.Signals.RequestFactors[name]
-		hasLostRequests := hasFactor && maxRequestDecrease*factor < controlFactor
 		hasExcess := entry.ErrorRate.After-entry.ErrorRate.Before > int64(a.Limits.Services[service.name].MaxErrorRate)
-		isUnreliable := (hasLostRequests || a.Signals.IsUnconfirmed[name]) && !hasExcess
-		if entry.Cohort == health.CohortStage && hasSeries && (!entry.ErrorRate.IsKnown || isUnreliable) {
-			if entry.State = health.StateUnknown; !hasSamples || a.Signals.IsUnconfirmed[name] {
+		isUnconfirmed := awaitsRule && a.Signals.IsUnconfirmed[name] && !hasExcess
+		if entry.Cohort == health.CohortStage && hasSeries && (!entry.ErrorRate.IsKnown || isUnconfirmed) {
+			if entry.State = health.StateUnknown; !hasSamples || isUnconfirmed {
 				a.unsampled.AddHost(name, "")
 			}
 		}
@@ -57,20 +54,6 @@ func (a *assessment) requireSamples(service *watchedService) {
 	if coverage.IsMissing() {
 		a.unmonitoredService = cmp.Or(a.unmonitoredService, service.name)
 	}
-}
-
-// computeControlRequestFactor returns the mean of Signals.RequestFactors over the service's hosts outside the stage, or 1 if none has one.
-func (a *assessment) computeControlRequestFactor(service *watchedService) spec.Ratio {
-	var sum, count spec.Ratio
-	for index, entry := range a.entries {
-		if factor, found := a.Signals.RequestFactors[service.hosts[index].name]; found && entry.Cohort != health.CohortStage {
-			sum, count = sum+factor, count+1
-		}
-	}
-	if count == 0 {
-		return spec.One
-	}
-	return sum / count
 }
 
 // requireCallerSamples sets unmonitoredService if the error rates of a caller have ended, or the store cannot tell.

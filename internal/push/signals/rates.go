@@ -49,17 +49,6 @@ func (r hostRate) hasLostSeries(baseline hostRate) bool {
 	return 2*endedWeight >= baselineWeight && 2*remainingWeight <= baselineWeight && maxReplacementRatio*newWeight < endedWeight
 }
 
-// computeRequestFactors returns Result.RequestFactors. No factor exceeds 1, because only a decrease matters.
-func computeRequestFactors(baseline, current map[string]hostRate) map[string]spec.Ratio {
-	factors := map[string]spec.Ratio{}
-	for host, rate := range current {
-		if pastRate := baseline[host].requestRate; pastRate > 0 && rate.requestRate > 0 {
-			factors[host] = spec.Ratio(convertRate(min(rate.requestRate/pastRate, 1)))
-		}
-	}
-	return factors
-}
-
 // indexWeights returns hostRate.weights.
 func (s *hostSamples) indexWeights(queries *spec.Signals) map[uint64]float64 {
 	weights, ignored := map[uint64]float64{}, map[model.LabelName]struct{}{model.MetricNameLabel: {}}

@@ -14,10 +14,13 @@ import (
 // defaultRuleWindow is assumed for a recorded metric whose name has no duration.
 const defaultRuleWindow = 5 * time.Minute
 
-var ruleWindowPattern = regexp.MustCompile(`(\d+[smhdw])(?:$|[_:])`)
+var (
+	ruleWindowPattern = regexp.MustCompile(`(\d+[smhdw])(?:$|[_:])`)
+	counterPattern    = regexp.MustCompile(`_(?:total|count|sum|bucket)$`)
+)
 
 // parseRuleWindow returns the longest duration in the name of a recorded metric, such as job:errors:rate5m. It returns 0
-// for a name without a colon, which Prometheus reserves for recording rules.
+// for a name without a colon, which Prometheus reserves for recording rules, and for a counter such as vllm:requests_total.
 func parseRuleWindow(name string) (longest time.Duration) {
 	_, operations, isRecorded := strings.Cut(name, ":")
 	if !isRecorded {
@@ -27,7 +30,7 @@ func parseRuleWindow(name string) (longest time.Duration) {
 		window, _ := model.ParseDuration(match[1]) // An overflow gives 0.
 		longest = max(longest, time.Duration(window))
 	}
-	if longest == 0 {
+	if longest == 0 && !counterPattern.MatchString(name) {
 		return defaultRuleWindow
 	}
 	return longest

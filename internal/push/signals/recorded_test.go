@@ -47,11 +47,13 @@ func TestRuleWhoseInputsHaveEndedIsNoEvidence(t *testing.T) {
 
 func TestRuleWindowFollowsTheNameOfARecordedMetric(t *testing.T) {
 	for query, expected := range map[string]time.Duration{
-		`rate(errors_total{instance="a:80"}[10m])`:          0,
-		`host:errors:ratio`:                                 5 * time.Minute,
-		`host:errors:rate1m / host:requests:rate30s`:        time.Minute,
-		`host:errors:rate1m - host:errors:rate1h offset 1d`: time.Minute,
-		`{__name__="host:errors:ratio_rate10m"} default 0`:  10 * time.Minute,
+		`rate(errors_total{instance="a:80"}[10m])`:                     0,
+		`rate(vllm:failures_total[1m]) / rate(vllm:latency_count[1m])`: 0,
+		`host:errors:rate1m_total`:                                     time.Minute,
+		`host:errors:ratio`:                                            5 * time.Minute,
+		`host:errors:rate1m / host:requests:rate30s`:                   time.Minute,
+		`host:errors:rate1m - host:errors:rate1h offset 1d`:            time.Minute,
+		`{__name__="host:errors:ratio_rate10m"} default 0`:             10 * time.Minute,
 	} {
 		testsupport.AssertEqual(t, query, findRuleWindow(query), expected)
 	}

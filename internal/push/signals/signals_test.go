@@ -206,18 +206,3 @@ func TestStageStartErrorRateOmitsASpikeThatHasEnded(t *testing.T) {
 	const half = int64(spec.One / 2)
 	testsupport.AssertEqual(t, "rates", testsupport.RequireValue(query.ReadSignals(t.Context())).StageStartErrorRates, map[string]int64{"a": 0, "b": half, "c": half})
 }
-
-func TestSumOfPortsWhoseBusiestHasEndedHasALowRequestFactor(t *testing.T) {
-	url, appliedAt := startPrometheus(t, []testSeries{
-		{`failures_total{host="a",instance="a:1"}`, -15, returnZero}, {`requests_total{host="a",instance="a:1"}`, -15, countRequests(99)},
-		{`failures_total{host="a",instance="a:2"}`, 120, returnZero}, {`requests_total{host="a",instance="a:2"}`, 120, countRequests(1)},
-	})
-	sumBy := func(label string) spec.Signals {
-		requests := "sum by (" + label + ") (rate(requests_total[5m]))"
-		return spec.Signals{Prometheus: url, ErrorRate: "sum by (" + label + ") (rate(failures_total[5m])) / " + requests, RequestsPerSecond: requests}
-	}
-	testsupport.AssertEqual(t, "evidence with a series for each port", hasEvidence(t, sumBy("instance"), appliedAt), false)
-	if factor := readAfterBake(t, sumBy("host"), appliedAt).RequestFactors["a"]; factor <= 0 || factor > spec.One/50 {
-		t.Errorf("the request factor is %v; expected about 0.01", factor)
-	}
-}

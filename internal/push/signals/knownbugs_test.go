@@ -1,0 +1,22 @@
+package signals
+
+import (
+	"testing"
+
+	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
+)
+
+func TestSumOfPortsWhoseBusiestHasEndedIsNoEvidence(t *testing.T) {
+	url, appliedAt := startPrometheus(t, []testSeries{
+		{`failures_total{host="a",instance="a:1"}`, -15, returnZero}, {`requests_total{host="a",instance="a:1"}`, -15, countRequests(99)},
+		{`failures_total{host="a",instance="a:2"}`, 120, returnZero}, {`requests_total{host="a",instance="a:2"}`, 120, countRequests(1)},
+	})
+	hasEvidenceBy := func(label string) bool {
+		requests := "sum by (" + label + ") (rate(requests_total[5m]))"
+		return hasEvidence(t, spec.Signals{Prometheus: url, ErrorRate: "sum by (" + label + ") (rate(failures_total[5m])) / " + requests, RequestsPerSecond: requests}, appliedAt)
+	}
+	testsupport.AssertEqual(t, "evidence with a series for each port", hasEvidenceBy("instance"), false)
+	knownbug.Expect(t, "ended-port-passes-stages", hasEvidenceBy("host"), "1% of the host's requests are evidence")
+}
