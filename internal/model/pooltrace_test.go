@@ -130,3 +130,33 @@ func TestATraceOfFullPoolsChangesNoScopedRun(t *testing.T) {
 		}
 	})
 }
+
+// checkTraceOfSmallMachines has one or two instances on a machine, so the scope alone decides whether a machine returns empty
+// from a loss, and which instance is the first of a queue.
+func checkTraceOfSmallMachines(t *testing.T, seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 9))
+	capacity := 1 + random.IntN(2)
+	description := snapshottest.Fleet{
+		Duration: time.Hour, Zones: []string{"east-1", "east-2"}[:1+random.IntN(2)], MachineCapacity: float64(capacity),
+		ConfigYAML: fmt.Sprintf("defaults: {autoscaler.min_hosts: 1, autoscaler.max_hosts: 12, platform.request_timeout: %s, node_autoscaler.enabled: false}",
+			pickOne(random, "1m", "5m", "1h")),
+	}
+	description.MachinesPerZone = 12/capacity/len(description.Zones) + random.IntN(2)
+	drawDuration := func() spec.Duration { return spec.Duration(1+random.IntN(20)) * minute }
+	faults := []model.Fault{{Kind: spec.FaultHostLoss, Fraction: spec.One / 3, At: drawDuration(), Duration: drawDuration()}}
+	for service := range 3 {
+		description.Services = append(description.Services, snapshottest.Service{Name: fmt.Sprint("s", service), HostCount: 4, CPU: 0.5})
+		faults = append(faults, model.Fault{Kind: spec.FaultTrafficSurge, Factor: spec.One * 3 / 2, Services: []int{service}, At: drawDuration(), Duration: drawDuration()})
+	}
+	fleet, faults := newTestFleet(t, description), faults[random.IntN(2):]
+	boundary := fleet.recordRun(model.RunSpec{Faults: faults}, model.Options{}, nil)
+	for service := range 3 {
+		edit := pickOne(random, "cpu_cost: 0.8", "cpu_cost: 1.2", "repair.enabled: false", "repair.failure_threshold: 30", "autoscaler.enabled: false")
+		change := parseChange(t, fmt.Sprintf("services: [s%d]\nset: {%s}", service, edit))
+		fleet.expectEqualPoolsWithTrace(model.RunSpec{Faults: faults, Change: change, Mode: spec.ModeDeployed}, boundary, []int{service})
+	}
+}
+
+func TestATraceOfSmallMachinesChangesNoScopedRun(t *testing.T) {
+	forEachSeed(t, checkTraceOfSmallMachines)
+}
