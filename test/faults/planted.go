@@ -45,7 +45,7 @@ var PlantedBugs = []PlantedBug{
 	{plantedbug.SingleReply, history.CheckLinearizability, "server/stale-majority", 3, nil},
 	{plantedbug.SkipReadIndex, history.CheckLinearizability, "server/.*/cut(-peers)?$", 1, nil},
 	{"chunks-not-replicated", history.CheckChunks, "server/.*/empty-disk", 8,
-		replaceText("store/ledger/snapshot.go", "replicator.Replicate(ctx, chunks, input.Epoch)", "error(nil)")},
+		replaceText("store/ledger/snapshot.go", "replicator.Replicate(ctx, replicated, input.Epoch)", "func([]string) error { return nil }(replicated)")},
 	{"partial-rehearsal-passes", history.CheckFalsePass, "worker/.*/pause", 2,
 		replaceText("store/ledger/rehearsal.go", "= StatusIncomplete, completion.IncompleteReason", "= StatusPass, completion.IncompleteReason")},
 	{"start-ignores-rehearsal", history.CheckGate, "worker/.*/pause", 10,
@@ -69,7 +69,8 @@ var PlantedBugs = []PlantedBug{
 	{"permits-expire-late", history.CheckPermitExpiry, "agent/expired-permits", 12,
 		replaceText("push/rollout/host.go", "PermitLifetime = 3 * time.Second", "PermitLifetime = 8 * time.Second")},
 	{"agent-writes-another-value", history.CheckConfigFiles, "relay/one/delay", 4,
-		replaceText("push/agent/service.go", "\tif err := t.file.WriteValues(document, values,", "\tvalues[\"cpu_cost\"] = \"2\"\nif err := t.file.WriteValues(document, values,")},
+		replaceText("push/agent/service.go", "t.edit, t.editPermit = document.PrepareEdit(permit.GetValues(),",
+			"values := proto.CloneOf(permit).GetValues()\nvalues[\"cpu_cost\"] = \"2\"\nt.edit, t.editPermit = document.PrepareEdit(values,")},
 	{"hosts-never-catch-up", history.CheckFinalConfig, "agent/(return-under-halt|quarter/empty-disk)", 3,
 		replaceText("push/plan/step.go", "if service.summary.hasCatchUp() && ", "if false && ")},
 }
