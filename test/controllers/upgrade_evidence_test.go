@@ -62,8 +62,10 @@ func TestAnEditDoesNotNarrowTheFaultsThatTestAnUpgrade(t *testing.T) {
 	fleet := createSmallFleet(t)
 	const scenario = "faults: [{kind: hang, services: changed, at: 1h, duration: 2m}]"
 	rehearseFields(t, fleet, scenario, idleRepairUpgrade, exitFailed)
-	result := rehearseFields(t, fleet, scenario, "edits: [{services: [cache], multiply: {cpu_cost: 0.99}}], "+idleRepairUpgrade, 0)
-	testsupport.AssertEqual(t, "reason", hasReason(result, "a change of its own"), true)
+	const editedUpgrade = "edits: [{services: [cache], multiply: {cpu_cost: 0.99}}], " + idleRepairUpgrade
+	for text, expectedExitCode := range map[string]int{scenario: exitFailed, "faults: [{kind: traffic_surge, services: changed, factor: 1.01, at: 1h, duration: 2m}]": 0} {
+		testsupport.AssertEqual(t, "reason under "+text, hasReason(rehearseFields(t, fleet, text, editedUpgrade, expectedExitCode), "a change of its own"), true)
+	}
 }
 
 func TestAnUpgradeIsTestedWhereTheFirstPairsFaultMissesAService(t *testing.T) {
