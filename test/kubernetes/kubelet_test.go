@@ -26,8 +26,9 @@ type kubelet struct {
 	url    string
 
 	mutex sync.Mutex
-	// pausedImage is that of the pods which stay in their start.
-	pausedImage string
+	// pausedImage is that of the pods which stay in their start, while at least maxRunningCount of them run.
+	pausedImage     string
+	maxRunningCount int
 	// startedCounts counts the pods that have ever lacked a gate, and maxCounts the most that did so at once. Both are by image.
 	startedCounts, maxCounts map[string]int
 	isStarted                map[string]bool
@@ -68,7 +69,12 @@ func (k *kubelet) reportPods(ctx context.Context) {
 	defer k.mutex.Unlock()
 	var pods corev1.PodList
 	_ = json.Unmarshal(k.sendRequest(ctx, http.MethodGet, "", ""), &pods)
-	counts := map[string]int{}
+	counts, runningCounts := map[string]int{}, map[string]int{}
+	for _, pod := range pods.Items {
+		if pod.Status.Phase == corev1.PodRunning {
+			runningCounts[pod.Spec.Containers[0].Image]++
+		}
+	}
 	for _, pod := range pods.Items {
 		if len(pod.Spec.SchedulingGates) > 0 || pod.DeletionTimestamp != nil {
 			continue
@@ -80,9 +86,10 @@ func (k *kubelet) reportPods(ctx context.Context) {
 			k.isStarted[pod.Name] = true
 			k.startedCounts[container.Image]++
 		}
-		if pod.Status.Phase != corev1.PodPending || container.Image == k.pausedImage {
+		if pod.Status.Phase != corev1.PodPending || container.Image == k.pausedImage && runningCounts[container.Image] >= k.maxRunningCount {
 			continue
 		}
+		runningCounts[container.Image]++
 		isReady, state := "True", `"ready": true, "restartCount": 0, "state": {"running": {}}`
 		if strings.Contains(container.Image, "crash") {
 			isReady, state = "False", `"ready": false, "restartCount": 1, "state": {"waiting": {"reason": "CrashLoopBackOff"}}`
@@ -94,10 +101,13 @@ func (k *kubelet) reportPods(ctx context.Context) {
 }
 
 // pauseImage keeps the new pods of image from becoming ready, and ends the pause of any other.
-func (k *kubelet) pauseImage(image string) {
+func (k *kubelet) pauseImage(image string) { k.limitRunningPods(image, 0) }
+
+// limitRunningPods is pauseImage, except that it starts pods until maxRunningCount of them run.
+func (k *kubelet) limitRunningPods(image string, maxRunningCount int) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	k.pausedImage = image
+	k.pausedImage, k.maxRunningCount = image, maxRunningCount
 }
 
 // countPods returns how many pods of image have started so far, and the most that have run at once.

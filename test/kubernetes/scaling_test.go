@@ -105,9 +105,11 @@ func (c *stagedCluster) checkAddedPodsAreReversed(t *testing.T, _ *installation)
 	c.waitForStarts(t, "cart:3", 1)
 	c.Run("twin review HEAD^ HEAD") // A review from before the reversal admits nothing after it.
 	c.scaleDeployment(16)
-	c.pauseImage("")
+	// One failure is significant among at most 10 updated replicas, so the stage of the seventh pod must not pass before the eviction.
+	c.limitRunningPods("cart:3", 6)
 	c.waitForStarts(t, "cart:3", 6)
 	c.patchPodStatus(c.listPodNames("cart:3")[0], `{"phase": "Failed", "reason": "Evicted", "message": "Pod ephemeral local storage usage exceeds the limit", "conditions": []}`)
+	c.pauseImage("")
 	c.waitForEnd(t, id, api.RolloutReverted)
 	c.scaleDeployment(8)
 	c.waitForPods(t, "8 cart:2")
