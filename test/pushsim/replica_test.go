@@ -1,6 +1,8 @@
 package pushsim
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/api"
@@ -24,6 +26,10 @@ func TestReplicaIsAHostOfItsOwnRolloutOnly(t *testing.T) {
 		}
 		return len(f.getState().ListRollouts()) == 0 && f.countHolders("mode=new") == 4
 	})
+	// The checker keeps its first violation. The replica's write is the last event.
+	if violation := fmt.Sprint(f.check.GetViolation()); !strings.HasSuffix(violation, "budget: no stage lists "+replica) {
+		t.Errorf("the first violation is %q; expected the write of %s outside a stage", violation, replica)
+	}
 }
 
 func TestRevertOfAHostRolloutKeepsTheTemplateOfAReplica(t *testing.T) {
