@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/test/pushsim/checker"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
@@ -124,4 +125,22 @@ func TestImageKeepsNoAbortedValueOfARevertedKey(t *testing.T) {
 	f.addWebHost("copy", "mode=aborted")
 	f.advanceTime(2 * pollInterval)
 	f.requireFiles("mode=common")
+}
+
+func TestMovedHostKeepsNoPushedValueInARevertedKey(t *testing.T) {
+	f := newFleet(t, "mode=common", 3)
+	f.pushValues("A", "mode=pushed", atOnce)
+	f.addHost(checker.Host{Name: "api-0", Service: "api", Zone: zones[0]}, parseDocument("mode=api"))
+	f.advanceTime(2 * pollInterval)
+	change := newChange("B", "mode=reverted", atOnce, "")
+	change.Services = []string{"api"}
+	testsupport.RequireNoError(t, f.queueRollout(change, plan.Request{}))
+	f.waitUntilIdle()
+	f.revertRollouts("B")
+	f.setHostsConnected(false, "h0")
+	f.findAgent("h0").eraseDataDirectory()
+	f.findAgent("h0").moveToService("api")
+	f.setHostsConnected(true, "h0")
+	f.advanceTime(4 * pollInterval)
+	f.requireFiles("mode=pushed", "h0 api-0", "mode=api")
 }
