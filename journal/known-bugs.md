@@ -88,7 +88,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K72 | A worker exceeds its memory limit (`worker-memory-limit-is-not-a-hard-bound`) | Failed attempt | XF. Two leaks are fixed: `full-runs-leak-worker-memory`, `old-controller-tables-exhaust-worker`. |
 | K73 | At 470,000 instances, latencies miss their targets and the queue grows | Not reached | Speed |
 | K74 | Bursts under a failure, and fleet-wide changes, miss their latency targets | Not reached | Speed |
-| K75 | `gate.Step` takes up to 1.7 s at 40,000 hosts, and delays rollbacks | Not reached | It is still not incremental. [Related costs fell](push-at-scale.md). |
+| K75 | `gate.Step` takes up to 1.7 s at 40,000 hosts, and delays rollbacks | Partly fixed | [A step repeats less](push-costs.md), but a start or a revert still plans all hosts under the store's mutex. |
 | K76 | Steady Kubernetes edits outdate a review for longer than kubectl retries (`steady-edits-outdate-review`) | Partly fixed | The retries last about 50 s instead of 20. It has no test or measurement. |
 | K77 | A rollout without pods refuses other edits (`orphaned-rollout-refuses-edits`) | Fixed | `TestAnotherEditAbortsAnOrphanedRollout` |
 | K78 | A frozen worker delays short tasks, and contention multiplies replicates (`frozen-worker-delays-short-tasks`, `contention-multiplies-replicates`) | Failed attempt | XF for both |
@@ -120,7 +120,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K104 | Checkers were loosened after failures | Partly fixed | Six excuses are gone from `test/faults` and `test/gate`. Six remain: `restoresLeftover`, `hasStageForWrite`, `hasFinalValues`, `isReimage`, `isAwaitingStage`, `checkAppliedValues`. |
 | K105 | Never tested: systemd, the image, a real kubelet, Argo and Flagger; secrets, clones and membership changes under faults (`weak-test-50`) | Not reached | |
 | K106 | Leads: harmless rollouts reversed for "no evidence" behind a burst; a halt took 5.1 s after all servers restarted (`own-delay-counts-as-missing-evidence`) | Partly fixed | The first: `TestSurveyDoesNotTimeOutWhileTheLeaderIsBehind`. A stage is still sealed after 2 minutes, even if twin was slow. |
-| K107 | Leads: an oversized decision is retried for ever; a caller loses its evidence; records are never deleted | Partly fixed | The first two: `TestOversizedStagesAndRollbacksAreDivided`, `TestCallerKeepsItsReportsForMoreRolloutsThanFitIntoAPresence` |
+| K107 | Leads: an oversized decision is retried for ever; a caller loses its evidence; records are never deleted | Partly fixed | The first two: `TestOversizedStagesAndRollbacksAreDivided`, `TestCallerKeepsItsReportsForMoreRolloutsThanFitIntoAPresence`. Permits expire: `TestOnlyTheLatestPermitsOfRemainingHostsAreKept`. Closed stages stay. |
 | K108 | Leads: a slow peer holds chunks; a large task fails on small workers; a preloading worker blocks a group; scans starve | Partly fixed | `TestPeerThatHoldsItsRequestsIsReplaced`, `TestTaskThatFitsOnlyALargeWorkerReachesIt`, `TestRetryDoesNotWaitForAWorkerThatStillLoads`, `TestStepOfAScanEndsUnderSustainedLoad`. A divided group still waits for a member that loads. |
 | K109 | Leads: workers idled beside queued tasks; seven rehearsals timed out under load | Partly fixed | [The idle cores are fixed, and the repeated runs explained](repeated-controls.md#on-three-workers-of-two-cores). The timeouts are not diagnosed. |
 | K110 | Leads: the inert push excuses restarts; bundles clear a load ramp; a return ignores `startup_time`; a pair stays bound to a pruned snapshot | Partly fixed | The first: `TestTheInertPushRestartsOnlyTheHostsThatTheChangeRestarts`. Parts address the second, but those bundles were not rerun. |

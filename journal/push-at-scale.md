@@ -29,7 +29,7 @@ With B, every superseded config of a host would have stayed in the ledger. The l
 exists from its first reference to its last. A command that names a deleted value is refused, and encoded again.
 A sweep in the background was rejected: a report that was encoded before the sweep could commit after it, and its record would then never load.
 
-Permits and closed stages are history and stay, with the values that they name.
+Closed stages are history and stay, with the values that they name. [Later work](push-costs.md) lets permits expire, and has newer figures.
 
 ## The cost of a request
 
