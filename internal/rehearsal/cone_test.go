@@ -80,6 +80,19 @@ func TestAConeOfTheTargetsFindsTheHarmOfAnExactPair(t *testing.T) {
 	}
 }
 
+// The change passes if the rule gets the oversized cones instead of their exact pairs.
+func TestAVerdictWithOversizedConesHasTheHarmOfExactPairs(t *testing.T) {
+	fleet := newConeFleet(t, "defaults: {autoscaler.enabled: false}")
+	change, source := parseInput(t, "services: [hub], multiply: {cpu_cost: 1.25}", "faults: [{kind: traffic_surge, factor: 1.6, at: 2h, duration: 1h}]")
+	expected := evaluateExactly(t, fleet, change, source)
+	testsupport.AssertEqual(t, "result of exact pairs", expected.Result, verdict.Fail)
+	for _, executor := range []Executor{{Cache: NewControlCache(1 << 30)}, (&fakeCluster{}).newExecutor(t, fleet)} {
+		actual := testsupport.RequireValue(executor.Evaluate(t.Context(), fleet, change, source)).Verdict
+		testsupport.AssertEqual(t, "result", actual.Result, expected.Result)
+		testsupport.AssertEqual(t, "count of violations", actual.ViolationCount, expected.ViolationCount)
+	}
+}
+
 func TestAWidePairWhoseControlSpreadsNamesItsFullRuns(t *testing.T) {
 	fleet := newConeFleet(t, "")
 	change, source := parseInput(t, "services: all, multiply: {cpu_cost: 1.01}", "faults: [{kind: errors, services: [hub], rate: 0.5, at: 1h, duration: 5m}]")
