@@ -37,7 +37,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K21 | After two edits, a recording counts as reflecting an undone value (`recording-assumes-replaced-aborted-value`) | Not reproduced | `TestRecordingReflectsAnAbortedValueUntilTheFirstOfTwoEdits` passes. |
 | K22 | Kubernetes stages measure neither CPU nor startup time (`envelope-of-pods-not-enforced`) | Partly fixed | CPU, with `metrics.k8s.io`: `TestStagesUnderDisturbances`. Startup time remains, and the CPU once the last old pod is gone. |
 | K23 | Only a Deployment's pod template is staged and reversed, and a complete update cannot be reverted | Not reached | |
-| K24 | A harmful object passes with a compensating one that is never applied (`edit-passes-by-unapplied-object`) | Partly fixed | Modelled keys and stated envelopes: `TestAnEditDoesNotPassByAnotherObjectThatIsNeverApplied`. XF `version-passes-by-unapplied-object` for a default or fitted envelope. It also remains for a count that is dropped for a new autoscaler, and for objects that the webhook does not gate. |
+| K24 | A harmful object passes with a compensating one that is never applied (`edit-passes-by-unapplied-object`) | Failed attempt | XF. The fix for 0.6.0 refused reviewed Helm upgrades halfway, and was undone (`helm-order-refuses-reviewed-upgrade`). Later edits no longer count on the unapplied object: `TestALaterReviewIsRehearsedOnOnlyTheAdmittedObjects`. |
 | K25 | The webhook gates no Services, routes or Secrets; Argo's and Flagger's steps check no approval or ConfigMap | Partly fixed | Flagger's blue/green, A/B and mirroring now count as steps: `TestNextStepFollowsTheController`. The rest remains. |
 | K26 | An admission that commits after its timeout escapes the mutex (`late-admission-escapes-its-mutex`) | Fixed | `TestACommandIsRefusedOnceItsPremisesAreOutdated` |
 | K27 | Other rollouts see a Kubernetes change only once a recording has it | Partly fixed | Forward stages and rehearsed reverts: `TestStageIsAlsoRehearsedWithTheAdmittedEditsThatNoRecordingHas`. XF `revert-ignores-admitted-edit`. It also remains for incidents, and for an admission after the start of a last stage's rehearsal. |

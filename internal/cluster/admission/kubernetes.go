@@ -126,11 +126,8 @@ func (s *Service) judgeReview(
 	if err != nil {
 		return buildDecision(review.ID, err)
 	}
-	if !request.DryRun { // The dry runs of one apply store none of its earlier objects.
-		err = checked.checkPartialChange(ctx, binding)
-	}
 	var started *api.WorkloadRollout
-	if err == nil && request.IsStaged {
+	if request.IsStaged {
 		started, err = checked.prepareWorkloadRollout(ctx, binding.Service, access.GetToken(ctx), request.DryRun)
 	}
 	if err == nil {

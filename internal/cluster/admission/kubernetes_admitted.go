@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/catalog"
 	"github.com/kobaltline/twin/internal/cluster/rehearsalrecord"
@@ -108,48 +107,25 @@ func (c *checkedReview) checkWithAdmittedEdits(ctx context.Context) error {
 	if err != nil || len(c.admittedPushes) == 0 {
 		return err
 	}
-	snapshotID, err := c.checkOnAdmittedEdits(ctx, c.change)
-	if isRefusal(err) && snapshotID != "" {
-		c.details.Snapshot = snapshotID // A new fit must pass there.
+	combined := pinned.Mix
+	combined.Pushes = slices.Concat(combined.Pushes, c.admittedPushes)
+	derived, err := c.catalog.DeriveSnapshot(ctx, pinned.Snapshot, combined)
+	if err != nil {
+		return err
+	}
+	if _, err = c.rehearse(ctx, rehearsals.GateRehearsal{Change: c.change, SnapshotID: derived.ID}); err == nil {
+		err = c.ledger.ReadLocal(func(view *ledger.View) error {
+			return view.CheckRequiredVerdicts(c.details.ChangeDigest, derived.ID, scenarioset.GetBuiltInReferences())
+		})
+	}
+	if isRefusal(err) {
+		c.details.Snapshot = derived.ID // A new fit must pass there.
 		var services []string
 		for _, push := range c.admittedPushes {
 			services = append(services, push.Service)
 		}
 		err = api.Errorf(api.CodeGateRefused, "together with the edits of %.300s that `twin history` lists as admitted since the newest recording, %v. "+
 			"Review it again once a recording has those", strings.Join(slices.Compact(services), ", "), err)
-	}
-	return err
-}
-
-// checkOnAdmittedEdits requires passing verdicts of change on the committed config with admittedPushes, whose snapshot it returns.
-func (c *checkedReview) checkOnAdmittedEdits(ctx context.Context, change *spec.Change) (snapshotID string, err error) {
-	derived := c.pinned.Snapshot
-	if len(c.admittedPushes) > 0 {
-		combined := c.pinned.Mix
-		combined.Pushes = slices.Concat(combined.Pushes, c.admittedPushes)
-		if derived, err = c.catalog.DeriveSnapshot(ctx, c.pinned.Snapshot, combined); err != nil {
-			return "", err
-		}
-	}
-	if _, err = c.rehearse(ctx, rehearsals.GateRehearsal{Change: change, SnapshotID: derived.ID}); err != nil {
-		return derived.ID, err
-	}
-	return derived.ID, c.ledger.ReadLocal(func(view *ledger.View) error {
-		return view.CheckRequiredVerdicts(change.Digest(), derived.ID, scenarioset.GetBuiltInReferences())
-	})
-}
-
-// checkPartialChange refuses the object of binding if the state that it creates fails, because the review's pending objects may never be applied.
-// It follows checkWithAdmittedEdits, and may return errRehearsing.
-func (c *checkedReview) checkPartialChange(ctx context.Context, binding *manifest.Binding) error {
-	partial, pendingKeys := c.review.BuildPartialChange(&c.pinned.Fleet, binding, c.reviewIndex.IsLatestAdmission)
-	if partial == nil {
-		return nil
-	}
-	_, err := c.checkOnAdmittedEdits(ctx, partial)
-	if isRefusal(err) {
-		err = api.Errorf(api.CodeGateRefused, "the cluster lacks its edit of %.300s, without which %v. Apply that first, or review the edits in smaller steps",
-			strings.Join(pendingKeys, ", "), err)
 	}
 	return err
 }

@@ -27,7 +27,7 @@ func ListAdmittedPushes(fleet *snapshot.Fleet, admitted []*Review, next *Review,
 			continue
 		}
 		reviews := slices.DeleteFunc(slices.Clone(admitted), func(review *Review) bool {
-			return review.selectStoredEdit(&fleet.Config, service, isAdmitted).Modelled.IsEmpty()
+			return review.selectStoredEdit(&fleet.Config, service, isAdmitted).IsEmpty()
 		})
 		reviews = slices.CompactFunc(append(reviews, next), (*Review).hasSameEdits)
 		reviews = reviews[:len(reviews)-1]
@@ -35,7 +35,7 @@ func ListAdmittedPushes(fleet *snapshot.Fleet, admitted []*Review, next *Review,
 			reviews = reviews[:len(reviews)-1]
 		}
 		for _, review := range reviews {
-			push := snapshot.Push{Service: service, Edit: review.selectStoredEdit(&fleet.Config, service, isAdmitted).Modelled}
+			push := snapshot.Push{Service: service, Edit: review.selectStoredEdit(&fleet.Config, service, isAdmitted)}
 			if len(review.Change.Accept) > 0 { // Its harm was approved, and does not count against a later change.
 				push.Baseline = push.Edit
 			}
@@ -43,6 +43,30 @@ func ListAdmittedPushes(fleet *snapshot.Fleet, admitted []*Review, next *Review,
 		}
 	}
 	return pushes
+}
+
+// selectStoredEdit returns the modelled edit of service that the objects of r for which isStored is true make.
+func (r *Review) selectStoredEdit(config *spec.FleetConfig, service string, isStored func(*manifest.Binding) bool) spec.Edit {
+	var pending, stored manifest.ObjectMask
+	var partialEdits map[manifest.ObjectMask]spec.Edit
+	for index := range r.bindings {
+		binding := &r.bindings[index]
+		if !slices.Contains(binding.Services, service) {
+			continue
+		}
+		if isStored(binding) {
+			stored |= binding.Bit
+		} else {
+			pending |= binding.Bit
+		}
+		if edits := binding.PartialEdits[service]; edits != nil {
+			partialEdits = edits
+		}
+	}
+	if pending &^= stored; pending != 0 {
+		return partialEdits[pending]
+	}
+	return manifest.SelectModelledEdit(config, r.Change, service)
 }
 
 // disprovesEdit reports whether the cluster can store the edit of r only while it lacks that of admitted, whose write was then refused or reversed.

@@ -69,18 +69,6 @@ func (x *Index) WasAdmitted(binding *manifest.Binding) bool {
 	return slices.ContainsFunc(x.admittedByKey[binding.Key], func(admitted admittedEdit) bool { return admitted.binding.HasSameEdit(binding) })
 }
 
-// IsLatestAdmission is WasAdmitted for only the latest admission of the object.
-func (x *Index) IsLatestAdmission(binding *manifest.Binding) bool {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	for _, admitted := range slices.Backward(x.admittedByKey[binding.Key]) {
-		if admitted.binding.MayShareNamespace(binding) {
-			return admitted.binding.HasSameEdit(binding)
-		}
-	}
-	return false
-}
-
 // ListAdmitted returns the review of each admission from start on, oldest first.
 func (x *Index) ListAdmitted(view *ledger.View, start time.Time) ([]*Review, error) {
 	x.mutex.Lock()

@@ -271,18 +271,13 @@ type Binding struct {
 	// Services holds those whose edit lacks something until the object is stored. Bit stands for the object among theirs.
 	Services []string   `json:"services,omitempty"`
 	Bit      ObjectMask `json:"bit,omitempty"`
-	// PartialEdits holds, in the first binding of each service, its edit for each set of pending objects. An absent one is empty.
-	PartialEdits map[string]map[ObjectMask]PartialEdit `json:"partial_edits,omitempty"`
+	// PartialEdits holds, in the first binding of each service, its modelled edit for each set of pending objects. An absent one is empty.
+	PartialEdits map[string]map[ObjectMask]spec.Edit `json:"partial_edits,omitempty"`
 }
 
 // HasSameEdit reports whether other, which may be of another review, has the same edit of an object with the same key.
 func (b *Binding) HasSameEdit(other *Binding) bool {
-	return b.Digest == other.Digest && slices.Equal(b.Counts, other.Counts) && b.MayShareNamespace(other)
-}
-
-// MayShareNamespace reports whether the namespaces of both bindings are equal, or one is unknown.
-func (b *Binding) MayShareNamespace(other *Binding) bool {
-	return other.Namespace == "" || b.matchesNamespace(other.Namespace)
+	return b.Digest == other.Digest && slices.Equal(b.Counts, other.Counts) && (other.Namespace == "" || b.matchesNamespace(other.Namespace))
 }
 
 func (b *Binding) matchesNamespace(namespace string) bool {

@@ -20,13 +20,6 @@ const (
 	lastConfigMapBit
 )
 
-// PartialEdit is the edit of a service while the cluster lacks some of its objects.
-type PartialEdit struct {
-	// Modelled holds the keys that affect a built-in one. The values of the others may be secret.
-	Modelled      spec.Edit `json:"modelled,omitzero"`
-	HasOpaqueKeys bool      `json:"opaque,omitempty"`
-}
-
 // SelectModelledEdit returns the edit of service in change, without the keys that affect no built-in one.
 func SelectModelledEdit(config *spec.FleetConfig, change *spec.Change, service string) spec.Edit {
 	if !slices.Contains(change.Services.Names, service) {
@@ -114,17 +107,17 @@ func (r *partialReview) addPartialEdits(bindings []Binding, complete *spec.Chang
 			}
 			binding := firstBindings[service]
 			if binding.PartialEdits == nil {
-				binding.PartialEdits = map[string]map[ObjectMask]PartialEdit{}
+				binding.PartialEdits = map[string]map[ObjectMask]spec.Edit{}
 			}
 			if binding.PartialEdits[service] == nil {
-				binding.PartialEdits[service] = map[ObjectMask]PartialEdit{}
+				binding.PartialEdits[service] = map[ObjectMask]spec.Edit{}
 			}
 			modelled := SelectModelledEdit(&fleet.Config, change, service)
 			// A chart that gets an autoscaler drops its count in the same upgrade, and Helm applies the workload first.
 			if stated := complete.GetEdit(service, "").Set; stated["replicas"]+stated[spec.AppliedReplicasKey] == "" {
 				delete(modelled.Set, "replicas")
 			}
-			binding.PartialEdits[service][pending] = PartialEdit{modelled, slices.ContainsFunc(change.GetEdit(service, "").ListKeys(), fleet.Config.IsOpaque)}
+			binding.PartialEdits[service][pending] = modelled
 		}
 	}
 	return nil

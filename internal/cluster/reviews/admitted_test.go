@@ -41,33 +41,6 @@ func newKeyMatcher(keys ...string) func(*manifest.Binding) bool {
 	return func(binding *manifest.Binding) bool { return slices.Contains(keys, binding.Key) }
 }
 
-func TestPartialChangeLacksThePendingObjectsOfRelatedServices(t *testing.T) {
-	fleet := newFleet(t)
-	base := formatDeployment("web", 1, 1000) + formatAutoscaler(4) + formatDeployment("api", 1, 1000) + formatDeployment("batch", 1, 1000)
-	formatHead := func(web string, minCount, apiMillicores int) string {
-		return web + formatAutoscaler(minCount) + formatDeployment("api", 2, apiMillicores) + formatDeployment("batch", 1, 2000)
-	}
-	cut := formatDeployment("web", 1, 500)
-	for name, c := range map[string]struct {
-		head                        string
-		storedKeys, expectedPending []string
-	}{
-		"pending autoscaler":              {formatHead(cut, 8, 1000), nil, []string{autoscalerKey}},
-		"stored autoscaler":               {formatHead(cut, 8, 1000), []string{autoscalerKey}, nil},
-		"pending callee":                  {formatHead(cut, 4, 2000), nil, []string{"apps/Deployment/api"}},
-		"pending image of a callee":       {formatHead(cut, 4, 1000), nil, nil},
-		"image without a stated envelope": {formatHead(formatDeployment("web", 2, 1000), 8, 1000), nil, nil},
-	} {
-		review := newReview(t, fleet, base, c.head)
-		partial, pendingKeys := review.BuildPartialChange(fleet, review.FindBinding(webKey, newKeyMatcher(webKey)), newKeyMatcher(c.storedKeys...))
-		testsupport.AssertEqual(t, name, pendingKeys, c.expectedPending)
-		if c.expectedPending != nil {
-			testsupport.AssertEqual(t, name+": services", partial.Services.Names, []string{"web"})
-			testsupport.AssertEqual(t, name+": has min_hosts", slices.Contains(partial.ListKeys(), "autoscaler.min_hosts"), false)
-		}
-	}
-}
-
 func TestALaterReviewIsRehearsedOnOnlyTheAdmittedObjects(t *testing.T) {
 	fleet := newFleet(t)
 	first := newReview(t, fleet, formatDeployment("web", 1, 1000)+formatAutoscaler(4), formatDeployment("web", 1, 800)+formatAutoscaler(8))
@@ -81,6 +54,6 @@ func TestALaterReviewIsRehearsedOnOnlyTheAdmittedObjects(t *testing.T) {
 func TestAWorkloadDropsItsCountBeforeItsNewAutoscalerIsStored(t *testing.T) {
 	fleet, withoutCount := newFleet(t), formatDeployment("web", 1, 1000)
 	review := newReview(t, fleet, strings.Replace(withoutCount, `"spec": {`, `"spec": {"replicas": 4,`, 1), withoutCount+formatAutoscaler(4))
-	_, pendingKeys := review.BuildPartialChange(fleet, review.FindBinding(webKey, newKeyMatcher(webKey)), newKeyMatcher())
-	testsupport.AssertEqual(t, "pending objects", pendingKeys, nil)
+	stored := review.selectStoredEdit(&fleet.Config, "web", newKeyMatcher(webKey))
+	testsupport.AssertEqual(t, "replicas", stored.Set["replicas"], "")
 }
