@@ -160,3 +160,6 @@ func checkTraceOfSmallMachines(t *testing.T, seed uint64) {
 func TestATraceOfSmallMachinesChangesNoScopedRun(t *testing.T) {
 	forEachSeed(t, checkTraceOfSmallMachines)
 }
+
+// In this seed, the next operation of the trace is for the queue of another pool.
+func TestAnOperationForAnotherQueueEndsTheReplay(t *testing.T) { checkTraceOfSmallMachines(t, 474) }

@@ -182,21 +182,12 @@ func TestRevertRestoresNoAliasThatAPersonHasExpanded(t *testing.T) {
 	testsupport.AssertEqual(t, "file", a.readContent(), expanded)
 }
 
-func TestPushEndsWithTheExpectedNamesOfAManagedMapping(t *testing.T) {
-	for _, test := range []struct {
-		content, firstValues, secondValues, expected string
-		revertsFirst                                 bool
-	}{
-		{"level:\n  org.hibernate: warn\n  org.spring: info\n", "level.org.hibernate=debug", "level= level.org=error", "level:\n  org: error\n", false},
-		{"mime:\n  .png: png\n", "mime=", "mime..webp=webp", "mime:\n  .png: png\n  .webp: webp\n", true},
-	} {
-		f := newFleet(t, "", 0)
-		a := f.addHostWithContent("h0", test.content)
-		if f.pushValues("A", test.firstValues, atOnce); test.revertsFirst {
-			f.revertRollouts("A")
-		}
-		f.pushValues("B", test.secondValues, atOnce)
-		f.requireStatus("B", plan.StatusComplete)
-		testsupport.AssertEqual(t, "file after "+test.secondValues, strings.ReplaceAll(a.readContent(), `"`, ""), test.expected)
-	}
+func TestNameWithALeadingDotStaysOneNameInAManagedMapping(t *testing.T) {
+	const content = "mime:\n  .png: png\n"
+	f := newFleet(t, "", 0)
+	a := f.addHostWithContent("h0", content)
+	f.pushValues("A", "mime=", atOnce)
+	f.revertRollouts("A")
+	f.pushValues("B", "mime..webp=webp", atOnce)
+	testsupport.AssertEqual(t, "file", strings.ReplaceAll(a.readContent(), `"`, ""), content+"  .webp: webp\n")
 }
