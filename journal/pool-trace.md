@@ -53,3 +53,17 @@ A divided fleet has no traces.
 ## What stands in the way
 
 Over half of the remaining time is in the cones that end their replay. The passes of a differential run do not use the trace, because they need the replies to all services.
+
+## Planted defects
+
+The first searches missed three planted defects. `TestATraceOfSmallMachinesChangesNoScopedRun` has one or two instances on a machine, so the scope decides more.
+
+| Omitted | Outcome |
+|---|---|
+| The flag of an arrival | Detected by 7 of the 200 default seeds |
+| The decision for a queue's first instance | Detected by 2 |
+| The end of a replay that has no operation for that instance | Detected by 4 |
+| Its service and its pool | Detected by 2 of 20,000, of which one is pinned |
+| Only its service | Redundant: every change to a queue's replayed instances was replayed, so the first one of a pool is that of the trace. |
+| Only its pool | Not detected by 90,000 seeds, and not shown to be redundant. One service would have to be first in two queues. |
+| Operations that are left at the end of a tick | Redundant: the last `replayRequests` takes every operation, and one that is no request's step ends the replay. None was left in 20,000 seeds. |

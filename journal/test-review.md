@@ -152,3 +152,48 @@ A further reader, a model, read these and the five repairs. It found the first t
 |---|---|---|
 | `TestSizesKeepTheCapacityAndThePermits` | It no longer limits an earlier template to its available pods. | That limit was [staged-fix-removes-serving-pods](bugs/staged-fix-removes-serving-pods.md). |
 | `TestAControllerGetsItsOldValueAndIsNamedWhileItsHookFails` | It breaks the hook once that has accepted the first value, and not once the file has it. | Under load, the hook failed for that value too, which the status rightly named. |
+
+## The tests that changed after cd483d80
+
+A reviewer of tests (a model) that wrote none of the changes read every modified or deleted test since cd483d80. Rows that name no run were only read.
+
+| Test and change | Conclusion |
+|---|---|
+| `TestAConeOfTheTargetsFinds...`: three cases are oversized, and then compare the exact pair with itself | **Weaker, repaired.** `TestAVerdictWithOversizedConesHasTheHarmOfExactPairs` gets a false pass if an evaluation does not replace such cones. |
+| `TestReplicaIsAHostOfItsOwnRolloutOnly`: the checker is off | **Weaker, repaired.** Its first violation must be the replica's write outside a stage, which is the last event. Its check of stages is stricter. |
+| The case `managed-parent-nests-leading-dot` became part of a random search | **Pinned again**, as `TestNameWithALeadingDotStaysOneNameInAManagedMapping`. Its steps fail at cd483d80. |
+| The case `replaced-mapping-with-flat-prefix-never-ends` did too | As strict: seed 260 fails without the fix. |
+| Six further cases of `test/knownbugs` became Go tests | As strict, although five have no real processes. All eight deleted cases pass on the real binary. The two tests of verdicts fail at cd483d80. |
+| Expected failures of `pushsim`, `gate`, `configfile`, `signals` and `stagesim` became regular tests | As strict: each requires the result that it had named as correct. For a moved host with erased data, that is drift. |
+| `TestPlainScalarOfAnotherType...`, deleted | Justified: it pinned a mechanism. `TestPushOfAStringThatAHostHasWithAnotherTypeIsRefused` checks the files. |
+| `TestAnotherVersionDoesNotClearTheCrashOfAValueOnOneHost` became two tests | As strict, see below. |
+| `TestValueThatHangsHalfOfTheHosts...`: 32 selections, without those that take a whole zone | Stricter. Its earlier input passes too, 20 times. The exception has an expected failure. |
+| Tests of three rules that were undone: few requests, the CPU of one host, and a partial admission | Justified. The expected failures of cd483d80 remain or are back. `version-passes-by-unapplied-object` was a remainder of the last rule. |
+| `TestRuleWhoseInputsHaveEnded...`: `hasEvidence` reads `IsUnconfirmed`, and the samples end later | As strict: the query's time is the same, and a test of `stagesim` shows that such a host delays the stage. |
+| `TestRestrictionKeepsEachDialect`: `ifnot` for `default` | As strict: `default` is now rewritten, and CI checks it on a real VictoriaMetrics. |
+| `TestSearchWaitsOnlyWhileTheProcessIsSaturated`, deleted | Justified: `link.Admission` replaces the monitor, and its test has the same three cases. Neither checks that a dial calls it. |
+| `TestOnlyShortCones...`: 0.01 s for 0.5 s | Justified: the threshold of 3 s is gone, and 20 ms is the workers' default. |
+| `revert-after-restore-skips-absent-host` | Stricter: it had pinned K47. |
+| `TestRepairOfAWrongDefault...` and `TestNewHostGetsTheDottedNames...`: another setup | Justified: both relied on K49. Their assertions are unchanged. |
+| `pushsim`: the real `SpellingStore`, styles in requests, and keys in invitations | As strict: each follows the product. But every seed has another history, so a pinned seed of the random search need no longer reach its bug. |
+| `stagesim`: the tracker gets copies of the presences | As strict: they have all four fields that it reads. |
+| `TestAWorkloadDropsItsCount...` reads the stored edit | As strict: the function that it called is gone. |
+| `CheckPools`, `TestEveryModeGetsRightAnswers...`, `TestConesGiveTheResult...`, `TestAStageLacksTheCost...`, `TestVictoriaMetricsGives...` | Stricter |
+| `TestHostWithManyHaltsConnects`, `TestRelayWithholdsAPermit...`, `TestHostThatConnectsWhile...`, `writeFileValue`, `compareLevels`, the scheduler's simulation, `BenchmarkAgedFleet` | Signatures, helpers, or options that are off by default |
+
+### The crash of a service's only host
+
+The case of `other-version-clears-one-host-crash` first requires that the change fails beside an inert flag, and 905ee196 made it pass. That pass is right. With `crash: always` on the case's fleet,
+the push of cd483d80 completes and 95.69% of the service's requests fail. Now the stage is rolled back, and 0.61% fail. `TestCrashOfTheOnlyHostOfAServiceReversesAStageOfManyHosts` has the live stage.
+With 11 such services, both flags must pass. With 12, the inert flag must fail, so the crash test cannot be absent, and the opaque flag is still an expected failure.
+
+### Failures of CI at 266a46b6
+
+This reviewer changed the first three tests, and they have had no second reader.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestAnEditDoesNotNarrowTheFaultsThatTestAnUpgrade` | Since 9acb6427 an upgrade is a part with its own faults. So the harmful one fails, where it only needed an approval. | It must fail. A harmless scenario keeps the old assertion. |
+| `TestStagesUnderDisturbances/added-pods` | One failure is significant among at most 10 updated replicas. The test raced a bake of 2 s, and its eviction came in the stage of 11. | The seventh pod stays in its start until the eviction. With 7 s of delay before that, the old test fails and the new one passes. |
+| `TestEachPlantedBugMatchesTheSource` | The lines of two planted bugs had changed. | New anchors. `chunks-not-replicated` is detected. `agent-writes-another-value` stalls a rollout, so `progress` reports it instead of `config-files`, as at cd483d80. |
+| `TestAnAutoscalerNeedsTheTelemetryOfItsInputs` | A Python controller exceeded its 10 s, at a load average above 200 on 32 cores. That load is the probable cause; it did not repeat. | None |
