@@ -86,15 +86,15 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K70 | Restarting one of three servers while another is down stops the ledger (`known-23-restart-with-one-down`) | Failed attempt | XF |
 | K71 | With an fsync above 1.5 s every request fails (`slow-fsync-no-leader`) | Fixed | `TestTimeoutGrowsAfterACallThatTheSameLeaderWasTooSlowFor` |
 | K72 | A worker exceeds its memory limit (`worker-memory-limit-is-not-a-hard-bound`) | Failed attempt | XF. Two leaks are fixed: `full-runs-leak-worker-memory`, `old-controller-tables-exhaust-worker`. |
-| K73 | At 470,000 instances, latencies miss their targets and the queue grows | Not reached | Speed |
-| K74 | Bursts under a failure, and fleet-wide changes, miss their latency targets | Not reached | Speed |
-| K75 | `gate.Step` takes up to 1.7 s at 40,000 hosts, and delays rollbacks | Partly fixed | [A step repeats less](push-costs.md), but a start or a revert still plans all hosts under the store's mutex. |
+| K73 | At 470,000 instances, latencies miss their targets and the queue grows | Partly fixed | [The measurements, and what remains](large-size.md) |
+| K74 | Bursts under a failure, and fleet-wide changes, miss their latency targets | Partly fixed | [The measurements, and what remains](where-time-goes.md) |
+| K75 | `gate.Step` takes up to 1.7 s at 40,000 hosts, and delays rollbacks | Partly fixed | [A step repeats less](push-costs.md), but a start or a revert still plans all hosts under the store's mutex. A service's summary is rebuilt whole, and a judge visits all hosts of its services. |
 | K76 | Steady Kubernetes edits outdate a review for longer than kubectl retries (`steady-edits-outdate-review`) | Partly fixed | The retries last about 50 s instead of 20. It has no test or measurement. |
 | K77 | A rollout without pods refuses other edits (`orphaned-rollout-refuses-edits`) | Fixed | `TestAnotherEditAbortsAnOrphanedRollout` |
 | K78 | A frozen worker delays short tasks, and contention multiplies replicates (`frozen-worker-delays-short-tasks`, `contention-multiplies-replicates`) | Failed attempt | XF for both |
 | K79 | Higher priorities nearly starve a rehearsal, and a group has no checkpoint (`starved-verdict-blocks-urgent-rehearsal`) | Not reached | |
 | K80 | Many halts exceed a frame, a full agent disk exits on a halt, `events.jsonl` is never rotated, and a failing webhook message blocks later ones | Partly fixed | The first two: `TestMessageOfAHostWithAnyNumberOfHaltsFitsIntoAFrame`, `TestHaltIsConfirmedOnAFullDiskAndLoggedOnceThereIsSpace` |
-| K81 | A halt misses its 5 s while agents restart on a saturated CPU (`slow-restart-dials-every-relay`) | Partly fixed | The regression against 0.4.0: `TestSearchWaitsOnlyWhileTheProcessIsSaturated`. The handshakes of 4,000 agents on two cores still take 4.6 to 5.3 s, and 12,000 were not measured again. |
+| K81 | A halt misses its 5 s while agents restart on a saturated CPU (`slow-restart-dials-every-relay`) | Partly fixed | [Handshakes get only spare CPU](connection-admission.md): `TestHandshakeWaitsForTheBacklogButNotForever`. While 4,000 agents restart on two cores, six halts took 3.1 to 5.4 s, with a median of 3.5. 12,000 were not measured again. |
 | K82 | Under heavy load, halts took up to 12 s, and no rollout ended for 3 minutes | Not reproduced | It did not recur during [the work on large pushes](push-at-scale.md). |
 | K83 | A server with an empty disk and no peers accepts no halt, and the console halts through one server (`known-32`) | Failed attempt | XF for the first |
 | K84 | A halt that only agents hold can take 90 s to commit | Fixed | Already by e777860a: `TestHaltWithoutAMajoritySurvivesInTheAgentsAlone` |
@@ -116,11 +116,11 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K100 | Lead: rehearsals on the conservative engine stayed unfinished | Not reached | |
 | K101 | Two golden digests changed without a traced cause (11539bba) | Not reached | |
 | K102 | Lead: other services' harmless edits hide harm near the margin; the benchmark has no bundles | Partly fixed | `TestAHarmfulChangeStaysBlockedBesideOtherEdits`, and the benchmark has bundles. An edit of over 64 services is still sampled. The four weakened protections were not rerun. |
-| K103 | The push simulator lacks dotted names and old disks, and judges no edited path or final file after a restore | Partly fixed | It judges edited paths, and `TestRestoreOfARandomHistoryChangesNoFile` final files. Random histories still lack dotted names and old disks. |
+| K103 | The push simulator lacks dotted names and old disks, and judges no edited path or final file after a restore | Partly fixed | It judges edited paths, and `TestRestoreOfARandomHistoryChangesNoFile` final files. `TestRevertsInAnyOrderRestoreAYAMLFile` has dotted names, on one host without faults. The other random histories still lack them, and old disks. |
 | K104 | Checkers were loosened after failures | Partly fixed | Six excuses are gone from `test/faults` and `test/gate`. Six remain: `restoresLeftover`, `hasStageForWrite`, `hasFinalValues`, `isReimage`, `isAwaitingStage`, `checkAppliedValues`. |
 | K105 | Never tested: systemd, the image, a real kubelet, Argo and Flagger; secrets, clones and membership changes under faults (`weak-test-50`) | Not reached | |
 | K106 | Leads: harmless rollouts reversed for "no evidence" behind a burst; a halt took 5.1 s after all servers restarted (`own-delay-counts-as-missing-evidence`) | Partly fixed | The first: `TestSurveyDoesNotTimeOutWhileTheLeaderIsBehind`. A stage is still sealed after 2 minutes, even if twin was slow. |
-| K107 | Leads: an oversized decision is retried for ever; a caller loses its evidence; records are never deleted | Partly fixed | The first two: `TestOversizedStagesAndRollbacksAreDivided`, `TestCallerKeepsItsReportsForMoreRolloutsThanFitIntoAPresence`. Permits expire: `TestOnlyTheLatestPermitsOfRemainingHostsAreKept`. Closed stages stay. |
+| K107 | Leads: an oversized decision is retried for ever; a caller loses its evidence; records are never deleted | Partly fixed | The first two: `TestOversizedStagesAndRollbacksAreDivided`, `TestCallerKeepsItsReportsForMoreRolloutsThanFitIntoAPresence`. Old permits are deleted: `TestOnlyTheLatestPermitsOfRemainingHostsAreKept`, which does not cover the hourly loop. Closed stages stay. |
 | K108 | Leads: a slow peer holds chunks; a large task fails on small workers; a preloading worker blocks a group; scans starve | Partly fixed | `TestPeerThatHoldsItsRequestsIsReplaced`, `TestTaskThatFitsOnlyALargeWorkerReachesIt`, `TestRetryDoesNotWaitForAWorkerThatStillLoads`, `TestStepOfAScanEndsUnderSustainedLoad`. A divided group still waits for a member that loads. |
 | K109 | Leads: workers idled beside queued tasks; seven rehearsals timed out under load | Partly fixed | [The idle cores are fixed, and the repeated runs explained](repeated-controls.md#on-three-workers-of-two-cores). The timeouts are not diagnosed. |
 | K110 | Leads: the inert push excuses restarts; bundles clear a load ramp; a return ignores `startup_time`; a pair stays bound to a pruned snapshot | Partly fixed | The first: `TestTheInertPushRestartsOnlyTheHostsThatTheChangeRestarts`. Parts address the second, but those bundles were not rerun. |
@@ -140,10 +140,17 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Area | Lead | From |
 |---|---|---|
 | Access | Of the serial numbers that 0.5.0 issued, only an enrollment's latest identifies its key, for 48 hours. | Developer |
+| Access | Seen twice: a revoked agent that restarted within 5 s of its certificate's issue did not enroll again in 30 s. Agents of an issuer that was rotated after a backup may need new tokens. | Tester |
+| Access | Each token's revocation signs the list for all relays again. | Tester |
+| Config files | A `set` that is three flat names deep gave false drift. `twin rollout show` lists the removal of a pushed dotted name that stays. | Tester, developer |
+| Config files | Reproduced: the comments of a section that removals emptied can be duplicated. An edit of only quotes or a tag is no drift, and the sample of 64 hosts for a new host's quotes can miss a narrow majority. | Developer |
 | Console | The origin `found` has no description. | Developer |
 | Console | The table of workers does not show `disk_stalled`. | Developer |
 | Kubernetes | The check of a stage's hold reaches only one of several API servers. | Developer |
 | Kubernetes | While no replica of the controller runs, a scale-up gets only the old ReplicaSet's share, or waits. | Developer |
+| Kubernetes | An edit from 0 to 8 replicas with a new template starts 7 pods of the old one, as in 0.5.0. Twice, a rollout showed `reverted` during a controller's restart while updated pods still ran. | Tester |
+| Kubernetes | A restart of all pods reverses a harmless update if no old pod is left, or if the controller restarts meanwhile. Under a full quota, a replica may show `starting` instead of `start_blocked`. | Developer |
+| Kubernetes | A Deployment may drop `replicas` for an autoscaler that never comes, and ungated objects count as applied. An automatic rollback is refused for lack of a review, and a reviewed one can fail on top of the admitted edits. | Developer |
 | Outcomes | `prune --ended-rollouts` under a day may remove an outcome's baseline. | Tester |
 | Push | A retried `start --queue` may print "Started" for a refused rollout. | Tester |
 | Push | A killed agent's reload may outlive it. | Tester |
@@ -151,6 +158,9 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Push | Drift between a start's last check and its commit is covered if that service already had approved drift. | Developer |
 | Push | `TestEveryForwardStage…` failed once from seed 9111 after its excuse was deleted, and passed eight later runs. It does not read the further mix of an unconfirmed write. | Developer |
 | Push | Seed 3 of `scripts/check-faults` did not name a scaled-away host. That matches what ed2e71d0 fixed, but was not rerun. | Developer |
+| Push | The file's syncs follow the agent's last check of its permit. | Developer |
+| Push | A moved host that lost its agent's data shows drift until another host of its new service has reported, or for good if there is none. | Developer |
+| Push | Permits are deleted only after an hour of one leadership, so frequent elections keep all of them. | Tester |
 | Restore | An agent of 0.5.0 or earlier to which the lost ledger had named no key counts as a new host. | Developer |
 | Restore | With an agent of 0.5.0, a new host whose file is invalid at the agent's start still gets no committed config after a restore. | Developer |
 | Review | Reproduced: an umbrella's override hides the edit of a chart that is also deployed alone (XF `umbrella-hides-edit-of-dependency`). | Tester |
@@ -159,8 +169,14 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Review | It misses imports of programs, and remote Terraform modules. | Developer |
 | Review | A production overlay below `base`, or named `common` or `shared`, with an includer outside that directory counts as a base. | Developer |
 | Review | An ApplicationSet's `{{path}}` with values or patches needs an approval in every directory. | Developer |
-| Scale | Observed: 517,000 stand-ins that start at once on 8 cores never all connect. Suspects are `maintainLeaderWatch` and `presenceTable.mutex`. No fleet-wide push has run at that size. | Developer |
-| Scale | At 470,000 instances, a stage had only 350 of 2,850 hosts, `/v1/status` once stopped answering after a halt, and a reverse stage after a leader's death had 350 of 351 hosts. | Developer |
+| Review | The approvals for edits behind helpers and dependencies were not measured on public repositories. | Developer |
+| Scale | Measured on 8 loaded cores: one further key on 40,000 hosts with 100 managed keys needs 19 to 30 s until its first stage, and 3 s for that stage. The targets are 15 and 2. Later stages of 100 keys spend about 10 s in `model.assignVariants`. | Developer |
+| Scale | With 260,000 hosts and the whole cluster on 2 cores, `/v1/status` did not answer within 2 s for 40 s. It was not repeated after the later fixes. | Developer |
+| Scale | Agents with idle CPUs redial at their timers' rate, and only Linux skips abandoned dials. `sortRequests` takes 4 to 11% of a relay. | Developer |
+| Scheduling | Reference configs are not prewarmed, and an [old cluster](old-cluster.md) misses its cost target. Its burst, its ledger's growth and the size of its tasks were not measured. | Developer |
+| Scheduling | A started speculative pair is not paused for a needed one. On 128 cores, the cap of `maySpeculate` seems to hold a fleet-wide change at about 60 pairs. | Developer |
+| Scheduling | Workers with under about 25 GiB together execute a fleet-wide change's later controls again for the next one. | Developer |
+| Scheduling | An incident's bakes, a fit at a stage, `rehearse --local` and `twin suggest` still try their steps in series. All probes of one scenario queue on its holders, and so do cones that end oversized. | Developer |
 | Searches | A prune does not protect a running search's snapshot. | Tester |
 | Searches | Suggestions may drop a key's public values if another service's value is secret. | Tester |
 | Searches | Scoped scan probes missed four loops that exact ones find. | Tester |
@@ -169,18 +185,25 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Stages | The CPU before an outage is unknown after a day, on a new or older agent, and for Kubernetes replicas. A costly fix of hosts that were all down then completes. | Developer |
 | Stages | A stage that a halt seals waits the rehearsed restart time, once 187 s, for hosts that never applied. | Developer |
 | Stages | Hosts that join while a stage waits for its own CPU excess keep the failing value. | Developer |
-| Tests | The fault checker's further live mix has no age bound, and no proof of an unconfirmed write. The harness has no ageing load. | Developer |
-| Upgrade | The repair of 0.5.0's conversion leaves the wrong default for images that lack the key. | Developer |
-| Verdicts | After about 1,000 pushes, 2 to 10 of 150 harmless changes fail, against none on a fresh fleet. All of them add hosts. | Developer |
-| Verdicts | Not every subset of edits is a part, so further edits may hide the joint harm of two. An accepted platform key may not move the baseline. Controllers have no local reference. | Developer |
-| Workers | A worker's 32 derived snapshots seem uncounted in its memory. | Tester |
-| Workers | `DigestModel` may starve a step. | Tester |
-| Workers | On a divided fleet with two recordings, a paced rehearsal was unfinished after 230 s beside urgent ones. | Tester |
-| Upgrade | Seen twice: with new servers and old workers, the revert of an ended rollout blocked for over two minutes, and took effect after the workers' upgrade. | Tester |
-| Access | Seen twice: a revoked agent that restarted within 5 s of its certificate's issue did not enroll again in 30 s. Agents of an issuer that was rotated after a backup may need new tokens. | Tester |
-| Access | Each token's revocation signs the list for all relays again. | Tester |
 | Stages | One service's outage may suppress the reversal for CPU of other services in the same change. | Tester |
 | Stages | In one stalled rollout, the second stage wrote to its host although the first had reported "no evidence". | Tester |
-| Config files | A `set` that is three flat names deep gave false drift. `twin rollout show` lists the removal of a pushed dotted name that stays. | Tester, developer |
-| Kubernetes | An edit from 0 to 8 replicas with a new template starts 7 pods of the old one, as in 0.5.0. Twice, a rollout showed `reverted` during a controller's restart while updated pods still ran. | Tester |
-| Kubernetes | A restart of all pods reverses a harmless update if no old pod is left, or if the controller restarts meanwhile. Under a full quota, a replica may show `starting` instead of `start_blocked`. | Developer |
+| Stages | With a recording rule that the store does not list, a harmless stage takes 6 minutes, as does the fix of an outage that twin cannot see. | Developer |
+| Stages | The failure of a zone that has over half of the earlier stages' hosts and no comparison host reverses a harmless rollout, as in 0.5.0. | Developer |
+| Stages | On VictoriaMetrics, `errors default 0` leaves a host whose series ends with the apply without a sample while another host has that series. | Developer |
+| Tests | The fault checker's further live mix has no age bound, and no proof of an unconfirmed write. The harness has no ageing load. | Developer |
+| Tests | A checker of recorded histories, outside this repository, reported too many active hosts and a short bake in two of five runs. It is wrong about an aborted stage, which explains the first, and probably about parallel catch-ups. The second run left no record. | Developer, tester |
+| Tests | `faultcheck planted agent-writes-another-value` reports a miss, because the check of progress fires instead of that of the files. | Developer |
+| Tests | The pinned seeds of `test/pushsim` have other histories since 76d6016a, and may no longer reach their bugs. | Developer |
+| Tests | No search or fault plan has a storm of connections, and no test shows that the dispatcher speculates in a fit. One comparison of the [pools' trace](pool-trace.md) is neither tested nor shown redundant. | Developer |
+| Tests | `TestAnAutoscalerNeedsTheTelemetryOfItsInputs` failed once at a load average above 200, when its controller passed the timeout of 10 s. | Developer |
+| Upgrade | The repair of 0.5.0's conversion leaves the wrong default for images that lack the key. | Developer |
+| Upgrade | Seen twice: with new servers and old workers, the revert of an ended rollout blocked for over two minutes, and took effect after the workers' upgrade. | Tester |
+| Verdicts | [After about 1,000 pushes](old-cluster.md#harmless-changes), 2 of 150 harmless changes fail on two seeds, against none on a fresh fleet. Those of the new seed add hosts, and have no label. | Developer |
+| Verdicts | Not every subset of edits is a part, so further edits may hide the joint harm of two. An accepted platform key may not move the baseline. Controllers have no local reference. | Developer |
+| Verdicts | An upgrade beside an edit needs an approval for faults that select only the edited services, although it is also tested with its own. | Developer |
+| Verdicts | `twin bench accuracy` was not rerun after the fixes for removed calls, inherited harm and added hosts. | Developer |
+| Workers | A worker's 32 derived snapshots are not counted in its memory. One has 2 MB at 40,000 hosts. | Tester, developer |
+| Workers | `DigestModel` may starve a step. | Tester |
+| Workers | On a divided fleet with two recordings, a paced rehearsal was unfinished after 230 s beside urgent ones. | Tester |
+| Workers | A worker that drained after SIGTERM sat idle while it held 183 waiting scenarios. | Tester |
+| Workers | Under overload, one worker once exited without any log output. | Tester |
