@@ -191,7 +191,7 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Stages | The failure of a zone that has over half of the earlier stages' hosts and no comparison host reverses a harmless rollout, as in 0.5.0. | Developer |
 | Stages | On VictoriaMetrics, `errors default 0` leaves a host whose series ends with the apply without a sample while another host has that series. | Developer |
 | Tests | The fault checker's further live mix has no age bound, and no proof of an unconfirmed write. The harness has no ageing load. | Developer |
-| Tests | A checker of recorded histories, outside this repository, reported too many active hosts and a short bake in two of five runs. It is wrong about an aborted stage, which explains the first, and probably about parallel catch-ups. The second run left no record. | Developer, tester |
+| Tests | A checker of recorded histories, outside this repository, reported too many active hosts and a short bake in two of five runs. A tester found it wrong about the active hosts of an aborted stage, and probably about the bakes of parallel catch-ups. The run with the short bake left no record. | Developer, tester |
 | Tests | `faultcheck planted agent-writes-another-value` reports a miss, because the check of progress fires instead of that of the files. | Developer |
 | Tests | The pinned seeds of `test/pushsim` have other histories since 76d6016a, and may no longer reach their bugs. | Developer |
 | Tests | No search or fault plan has a storm of connections, and no test shows that the dispatcher speculates in a fit. One comparison of the [pools' trace](pool-trace.md) is neither tested nor shown redundant. | Developer |
