@@ -109,3 +109,18 @@ func TestReplacementsOfOversizedConesKeepTheVerdict(t *testing.T) {
 	executor.Cache, executor.Options.Account = NewControlCache(1<<30), newDilatedAccount()
 	assertVerdictEqualsFullRuns(t, fleet, change, source, executor)
 }
+
+// A failure ends a verdict while the parts that ListLaterPairs has started are in this state.
+func TestPairsAreListedBeforeTheFirstPairIsPlanned(t *testing.T) {
+	fleet := newConeFleet(t, "")
+	change, source := parseInput(t, "services: [db], multiply: {cpu_cost: 3}", webSurge)
+	rule := testsupport.RequireValue(verdict.NewEvaluation(fleet.Prepared, fleet.resolver, change, source))
+	request := rule.Next().Needed[0]
+	testsupport.AssertEqual(t, "kind of the first request", request.Key.Kind, verdict.PairFaultFreeChange)
+	pair, _, err := Executor{Cache: NewControlCache(1 << 30)}.ExecutePair(t.Context(), fleet, request.Run)
+	testsupport.RequireNoError(t, err)
+	if rule.Add(request, pair); len(pair.Measurements) == 0 {
+		t.Fatal("the pair has no measurement, so ListPairs reads no first pair")
+	}
+	testsupport.AssertEqual(t, "listed pairs", len(rule.ListPairs()), 1)
+}
