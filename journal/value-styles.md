@@ -12,7 +12,7 @@ A value is JSON text. So the plain `no` of a YAML file, `!ENV X` and an unquoted
 
 No comparison of values reads a style, so an upgrade changes no host, and an edit of only quotes is still no drift. `plan/styles.go` has the rules:
 
-1. A start and a completion store the style that most hosts with the value have. A permit of a running rollout carries that; any other has
+1. A start and a completion store the style that most hosts with the value from the same rollout have. A permit of a running rollout carries that; any other has
    the style of a sample of 64 hosts' current reports, because [the stored one gets stale](bugs/new-host-gets-corrected-plain-value.md).
    A count over all hosts would cost each join time in the size of its service (on paper only).
 2. A start refuses a value that a host has with another type. A write would be invisible in its reports, and so would the revert.

@@ -7,7 +7,9 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/test/pushsim/checker"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func TestNewHostGetsTheTypeOfAnAdoptedValue(t *testing.T) {
@@ -119,16 +121,34 @@ func TestNewHostKeepsAPlainValueWhileTheOtherAgentsReportNoStyles(t *testing.T) 
 }
 
 func TestEachRevertRestoresTheQuotesThatItsRolloutHasReplaced(t *testing.T) {
+	for _, values := range []string{"on off auto", "on off on off", "on off on off on off"} {
+		t.Run(values, func(t *testing.T) {
+			f := newFleet(t, "", 0)
+			f.checkRevertedContents(f.addHostWithContent("h0", "mode: off\n"), strings.Fields(values)...)
+		})
+	}
+}
+
+func TestRevertsKeepTheQuotesThatAnOperatorHasAdded(t *testing.T) {
 	f := newFleet(t, "", 0)
-	a := f.addHostWithContent("h0", "mode: off\n")
+	a := f.addHostWithContent("h0", "mode: NO\n")
+	f.pushValues("A", "mode=DE", atOnce)
+	f.revertRollouts("A")
+	a.writeContent("mode: \"NO\"\n")
+	f.advanceTime(2 * pollInterval)
+	f.checkRevertedContents(a, "SE", "NO")
+}
+
+// checkRevertedContents pushes each of values to the key mode, and requires that each revert restores the previous file of a.
+func (f fleet) checkRevertedContents(a *agent, values ...string) {
 	var contents []string
-	for index, value := range []string{"on", "off", "auto"} {
+	for index, value := range values {
 		contents = append(contents, a.readContent())
 		f.pushValues(fmt.Sprint("R", index), "mode="+value, atOnce)
 	}
 	for index, content := range slices.Backward(contents) {
 		f.revertRollouts(fmt.Sprint("R", index))
-		testsupport.AssertEqual(t, fmt.Sprint("file after the revert of R", index), a.readContent(), content)
+		testsupport.AssertEqual(f.t, fmt.Sprint("file after the revert of R", index), a.readContent(), content)
 	}
 }
 
@@ -144,4 +164,49 @@ func TestRevertRestoresTheTagOfAMapping(t *testing.T) {
 		testsupport.AssertEqual(t, "file of h0", a.readContent(), "size: 1\n"+text)
 		testsupport.AssertEqual(t, "file of the new host", strings.ReplaceAll(added.readContent(), `"`, ""), "size: 1\n"+text)
 	}
+}
+
+func TestNewHostIgnoresThePlainValueOfAnotherZone(t *testing.T) {
+	const pushed = "mode: \"off\"\n"
+	f := newFleet(t, "", 0)
+	a := f.addHostWithContent("h0", "mode: auto\n")
+	for _, name := range []string{"h1", "h2", "h3", "h4"} {
+		other := f.addHost(checker.Host{Name: name, Service: "web", Zone: zones[1]}, nil)
+		other.path += ".yaml"
+		other.writeContent("mode: off\n")
+	}
+	f.advanceTime(2 * pollInterval)
+	f.pushToZone("A", "mode=off", zones[0])
+	added := f.addHostWithContent("new", "mode: auto\n")
+	testsupport.AssertEqual(t, "files", []string{a.readContent(), added.readContent()}, []string{pushed, pushed})
+	f.pushToZone("B", "mode=on", zones[0])
+	later := f.addHostWithContent("later", "size: 1\n")
+	f.revertRollouts("B")
+	testsupport.AssertEqual(t, "file of the host that joined before the revert", later.readContent(), "size: 1\n"+pushed)
+}
+
+func TestRevertsRestoreTheTagOfAMappingThatWasPushedAgain(t *testing.T) {
+	const content = "mode: !Vault\n  path: db\n"
+	f := newFleet(t, "", 0)
+	a := f.addHostWithContent("h0", content)
+	f.pushValues("A", "mode=none", atOnce)
+	f.pushValues("B", `mode={"path":"db"}`, atOnce)
+	f.revertRollouts("B", "A")
+	knownbug.Expect(t, "reverts-lose-own-tag-of-mapping", hasKnownResult(t, a.readContent(), content, "mode:\n  \"path\": \"db\"\n"), "the mapping has no tag")
+}
+
+func TestRevertsGiveAJoinedHostThePlainValue(t *testing.T) {
+	const content = "mode: off\n"
+	f := newFleet(t, "", 0)
+	a := f.addHostWithContent("h0", content)
+	f.pushValues("A", "mode=on", atOnce)
+	f.pushValues("B", "mode=off", atOnce)
+	f.pushValues("C", "mode=auto", atOnce)
+	added := f.addHostWithContent("new", "size: 1\n")
+	for _, id := range []string{"C", "B", "A"} {
+		f.revertRollouts(id)
+	}
+	testsupport.AssertEqual(t, "file of h0", a.readContent(), content)
+	isPresent := hasKnownResult(t, added.readContent(), "size: 1\n"+content, "size: 1\nmode: \"off\"\n")
+	knownbug.Expect(t, "reverts-leave-quotes-on-joined-host", isPresent, "the new host keeps the quotes")
 }

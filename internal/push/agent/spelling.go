@@ -155,7 +155,15 @@ func (s SpellingStore) saveOriginal(document *configfile.Document, permit *twinv
 		return nil, err
 	}
 	if next, isWritten := permit.GetValues()[key]; isWritten {
-		originals = document.WithdrawOriginal(originals, key, next)
+		var pushedIDs, revertedIDs []string
+		for _, stage := range permit.GetStages() {
+			if stage.GetReverse() {
+				revertedIDs = append(revertedIDs, stage.GetRollout())
+			} else {
+				pushedIDs = append(pushedIDs, stage.GetRollout())
+			}
+		}
+		originals = document.RecordReplacement(originals, key, next, pushedIDs, revertedIDs)
 	}
 	return originals, s.saveJSON(spellingKeyPrefix+key, originals)
 }

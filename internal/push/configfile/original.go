@@ -23,6 +23,8 @@ type Original struct {
 	Entries []originalEntry `json:"entries"`
 	// Service is that of the host when the spelling was saved.
 	Service string `json:"service,omitempty"`
+	// ReplacedBy holds the rollouts of the earliest write that has replaced this spelling and is not reverted.
+	ReplacedBy []string `json:"replaced_by,omitempty"`
 }
 
 // originalEntry is an entry of the file that held the key or one of its members.
@@ -69,6 +71,7 @@ func (d *Document) AddOriginal(originals []Original, key, service string) ([]Ori
 		original.Entries = append(original.Entries, entry)
 	}
 	if index := findOriginal(originals, key, value); index >= 0 && !original.isRespelled(originals[index]) {
+		original.ReplacedBy = originals[index].ReplacedBy
 		return slices.Concat(originals[:index], []Original{original}, originals[index+1:]), nil
 	}
 	if len(originals) >= maxOriginalCount {
@@ -89,15 +92,26 @@ func (o Original) isRespelled(other Original) bool {
 	return false
 }
 
-// WithdrawOriginal follows AddOriginal if the next write gives key the JSON text next. A revert that replaces the current value
-// removes its spelling if an earlier one has the same JSON text, so that the revert of the earlier rollout restores that.
-func (d *Document) WithdrawOriginal(originals []Original, key, next string) []Original {
+// RecordReplacement follows AddOriginal if the next write gives key the JSON text next, for the rollouts of pushedIDs and revertedIDs.
+// A revert that replaces the current value removes its spelling if an earlier one has the same JSON text, so that the revert of the
+// earlier rollout restores that. A spelling stays while the revert of a rollout that has replaced it needs it.
+func (d *Document) RecordReplacement(originals []Original, key, next string, pushedIDs, revertedIDs []string) []Original {
+	originals = slices.Clone(originals)
+	for index, original := range originals {
+		if slices.ContainsFunc(original.ReplacedBy, func(id string) bool { return slices.Contains(revertedIDs, id) }) {
+			originals[index].ReplacedBy = nil
+		}
+	}
 	current, err := d.GetValue(key)
 	index := findOriginal(originals, key, current)
-	if !d.IsRevert || err != nil || index < 0 || isEqualValue(current, next) || findOriginal(originals[:index], key, current) < 0 {
+	if err != nil || index < 0 || isEqualValue(current, next) || len(originals[index].ReplacedBy) > 0 {
 		return originals
 	}
-	return slices.Concat(originals[:index], originals[index+1:])
+	originals[index].ReplacedBy = pushedIDs
+	if len(pushedIDs) > 0 || !d.IsRevert || findOriginal(originals[:index], key, current) < 0 {
+		return originals
+	}
+	return slices.Delete(originals, index, index+1)
 }
 
 func (d *Document) describeEntry(path []string) (originalEntry, error) {

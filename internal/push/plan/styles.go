@@ -10,21 +10,22 @@ import (
 // This file holds the rules for revision.Styles. Values with equal JSON text count as equal, so a style travels with its value.
 
 // listVotingFiles returns the values of the hosts whose files decide a service's styles.
-func (s *State) listVotingFiles(service *serviceState) (files []revision.Values) {
+func (s *State) listVotingFiles(service *serviceState) (files []revision.HostFile) {
 	for _, host := range service.hosts {
 		if host.Trust == TrustVerified && !host.IsController && host.ReportsStyles && s.hasVote(host) {
-			files = append(files, host.Observed)
+			files = append(files, host.getFile())
 		}
 	}
 	return files
 }
 
-// newStyleLookup returns a function that gives a value the styles that it now has on most hosts, because an edit of only quotes is no drift,
-// and earlier releases have committed no styles. A value of an open rollout keeps its own, since few hosts may have it yet.
+// newStyleLookup returns a function that gives a value of scope the styles that it now has on most hosts with the same source,
+// because an edit of only quotes is no drift, and earlier releases have committed no styles.
+// A value of an open rollout keeps its own, since few hosts may have it yet.
 // The styles are unknown if only agents of earlier releases have reported the value.
-func (s *State) newStyleLookup(service *serviceState) func(revision.Leaf) (styles revision.Styles, isKnown bool) {
-	sampleOnce := func(reportsStyles bool) func() []revision.Values {
-		return sync.OnceValue(func() []revision.Values {
+func (s *State) newStyleLookup(service *serviceState, scope revision.Scope) func(revision.Leaf) (styles revision.Styles, isKnown bool) {
+	sampleOnce := func(reportsStyles bool) func() []revision.HostFile {
+		return sync.OnceValue(func() []revision.HostFile {
 			return s.sampleFiles(service, func(host *Host) bool { return host.ReportsStyles == reportsStyles })
 		})
 	}
@@ -33,9 +34,10 @@ func (s *State) newStyleLookup(service *serviceState) func(revision.Leaf) (style
 		if leaf.Value == "" || slices.ContainsFunc(service.locks, func(l lock) bool { return l.rollout.Status.isRunning() && l.Paths.Overlaps(leaf.Path) }) {
 			return leaf.Styles, true
 		}
-		hasValue := func(file revision.Values) bool { return file.GetValue(leaf.Path) == leaf.Value }
-		isKnown := leaf.Styles != "" || slices.ContainsFunc(listFiles(), hasValue) || !slices.ContainsFunc(listOlderFiles(), hasValue)
-		return revision.FindCommonStyles(leaf, listFiles()), isKnown
+		setting := revision.Setting{Leaf: leaf, Source: service.Committed.SelectConfig(scope).FindSource(leaf.Path)}
+		peers := service.Committed.SelectPeerFiles(setting, listFiles())
+		isKnown := leaf.Styles != "" || len(peers) > 0 || len(service.Committed.SelectPeerFiles(setting, listOlderFiles())) == 0
+		return revision.FindCommonStyles(leaf, peers), isKnown
 	}
 }
 
@@ -64,7 +66,7 @@ func (s *State) omitRestyledLeaves(service *serviceState, host, previous *Host, 
 		return host.Observed
 	}
 	committed := service.Committed.SelectConfig(host.GetScope())
-	values, findStyles := committed.ListValues(), s.newStyleLookup(service)
+	values, findStyles := committed.ListValues(), s.newStyleLookup(service, host.GetScope())
 	return host.Observed.Select(func(path revision.Path) bool {
 		held, pushed, earlier := host.Observed.GetLeaf(path), values.GetLeaf(path), previous.Observed.GetLeaf(path)
 		isUnseen := isNewFile && earlier != held || earlier.Value == "" && previous.ReportedPaths.Covers(path)
@@ -78,7 +80,7 @@ func (s *State) omitRestyledLeaves(service *serviceState, host, previous *Host, 
 
 // indexStyles returns Answer.Styles.
 func (s *State) indexStyles(service *serviceState, write *Write) map[string]string {
-	styles, findStyles := map[string]string{}, s.newStyleLookup(service)
+	styles, findStyles := map[string]string{}, s.newStyleLookup(service, write.Scope)
 	for _, change := range write.Changes {
 		if style, _ := findStyles(write.Target.GetLeaf(change.Path)); style != "" {
 			styles[string(change.Path)] = string(style)

@@ -46,6 +46,23 @@ func (v Values) AddStyles(styles map[string]string) Values {
 	return styled
 }
 
+// HostFile holds the values that the host of Scope has reported.
+type HostFile struct {
+	Scope  Scope
+	Values Values
+}
+
+// SelectPeerFiles returns the values of those of files that have the value of setting, and to whose hosts r gives its path from the same rollout.
+// An equal JSON text from another source, such as the own value of another zone, can have another type.
+func (r Revision) SelectPeerFiles(setting Setting, files []HostFile) (peers []Values) {
+	for _, file := range files {
+		if file.Values.GetValue(setting.Path) == setting.Value && r.SelectConfig(file.Scope).FindSource(setting.Path).Rollout == setting.Source.Rollout {
+			peers = append(peers, file.Values)
+		}
+	}
+	return peers
+}
+
 // FindCommonStyles returns the styles with which most of the files that have the value of leaf spell it, or those of leaf if none has it.
 func FindCommonStyles(leaf Leaf, files []Values) Styles {
 	counts, common := map[Styles]int{}, leaf.Styles
@@ -59,30 +76,30 @@ func FindCommonStyles(leaf Leaf, files []Values) Styles {
 	return common
 }
 
-// CaptureStyles returns r in which each value of paths has the result of FindCommonStyles.
-func (r Revision) CaptureStyles(paths Paths, files []Values) Revision {
+// CaptureStyles returns r in which each value of paths has the result of FindCommonStyles for its peer files.
+func (r Revision) CaptureStyles(paths Paths, files []HostFile) Revision {
 	isStyled := map[Path]bool{}
 	for _, file := range files {
-		for _, leaf := range file {
+		for _, leaf := range file.Values {
 			if leaf.Styles != "" {
 				isStyled[leaf.Path] = true
 			}
 		}
 	}
-	styles := map[Leaf]Styles{}
+	styles := map[Setting]Styles{}
 	return r.MapConfigs(func(_ Scope, config Config) Config {
 		captured := config
 		for index, setting := range config {
 			if setting.Styles == "" && !isStyled[setting.Path] || !paths.Covers(setting.Path) {
 				continue
 			}
-			if _, isKnown := styles[setting.Leaf]; !isKnown {
-				styles[setting.Leaf] = FindCommonStyles(setting.Leaf, files)
+			if _, isKnown := styles[setting]; !isKnown {
+				styles[setting] = FindCommonStyles(setting.Leaf, r.SelectPeerFiles(setting, files))
 			}
 			if &captured[0] == &config[0] {
 				captured = slices.Clone(config)
 			}
-			captured[index].Styles = styles[setting.Leaf]
+			captured[index].Styles = styles[setting]
 		}
 		return captured
 	})

@@ -1,0 +1,6 @@
+# reverts-lose-own-tag-of-mapping
+
+- Found by: a tester of config files (a model).
+- Symptom: Files have `store: !Vault {path: db}`. After pushes of `"none"` and `{path: db}` and both reverts, the tag is lost, without drift.
+- Cause (by reading): `Original.isRespelled` ignores the tags of mappings, so the pushed spelling replaces the host's own.
+- Open: no fix was attempted. The expected failure is `TestRevertsRestoreTheTagOfAMappingThatWasPushedAgain` of `test/pushsim`.
