@@ -178,7 +178,7 @@ A reviewer of tests (a model) that wrote none of the changes read every modified
 | `pushsim`: the real `SpellingStore`, styles in requests, and keys in invitations | As strict: each follows the product. But every seed has another history, so a pinned seed of the random search need no longer reach its bug. |
 | `stagesim`: the tracker gets copies of the presences | As strict: they have all four fields that it reads. |
 | `TestAWorkloadDropsItsCount...` reads the stored edit | As strict: the function that it called is gone. |
-| `CheckPools`, `TestEveryModeGetsRightAnswers...`, `TestConesGiveTheResult...`, `TestAStageLacksTheCost...`, `TestVictoriaMetricsGives...` | Stricter |
+| `CheckPools`, `TestEveryModeGetsRightAnswers...`, `TestConesGiveTheResult...`, `TestAStageLacksTheCost...`, `TestVictoriaMetricsGives...`, `TestEachRevertRestoresTheQuotes...` | Stricter |
 | `TestHostWithManyHaltsConnects`, `TestRelayWithholdsAPermit...`, `TestHostThatConnectsWhile...`, `writeFileValue`, `compareLevels`, the scheduler's simulation, `BenchmarkAgedFleet` | Signatures, helpers, or options that are off by default |
 
 ### The crash of a service's only host
