@@ -1,6 +1,6 @@
 # The large size on separate machines
 
-470,000 instances of 28,000 services on 40,000 shared machines, `busy`. docs/internals/performance.md has the results. Every figure is one run, on one-core virtual machines of
+470,000 instances of 28,000 services on 40,000 shared machines, `busy`. docs/internals/performance.md has the latest results. Every figure is one run, on one-core virtual machines of
 4 GiB whose core also runs their network tunnel. A request for 1,000 machines was refused, so **the largest cluster had 500**. The first four clusters took 372 core-hours, and the fifth 227.
 
 ## Questions that one machine cannot answer
@@ -92,7 +92,7 @@ I did not make the placement prefer fast machines. A worker's time to decode the
 
 ## The fifth cluster
 
-It had the recording and the changes of the fourth, and all three fixes, so no fix was measured by itself. Its cores lost 5% of their time to their hosts. docs/internals/performance.md has the results.
+It had the recording and the changes of the fourth, and all three fixes, so no fix was measured by itself. Its cores lost 5% of their time to their hosts. Narrow changes waited a median of 6.6 s with a p95 of 15 s (seed 23), and 8.8 and 24 s (seed 24).
 
 - All 206 changes ended. The burst's fleet-wide ones took 83 and 164 s, and 8,500 and 12,400 core-seconds. Both fail. `aged-hosts` was last again, 51 s after the other 49 verdicts.
   The slower one's verdict in `changed-restart`, whose requests were delta-encoded, equals that of the sequential engine.
@@ -106,7 +106,7 @@ A narrow and a fleet-wide change on 2,400 instances of 200 machines also have eq
 
 ## The sixth cluster
 
-It answers question 7, at 6d1a09ae, which has model version 8 and [returns oversized cones to the leader](critical-path.md). It took 158 core-hours. Each load ran once, with debug logs, and no verdict was computed again.
+It answers question 7, at 6d1a09ae, which has model version 8 and [returns oversized cones to the leader](chains-of-rounds.md). It took 158 core-hours. Each load ran once, with debug logs, and no verdict was computed again.
 The limit is the CPU time on all cores, or the longest single run if that is longer.
 
 | Load | Waits | Limit | Half of the workers; 90%; the last | Until the 90% |
@@ -123,6 +123,22 @@ The first row was meant to be warm: my script saw an empty queue before the work
 - A worker without the log of the run without faults executed that run, a differential control that spread, and the full control, in series.
 - Four changes waited 14 to 17 s in `surge-entry-points`. Model version 8 gives a service below a small entry point its own surge, whose controls are not prewarmed.
 
+## The last cluster
+
+It answers question 10 at 87607e67, with 487 workers and the recording's seed of the sixth. A tenth failed in the burst, and stayed away. No row is the gain of one change.
+
+| Load | Waits | Half of the workers; 90%; the last | Until the 90% |
+|---|---|---|---|
+| 40 narrow changes (seed 23) | Median 8.3 s, p90 25 s, longest 30 s | 40; 52; 64 s | Computing 11%, waiting for other workers 51%, beside queued tasks 31% (needed ones: 2%) |
+| The burst (seed 25) | **Both fleet-wide changes [were incomplete](bugs/early-part-fails-verdict.md).** Crashes 3 to 5 s, the others at most 37 s | | Computing 66%, beside queued tasks 18% (11%) |
+| 14 versions and flags (seed 22) | Median 13 s, p90 33 s, longest 47 s | 30; 45; 48 s | Computing 35%, beside queued tasks 58% (5%) |
+| 146 changes in 15 minutes (seed 63955) | Median 13 s, p90 40 s. Four fleet-wide ones 86 to 168 s | | 22% of the cores' time |
+| A burst on 462 restarted workers with that fix, without a fault (seed 63977) | Fleet-wide 102 and 162 s, the others at most 41 s. CPU limit 67 s | 145; 158; 166 s | Computing 37%, waiting for other workers 23%, beside queued tasks 35% (9%) |
+
+The most unfinished changes of each minute were 6, 8, 8, 6, 7, 8, 5, 4, 0, 10, 12, 10, 8, 7 and 1. That load had one recording, so no warming competed with it.
+**The tail of narrow changes did not improve,** and 0.5.0 had a p95 of 15 s on that seed. I fetched no logs of this cluster, so its cause is not traced. The idle share beside queued tasks rose, because far more improbable tasks are now queued.
+`twin replay --pairs` verified one verdict from each of the first four loads, all of changes under 200 core-seconds. With the push's machines, this cluster took 362 core-hours, and that of questions 8 and 9 took 44.
+
 ## Budget for 1,000 machines
 
 | Work of a day | Core-seconds | Counted as |
@@ -137,7 +153,7 @@ That is 14% of the cores, so throughput is no limit. More machines would prewarm
 
 - A p95 of 10 s needs an exact run in a surge of under 7 s. It takes 11 to 18 s on one core, and eight machines were slower on this network.
 - A burst of 30 s needs two rounds for a fleet-wide change, instead of up to five.
-- A version that fails its default envelope repeats those rounds for each step of its fitting. That took up to 323 s. Candidates could execute in parallel on the idle cores.
+- A version that fails its default envelope still took up to 125 s, although [its candidates execute in parallel](parallel-fitting.md).
 - A cone whose requests differ still executes all pools, which takes 0.4 to 1 s.
 - A control's result has 20 to 85 MB, and its transfer takes 0.7 s in the median.
 

@@ -57,3 +57,21 @@ Single runs with 517,000 stand-ins (100 on a connection), 4 relays, 3 servers an
 - A change of 20 services got its first stage 51 and 55 s after its start. That had 350 and 351 of about 2,850 hosts, although its budget was 4,000; the cause is unknown. They applied it within 4 and 7 s.
 - All 517,000 logged a halt within 1.5 s of the command. In another run, `/v1/status` named no leader within the driver's timeout after a halt.
 - With the leader killed, a revert's stage started after 87 s, with 350 of the 351 hosts. The script waited for all 351, and had not seen them after 150 s.
+
+### On separate machines
+
+Three servers of 8 cores, four relays on 8 cores, 470,000 stand-ins (100 on a connection) on 12 cores, and a worker of 8. The key is inert, the policy has one scenario, and each stage has a tenth of the hosts and a bake of 1 s. Each column is one run.
+
+| | f74cd39e | 87607e67 |
+|---|---|---|
+| All agents connect | 22 s | 9 s |
+| From the start to its first stage; that stage | 137 s; 10 s | 126 s; 7 s |
+| A halt reaches the last host; all have confirmed it | 0.7 s; 13 s | 0.4 s; 5.4 s |
+| The other nine stages, after the resume | **20 hosts a second,** stopped after six minutes | 320 s, with the leader killed at 188,000 hosts |
+| The revert | | 160 s, of which the command took 30 |
+| Peak memory of a relay; of a server | 4.1 GiB and growing; 6.9 GiB | 1.3 GiB; 7.5 GiB |
+
+In the first run, the halt changed every host's presence. 1,200 readers of each relay then waited for one mutex, agents timed out and dialed again, and `twin status` held the leader's presences for a second.
+[The relays](connection-admission.md) and [the leader](push-costs.md) both changed before the second run, so neither gain is known by itself. In that run, each agent process logged exactly two writes for each of its hosts.
+
+Left: two minutes for a start, about 25 s between stages of 7 s, and 680,000 expired permits for 940,000 writes.

@@ -137,10 +137,35 @@ Seed 88271 ran alternately with 0.5.0.
 
 Model version 8 costs 20% more, all of it in the fleet-wide changes, and with the same count of runs. The last workers had the median work, and waited for others.
 
+## 6. After that work (a6a65407)
+
+Seed 88271 ran alternately with cd483d80. In the first pair, the cores waited 93 and 21 s for their host, and in the others under 4 s.
+
+| | cd483d80 | a6a65407 |
+|---|---|---|
+| The burst took, in s | 51.9, 40.5, 39.0 | 40.8, 37.9, 34.6 |
+| CPU limit; the hardware's is a fifteenth | 42.9, 35.2, 34.1 | 36.6, 34.4, 32.0 |
+| Core-seconds of the workers; of the leader | 1,413, 1,168, 1,137; 13 to 16 | 1,219, 1,147, 1,076; 15 to 18 |
+| Half, 90% and all workers had finished (third run) | 38.9, 38.9, 38.9 | 34.4, 34.4, 34.4 |
+| Median wait; the slowest 1% | 6.3, 2.2, 2.1; 50, 39, 38 | 2.5, 1.4, 1.3; 39, 35, 33 |
+| Computing | 75 to 84% | 86 to 89% |
+| Garbage collection; kernel; sending | 2%; 1 to 5%; 0.4% | 2%; 1%; 0.4% |
+| Idle while tasks were queued; of that, beside needed ones | 9 to 11% | 5 to 7%; 1 to 3% |
+| Idle while none was; inside runs | 4 to 6%; 0 | 0; 2 to 5% |
+
+The target of 3% beside queued tasks is missed on this seed, and met on seed 63529 in two of three runs (1.2, 3.5, 1.6%, against 8 to 11% in 0.5.0).
+That burst with spreading harm alternated with 0.5.0, but its cores waited 11 to 750 s for their host. The CPU time was equal: 1,581, 1,473 and 1,280 core-seconds against 1,407, 1,470 and 1,393.
+**Its median wait was longer in two of three pairs,** also at similar waits for the host. I do not know whether spare attempts cause that when the host takes cores away.
+
+The 20 versions alternated with 0.5.0 at 266a46b6, and took 1,173 to 1,410 core-seconds against 1,050 to 1,182. Hubs wait 4 to 6 s instead of 6 to 11, and several cheap versions longer than before.
+
+On 128 cores (f74cd39e), the longest burst took 14.3 s against a CPU limit of 6.4; half of the workers had finished after 12.8 s, and all after 13.9.
+They computed for 43% of the time, and waited for others' runs for 44%. In 0.5.0 it took 23.6 s, with 30% and 54%, and two workers ran at half speed. An earlier cluster gave 0.5.0 a p99 of 9.1 s on another seed, so one pair of runs proves little.
+
 ## What stands in the way
 
-- **The longest wait is within 1.3 times the CPU limit,** and that is 15 times the hardware's. So the cost of [a run](step-roofline.md) and the count of exact pairs decide it. No schedule gains over a fifth.
+- **The longest wait is within 1.1 times the CPU limit,** and that is 15 times the hardware's. So the cost of [a run](step-roofline.md) and the count of exact pairs decide it. No schedule gains over a tenth on 32 cores.
+- **Half the time for spreading harm needs fewer verdicts:** [55% of the work](spreading-harm.md) follows a rehearsal's first failure. The job is all 50 verdicts, so I kept them.
+- **On 128 cores, a fleet-wide change is a chain of rounds.** Speculation stops at half of the cores; a higher limit is the next thing to try.
 - **A median of 0.5 s for one service needs less work.** The 18 narrow changes take about 200 core-seconds, and the controls that the 2 s before the burst did not finish about 30. The machine has 160
   while they arrive. An idle cluster answers one in 0.3 to 0.5 s.
-- **A tenth of the cores idle beside queued tasks,** which wait for the holders of their logs or are too improbable. Moving a log instead of executing it again was not built: before wide cones went to the holder of
-  their candidate's log, repeated full runs were 5 to 10% of a burst.

@@ -10,3 +10,4 @@ but had not planned that yet. `ListPairs` then read the key of the unplanned pai
 **Fix.** `getFirstPair` returns nil for an unplanned pair, as for one without a result. It costs nothing.
 
 **Test.** `TestPairsAreListedBeforeTheFirstPairIsPlanned`, which panics in the same frames without the fix.
+A further burst at that size ended, but with other changes.
