@@ -156,6 +156,10 @@ Seed 88271 ran alternately with cd483d80. In the first pair, the cores waited 93
 The target of 3% beside queued tasks is missed on this seed, and met on seed 63529 in two of three runs (1.2, 3.5, 1.6%, against 8 to 11% in 0.5.0).
 That burst with spreading harm alternated with 0.5.0, but its cores waited 11 to 750 s for their host. The CPU time was equal: 1,581, 1,473 and 1,280 core-seconds against 1,407, 1,470 and 1,393.
 **Its median wait was longer in two of three pairs,** also at similar waits for the host. I do not know whether spare attempts cause that when the host takes cores away.
+On a quiet host, 47b591d7 alternated with 0.5.0 again: the burst took 41.5, 42.4 and 45.4 s against 49.9, 39.3 and 48.2, with median waits of 3.6, 2.3 and 3.9 s against 7.7, 2.4 and 3.4.
+It used 1,233, 1,306 and 1,350 core-seconds against 1,449, 1,179 and 1,397, and idled beside queued tasks for 2 to 4% of the time against 9 to 12%. So the time is equal within the noise.
+
+Under a flood (seed 63), another team's median wait was 1.5 to 2.1 times its idle one of 0.17 to 0.44 s, against 1.6 to 2.0 times at cd483d80.
 
 The 20 versions alternated with 0.5.0 at 266a46b6, and took 1,173 to 1,410 core-seconds against 1,050 to 1,182. Hubs wait 4 to 6 s instead of 6 to 11, and several cheap versions longer than before.
 
