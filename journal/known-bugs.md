@@ -92,7 +92,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K76 | Steady Kubernetes edits outdate a review for longer than kubectl retries (`steady-edits-outdate-review`) | Partly fixed | The retries last about 50 s instead of 20. It has no test or measurement. |
 | K77 | A rollout without pods refuses other edits (`orphaned-rollout-refuses-edits`) | Fixed | `TestAnotherEditAbortsAnOrphanedRollout` |
 | K78 | A frozen worker delays short tasks, and contention multiplies replicates (`frozen-worker-delays-short-tasks`, `contention-multiplies-replicates`) | Failed attempt | XF for both |
-| K79 | Higher priorities nearly starve a rehearsal, and a group has no checkpoint (`starved-verdict-blocks-urgent-rehearsal`) | Not reached | |
+| K79 | Higher priorities nearly starve a rehearsal, and a group has no checkpoint (`starved-verdict-blocks-urgent-rehearsal`) | Partly fixed | A starved rehearsal gets a tenth of a core: `TestStarvedRehearsalGetsAShareOfACore`. A predicted group still has no checkpoint, but is never a task's only attempt. A divided fleet's group never pauses a run. |
 | K80 | Many halts exceed a frame, a full agent disk exits on a halt, `events.jsonl` is never rotated, and a failing webhook message blocks later ones | Partly fixed | The first two: `TestMessageOfAHostWithAnyNumberOfHaltsFitsIntoAFrame`, `TestHaltIsConfirmedOnAFullDiskAndLoggedOnceThereIsSpace` |
 | K81 | A halt misses its 5 s while agents restart on a saturated CPU (`slow-restart-dials-every-relay`) | Partly fixed | [Handshakes get only spare CPU](connection-admission.md): `TestHandshakeWaitsForTheBacklogButNotForever`. While 4,000 agents restart on two cores, six halts took 3.1 to 5.4 s, with a median of 3.5. 12,000 were not measured again. |
 | K82 | Under heavy load, halts took up to 12 s, and no rollout ended for 3 minutes | Not reproduced | It did not recur during [the work on large pushes](push-at-scale.md). |
@@ -121,7 +121,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K105 | Never tested: systemd, the image, a real kubelet, Argo and Flagger; secrets, clones and membership changes under faults (`weak-test-50`) | Not reached | |
 | K106 | Leads: harmless rollouts reversed for "no evidence" behind a burst; a halt took 5.1 s after all servers restarted (`own-delay-counts-as-missing-evidence`) | Partly fixed | The first: `TestSurveyDoesNotTimeOutWhileTheLeaderIsBehind`. A stage is still sealed after 2 minutes, even if twin was slow. |
 | K107 | Leads: an oversized decision is retried for ever; a caller loses its evidence; records are never deleted | Partly fixed | The first two: `TestOversizedStagesAndRollbacksAreDivided`, `TestCallerKeepsItsReportsForMoreRolloutsThanFitIntoAPresence`. Old permits are deleted: `TestOnlyTheLatestPermitsOfRemainingHostsAreKept`, which does not cover the hourly loop. Closed stages stay. |
-| K108 | Leads: a slow peer holds chunks; a large task fails on small workers; a preloading worker blocks a group; scans starve | Partly fixed | `TestPeerThatHoldsItsRequestsIsReplaced`, `TestTaskThatFitsOnlyALargeWorkerReachesIt`, `TestRetryDoesNotWaitForAWorkerThatStillLoads`, `TestStepOfAScanEndsUnderSustainedLoad`. A divided group still waits for a member that loads. |
+| K108 | Leads: a slow peer holds chunks; a large task fails on small workers; a preloading worker blocks a group; scans starve | Partly fixed | `TestPeerThatHoldsItsRequestsIsReplaced`, `TestTaskThatFitsOnlyALargeWorkerReachesIt`, `TestRetryDoesNotWaitForAWorkerThatStillLoads`, `TestStepOfAScanEndsUnderSustainedLoad`, `TestGroupDoesNotWaitForAMemberThatStillLoads`. A divided fleet without a further worker still waits for one that loads. |
 | K109 | Leads: workers idled beside queued tasks; seven rehearsals timed out under load | Partly fixed | [The idle cores are fixed, and the repeated runs explained](repeated-controls.md#on-three-workers-of-two-cores). The timeouts are not diagnosed. |
 | K110 | Leads: the inert push excuses restarts; bundles clear a load ramp; a return ignores `startup_time`; a pair stays bound to a pruned snapshot | Partly fixed | The first: `TestTheInertPushRestartsOnlyTheHostsThatTheChangeRestarts`. Parts address the second, but those bundles were not rerun. |
 | K111 | Leads: a failover timeout never resets; decisions on stale recordings; halts without an author; retried approvals; a late approval or `fit_rehearsal` | Partly fixed | `TestFailoverTimeoutStartsAgainAfterALongAttempt`, `TestADecisionOnAReplacedRecordingIsMadeAgain`, `TestAHaltKeepsItsAuthorIfARelaysReportCommitsFirst`, `TestEveryMutatingRouteBindsItsKeyAndActsOnce`. An approval without `expected_state` covers the risks at its arrival. The late fit is untested. |
@@ -204,6 +204,3 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Verdicts | `twin bench accuracy` was not rerun after the fixes for removed calls, inherited harm and added hosts. | Developer |
 | Workers | A worker's 32 derived snapshots are not counted in its memory. One has 2 MB at 40,000 hosts. | Tester, developer |
 | Workers | `DigestModel` may starve a step. | Tester |
-| Workers | On a divided fleet with two recordings, a paced rehearsal was unfinished after 230 s beside urgent ones. | Tester |
-| Workers | A worker that drained after SIGTERM sat idle while it held 183 waiting scenarios. | Tester |
-| Workers | Under overload, one worker once exited without any log output. | Tester |

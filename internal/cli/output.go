@@ -6,6 +6,8 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -53,6 +55,8 @@ func newLogger(command *cobra.Command) *slog.Logger {
 	logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options)).With("role", command.Name())
 	if command.ErrOrStderr() == io.Writer(os.Stderr) {
 		slog.SetDefault(logger)
+		// Otherwise the process would exit without a message once the reader of its log has. Children would inherit signal.Ignore.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	}
 	return logger
 }

@@ -1374,6 +1374,8 @@ type TaskProgress struct {
 	WaitsForPeers bool `protobuf:"varint,11,opt,name=waits_for_peers,json=waitsForPeers,proto3" json:"waits_for_peers,omitempty"`
 	// The run on Assignment.group has ended.
 	HasReleasedGroup bool `protobuf:"varint,12,opt,name=has_released_group,json=hasReleasedGroup,proto3" json:"has_released_group,omitempty"`
+	// The task has its result, which it withholds until its pace has elapsed. It holds no snapshot.
+	AwaitsPace bool `protobuf:"varint,13,opt,name=awaits_pace,json=awaitsPace,proto3" json:"awaits_pace,omitempty"`
 	// The highest mean score of a verdict's latest look, as a spec.Ratio of at least 1. It is 0 before the first look.
 	InterimMean   int64 `protobuf:"varint,20,opt,name=interim_mean,json=interimMean,proto3" json:"interim_mean,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1490,6 +1492,13 @@ func (x *TaskProgress) GetWaitsForPeers() bool {
 func (x *TaskProgress) GetHasReleasedGroup() bool {
 	if x != nil {
 		return x.HasReleasedGroup
+	}
+	return false
+}
+
+func (x *TaskProgress) GetAwaitsPace() bool {
+	if x != nil {
+		return x.AwaitsPace
 	}
 	return false
 }
@@ -2208,7 +2217,7 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\rmachine_index\x18\x02 \x01(\rR\fmachineIndex\x12#\n" +
 	"\rmachine_count\x18\x03 \x01(\rR\fmachineCount\"'\n" +
 	"\fCancellation\x12\x17\n" +
-	"\atask_id\x18\x01 \x01(\tR\x06taskId\"\xce\x03\n" +
+	"\atask_id\x18\x01 \x01(\tR\x06taskId\"\xef\x03\n" +
 	"\fTaskProgress\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\tR\x06taskId\x12'\n" +
 	"\x0felapsed_seconds\x18\x02 \x01(\x01R\x0eelapsedSeconds\x12%\n" +
@@ -2223,7 +2232,9 @@ const file_twin_v1_worker_proto_rawDesc = "" +
 	"\x12checkpoint_holders\x18\n" +
 	" \x03(\tR\x11checkpointHolders\x12&\n" +
 	"\x0fwaits_for_peers\x18\v \x01(\bR\rwaitsForPeers\x12,\n" +
-	"\x12has_released_group\x18\f \x01(\bR\x10hasReleasedGroup\x12!\n" +
+	"\x12has_released_group\x18\f \x01(\bR\x10hasReleasedGroup\x12\x1f\n" +
+	"\vawaits_pace\x18\r \x01(\bR\n" +
+	"awaitsPace\x12!\n" +
 	"\finterim_mean\x18\x14 \x01(\x03R\vinterimMean\"u\n" +
 	"\vRunRequests\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\tR\x06taskId\x12/\n" +

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -174,7 +175,7 @@ func (s *Scheduler) sendAssignment(a *attempt) {
 	if t.run == nil {
 		assignment.ChangeJson, assignment.ScenarioJson, assignment.Speed = t.input.ChangeJSON, t.scenario.JSON, options.Speed
 	}
-	assignment.Peers = s.listPeers(w, max(options.Partitions, minPeerCount)+sparePeerCount)
+	assignment.Peers = s.listPeers(w, t.input.getRecordingID(), max(options.Partitions, minPeerCount)+sparePeerCount)
 	if t.control != nil && !a.holdsControl && !a.isLookup && (a.controlSource == nil || a.hasLostControlSource()) {
 		a.controlSource = t.control.selectSource()
 	}
@@ -204,9 +205,11 @@ func (s *Scheduler) shouldSaveCPU(a *attempt) bool {
 
 // listPeers returns up to count workers: the others of owner's group, and then those that follow it in address order.
 // Neighbors tend to share a machine, and they bound each worker's connections in a cluster of any size.
-func (s *Scheduler) listPeers(owner *worker, count int) []string {
+// It omits up to sparePeerCount that still load the recording, as it does failed ones, if a whole group remains.
+func (s *Scheduler) listPeers(owner *worker, recordingID string, count int) []string {
 	ownerIndex, _ := s.findWorkerIndex(owner.address)
 	addresses := make([]string, 0, min(count, len(s.workers)))
+	var loading []string
 	groupStart := ownerIndex - ownerIndex%peerGroupSize
 	groupSize := min(peerGroupSize, len(s.workers)-groupStart)
 	for offset := 1; offset < len(s.workers) && len(addresses) < count; offset++ {
@@ -216,8 +219,13 @@ func (s *Scheduler) listPeers(owner *worker, count int) []string {
 			index = groupStart + (ownerIndex-groupStart+offset)%groupSize
 		}
 		if w := s.workers[index]; w.takesTasks() {
-			addresses = append(addresses, w.address)
+			if addresses = append(addresses, w.address); w.isPreloading(recordingID) {
+				loading = append(loading, w.address)
+			}
 		}
 	}
-	return addresses
+	if len(loading) > sparePeerCount || len(addresses)-len(loading) < peerGroupSize-1 {
+		return addresses
+	}
+	return slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(loading, address) })
 }

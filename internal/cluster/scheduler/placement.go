@@ -46,6 +46,9 @@ func (s *Scheduler) placeQueuedTasks(now time.Time) {
 				p.placeGroups()
 			}
 		}
+		if level == lastLevel {
+			p.placeRunsOfDrainingWorkers()
+		}
 	}
 }
 

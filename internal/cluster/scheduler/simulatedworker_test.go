@@ -75,6 +75,11 @@ func (t *simulatedTask) getPairsKey() string {
 	return fmt.Sprint(t.Task.ScenarioDigest, bytes.Contains(t.ChangeJson, []byte("multiply")))
 }
 
+// awaitsPace reports whether t has its result on a divided fleet, and withholds it.
+func (w *simulatedWorker) awaitsPace(t *simulatedTask) bool {
+	return w.isDivided && t.Speed > 0 && t.remainingSeconds <= 0 && t.elapsedSeconds < testRecordingSeconds/t.Speed
+}
+
 func (w *simulatedWorker) restart() {
 	w.bootID++
 	w.session, w.tasks, w.controlSeconds = 0, nil, map[uint64]float64{}
@@ -109,7 +114,7 @@ func (s *simulation) reportState(w *simulatedWorker) {
 	for _, t := range w.tasks {
 		heartbeat.Tasks = append(heartbeat.Tasks, &twinv1.TaskProgress{
 			TaskId: t.Task.Id, ElapsedSeconds: t.elapsedSeconds, CpuSeconds: t.cpuSeconds, Finished: t.result != nil,
-			CheckpointHolders: []string{"peer-of-" + w.address}, WaitsForPeers: w.isDivided,
+			CheckpointHolders: []string{"peer-of-" + w.address}, WaitsForPeers: w.isDivided, AwaitsPace: w.awaitsPace(t),
 		})
 	}
 	s.scheduler.ReceiveHeartbeat(s.now, w.session, heartbeat)
@@ -182,8 +187,12 @@ func (s *simulation) executeTasks(w *simulatedWorker) {
 	}
 	for _, t := range w.tasks {
 		t.elapsedSeconds += simulationStep.Seconds()
-		if t.Speed > 0 {
+		if t.Speed > 0 && !w.isDivided {
 			t.remainingSeconds -= simulationStep.Seconds()
+		}
+		if w.awaitsPace(t) {
+			s.scheduler.ReceiveRunRequests(s.now, w.session, &twinv1.RunRequests{TaskId: t.Task.Id})
+			continue
 		}
 		if t.result != nil || t.remainingSeconds > 0 || len(t.requests) > 0 {
 			continue

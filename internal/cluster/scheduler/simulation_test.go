@@ -16,6 +16,8 @@ const (
 	simulationStep = 10 * time.Millisecond
 	testHostCount  = 40000
 	testSnapshotID = "snapshot"
+	// testRecordingSeconds is the duration of the recording.
+	testRecordingSeconds = 6 * 3600
 )
 
 // simulation drives a Scheduler in virtual time, in place of the server, the ledger and the workers.

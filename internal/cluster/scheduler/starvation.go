@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -8,14 +9,18 @@ import (
 // starvationTimeout is how long more urgent work may keep the oldest job of a priority without a result.
 const starvationTimeout = time.Minute
 
+// After a promoted verdict, the next one waits promotionPauseFactor times as long as that took, and at most starvationTimeout.
+const promotionPauseFactor = 9
+
 // starvationTimer tracks the oldest job of one priority.
 type starvationTimer struct {
 	oldest       *job
 	pendingCount int
-	startedAt    time.Time
+	// dueAt is the time of the next promotion. promotedAt is that of the first one since pendingCount was set, or zero.
+	dueAt, promotedAt time.Time
 }
 
-// promoteStarvedTasks promotes one verdict of each starved priority per starvationTimeout. A promoted task keeps its priority, so
+// promoteStarvedTasks promotes one verdict of each starved priority at a time. A promoted task keeps its priority, so
 // no more urgent one waits for it, but it executes without a core of its own.
 func (s *Scheduler) promoteStarvedTasks(now time.Time) {
 	runningPriority := s.findRunningPriority()
@@ -24,13 +29,26 @@ func (s *Scheduler) promoteStarvedTasks(now time.Time) {
 		switch {
 		case oldest == nil || priority <= runningPriority:
 			*timer = starvationTimer{}
-		case oldest != timer.oldest || len(oldest.pending) != timer.pendingCount:
-			*timer = starvationTimer{oldest, len(oldest.pending), now}
-		case now.Sub(timer.startedAt) >= starvationTimeout:
-			timer.startedAt = now
+		case oldest != timer.oldest || oldest.countUncomputedTasks() != timer.pendingCount:
+			pause := starvationTimeout
+			if !timer.promotedAt.IsZero() {
+				pause = min(pause, promotionPauseFactor*now.Sub(timer.promotedAt))
+			}
+			*timer = starvationTimer{oldest: oldest, pendingCount: oldest.countUncomputedTasks(), dueAt: now.Add(pause)}
+		case !now.Before(timer.dueAt):
+			timer.dueAt, timer.promotedAt = now.Add(starvationTimeout), cmp.Or(timer.promotedAt, now)
 			s.promoteFirstTask(oldest, runningPriority)
 		}
 	}
+}
+
+func (j *job) countUncomputedTasks() (count int) {
+	for _, t := range j.pending {
+		if t.needsWork() {
+			count++
+		}
+	}
+	return count
 }
 
 // hasClients reports whether clients wait for the flow's jobs, which therefore must not starve.
@@ -52,7 +70,7 @@ func (s *Scheduler) findOldestJob(priority int) (oldest *job) {
 		if !f.hasClients() || f.priority != priority {
 			continue
 		}
-		index := slices.IndexFunc(f.jobs, func(j *job) bool { return len(j.pending) > 0 })
+		index := slices.IndexFunc(f.jobs, func(j *job) bool { return slices.ContainsFunc(j.pending, (*task).needsWork) })
 		if index >= 0 && (oldest == nil || f.jobs[index].acceptedAt.Before(oldest.acceptedAt)) {
 			oldest = f.jobs[index]
 		}
@@ -62,7 +80,7 @@ func (s *Scheduler) findOldestJob(priority int) (oldest *job) {
 
 // promoteFirstTask makes a promotion wait for the first task of starved, as an identical request would.
 func (s *Scheduler) promoteFirstTask(starved *job, runningPriority int) {
-	t := starved.pending[0]
+	t := starved.pending[slices.IndexFunc(starved.pending, (*task).needsWork)]
 	if t.owner.flow.priority <= runningPriority || t.owner.promoted != nil {
 		return
 	}

@@ -24,7 +24,7 @@ func (s *simulation) listGroupTurn(w *simulatedWorker) []*simulatedTask {
 	groupStart := slices.Index(s.workers, w) / peerGroupSize * peerGroupSize
 	for _, member := range s.workers[groupStart : groupStart+peerGroupSize] {
 		for _, t := range member.tasks {
-			if t.result == nil && len(t.requests) == 0 && (oldest == nil || t.elapsedSeconds > oldest.elapsedSeconds+2*simulationStep.Seconds()) {
+			if t.result == nil && len(t.requests) == 0 && !member.awaitsPace(t) && (oldest == nil || t.elapsedSeconds > oldest.elapsedSeconds+2*simulationStep.Seconds()) {
 				oldest = t
 			}
 		}
@@ -290,4 +290,14 @@ func TestTaskThatKeepsFailingWaitsForAWorkerThatStillLoads(t *testing.T) {
 	s.mustSubmit("change", "alice", 1)
 	s.drainQueue()
 	s.requireWaitBelow("change", 11*time.Minute)
+}
+
+func TestStarvedRehearsalGetsAShareOfACore(t *testing.T) {
+	s := newSimulation(t, 1, 1)
+	s.setPlan(taskPlan{candidate: 0.2})
+	s.mustSubmit("load", "alice", 2000, makeWide, withPriority(api.PriorityUrgent))
+	s.mustSubmit("batch", "bob", 50, makeWide, withPriority(api.PriorityBatch))
+	s.drainQueue()
+	s.requireWaitBelow("batch", 6*time.Minute)
+	s.requireWaitBelow("load", 450*time.Second)
 }

@@ -31,7 +31,7 @@ func (s *Scheduler) updateTurn(now time.Time) {
 		s.turnRecordingID = first.pending[0].input.getRecordingID()
 	}
 	for _, w := range s.workers {
-		isOutOfTurn := func(a *attempt) bool { return !s.mayLoad(w, a.task.input.getRecordingID()) }
+		isOutOfTurn := func(a *attempt) bool { return !a.awaitsPace() && !s.mayLoad(w, a.task.input.getRecordingID()) }
 		// The end of one attempt can end others, those of its requested runs.
 		for index := slices.IndexFunc(w.attempts, isOutOfTurn); index >= 0; index = slices.IndexFunc(w.attempts, isOutOfTurn) {
 			s.displaceAttempt(now, w.attempts[index])
@@ -43,7 +43,7 @@ func (s *Scheduler) updateTurn(now time.Time) {
 func (s *Scheduler) findFirstJob() (first *job) {
 	for _, f := range s.flows {
 		for _, j := range f.jobs {
-			if len(j.pending) > 0 && f != s.prewarming.flow && (first == nil || compareTurns(j, first) < 0) {
+			if slices.ContainsFunc(j.pending, (*task).needsWork) && f != s.prewarming.flow && (first == nil || compareTurns(j, first) < 0) {
 				first = j
 			}
 		}
@@ -55,16 +55,18 @@ func compareTurns(a, b *job) int {
 	return cmp.Or(a.rankTurn()-b.rankTurn(), a.acceptedAt.Compare(b.acceptedAt))
 }
 
-// rankTurn is the priority, except that the verdict of a starved rehearsal goes first. A paced job may take hours, and an audit
-// has no client, so they go last.
+// rankTurn is the priority, except that the verdict of a starved rehearsal goes first. An audit has no client, so it goes last.
 func (j *job) rankTurn() int {
 	switch {
 	case j.promoted != nil:
 		return -1
 	case j.flow.kind == backgroundJob:
-		return priorityCount + 1
-	case j.pending[0].isPaced():
 		return priorityCount
 	}
 	return j.flow.priority
 }
+
+func (a *attempt) awaitsPace() bool { return a.progress.GetAwaitsPace() }
+
+// needsWork is false once an attempt has the result, and withholds it for its pace.
+func (t *task) needsWork() bool { return !slices.ContainsFunc(t.attempts, (*attempt).awaitsPace) }

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -95,4 +96,29 @@ func TestTaskThatFitsOnlyALargeWorkerReachesIt(t *testing.T) {
 	s.mustSubmit("change", "alice", 1, makeWide)
 	s.drainQueue()
 	s.requireWaitBelow("change", 10*time.Second)
+}
+
+func TestPacedRehearsalOfADividedFleetEndsBesideAnotherRecordingAndDelaysNone(t *testing.T) {
+	s := newDividedSimulation(t)
+	s.setPlan(taskPlan{candidate: 1})
+	s.mustSubmit("paced", "alice", 4, withOptions(api.RunOptions{Speed: 120}))
+	for index := range 20 {
+		s.mustSubmit(fmt.Sprint("next-", index), "bob", 4, withNextSnapshot)
+		s.advance(10 * time.Second)
+		s.requireWaitBelow(fmt.Sprint("next-", index), 10*time.Second)
+	}
+	s.requireWaitBelow("paced", testRecordingSeconds/120*time.Second+10*time.Second)
+}
+
+func TestGroupDoesNotWaitForAMemberThatStillLoads(t *testing.T) {
+	s := newTurnSimulation(t)
+	restarted := s.workers[1]
+	restarted.restart()
+	restarted.preloadID, restarted.loadDuration = "", 10*time.Minute
+	s.advance(2 * time.Second)
+	s.mustSubmit("change", "alice", 12)
+	s.drainQueue()
+	for _, assignment := range s.assignments {
+		testsupport.AssertEqual(t, "is named as a peer", slices.Contains(assignment.GetPeers(), restarted.address), false)
+	}
 }

@@ -113,7 +113,7 @@ func (w *Worker) shedWork() {
 	}
 	var selected *task
 	for _, execution := range w.client.ListExecutions() {
-		if t := execution.(*task); selected == nil || t.Assignment.GetPriority() >= selected.Assignment.GetPriority() {
+		if t, isTask := execution.(*task); isTask && (selected == nil || t.Assignment.GetPriority() >= selected.Assignment.GetPriority()) {
 			selected = t
 		}
 	}

@@ -3,6 +3,7 @@ package worker
 import (
 	"encoding/json"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -203,4 +204,17 @@ func TestDifferentialVerdictsSurviveLossOfStoredControls(t *testing.T) {
 	if reusedEventCount == 0 {
 		t.Error("no run reused a control log")
 	}
+}
+
+func TestWorkerOutlivesTheReaderOfItsLog(t *testing.T) {
+	t.Parallel()
+	original := clustertest.Start(t, localcluster.Options{ServerCount: 1, WorkerCount: 1}).ListProcesses(pki.RoleWorker)[0]
+	original.Kill()
+	command := exec.CommandContext(t.Context(), original.Argv[0], original.Argv[1:]...)
+	log := testsupport.RequireValue(command.StderrPipe())
+	testsupport.RequireNoError(t, command.Start())
+	testsupport.RequireValue(log.Read(make([]byte, 1)))
+	testsupport.RequireNoError(t, log.Close())
+	testsupport.RequireNoError(t, command.Process.Signal(syscall.SIGTERM)) // The worker logs that it drains.
+	testsupport.RequireNoError(t, command.Wait())
 }

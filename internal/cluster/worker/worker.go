@@ -157,6 +157,7 @@ func (w *Worker) Drain(ctx context.Context) {
 	for ctx.Err() == nil && w.client.CountTasks()+w.node.PartitionCount() > 0 {
 		time.Sleep(20 * time.Millisecond)
 	}
+	w.config.Logger.Info("stopping", "abandoned_tasks", w.client.CountTasks(), "abandoned_partitions", w.node.PartitionCount())
 }
 
 // Close abandons all work and stops the worker.
@@ -173,6 +174,10 @@ func (w *Worker) checkAdmission() error {
 	if w.isDraining.Load() {
 		return retryableError{errors.New("worker is draining")}
 	}
+	return w.checkMemory()
+}
+
+func (w *Worker) checkMemory() error {
 	if w.isMemoryExhausted.Load() {
 		return memoryRefusalError{w.newMemoryError()}
 	}

@@ -101,6 +101,13 @@ func (t *Task) Finish(result *twinv1.TaskResult) {
 	t.setMessage(&twinv1.SessionRequest{Message: &twinv1.SessionRequest_Result{Result: result}})
 }
 
+// ReplaceExecution makes execution receive the task's further calls.
+func (t *Task) ReplaceExecution(execution Execution) {
+	t.client.mutex.Lock()
+	defer t.client.mutex.Unlock()
+	t.execution = execution
+}
+
 func (t *Task) setMessage(message *twinv1.SessionRequest) {
 	t.client.mutex.Lock()
 	t.message, t.sendTime, t.resendCount = message, time.Time{}, 0

@@ -58,7 +58,9 @@ type program struct {
 // child is one controller process. It handles one batch at a time.
 type child struct {
 	*program
-	process       *exec.Cmd
+	process *exec.Cmd
+	// killGroup signals no other group, although the ID of a reaped process may belong to one.
+	killGroup     func()
 	stdin, stdout *os.File
 	reader        *bufio.Reader
 	// stderr may be read once exited is closed.
@@ -109,14 +111,14 @@ func (p *program) startChild(identity machineIdentity) (*child, error) {
 		closeFiles(stdin, stdout)
 		return nil, fmt.Errorf("set up the termination of the %s controller's process group: %w", p.role, err)
 	}
-	killGroup = sync.OnceFunc(killGroup)
+	c.killGroup = sync.OnceFunc(killGroup)
 	sandbox.MonitorGroup(ctx, c.process.Process.Pid, func(excess error) {
 		c.limitFault.CompareAndSwap(nil, p.newFault(FaultCrash, "%v", excess))
-		killGroup()
+		c.killGroup()
 	})
 	go func() {
 		_ = c.process.Wait() // The exit status is in ProcessState.
-		killGroup()
+		c.killGroup()
 		cancel()
 		close(c.exited)
 	}()
@@ -264,11 +266,8 @@ func (c *child) hasExited() bool {
 // stop kills the process group and waits for the process. It is idempotent.
 func (c *child) stop() {
 	closeFiles(c.stdin, c.stdout)
-	// The ID of a reaped process may already belong to another one.
-	if !c.hasExited() {
-		_ = syscall.Kill(-c.process.Process.Pid, syscall.SIGKILL)
-		_ = c.process.Process.Kill()
-	}
+	c.killGroup()
+	_ = c.process.Process.Kill() // The process may have left its group.
 	<-c.exited
 }
 
