@@ -93,7 +93,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K77 | A rollout without pods refuses other edits (`orphaned-rollout-refuses-edits`) | Fixed | `TestAnotherEditAbortsAnOrphanedRollout` |
 | K78 | A frozen worker delays short tasks, and contention multiplies replicates (`frozen-worker-delays-short-tasks`, `contention-multiplies-replicates`) | Failed attempt | XF for both |
 | K79 | Higher priorities nearly starve a rehearsal, and a group has no checkpoint (`starved-verdict-blocks-urgent-rehearsal`) | Partly fixed | A starved rehearsal gets a tenth of a core: `TestStarvedRehearsalGetsAShareOfACore`. A predicted group still has no checkpoint, but is never a task's only attempt. A divided fleet's group never pauses a run. |
-| K80 | Many halts exceed a frame, a full agent disk exits on a halt, `events.jsonl` is never rotated, and a failing webhook message blocks later ones | Partly fixed | The first two: `TestMessageOfAHostWithAnyNumberOfHaltsFitsIntoAFrame`, `TestHaltIsConfirmedOnAFullDiskAndLoggedOnceThereIsSpace` |
+| K80 | Many halts exceed a frame, a full agent disk exits on a halt, `events.jsonl` is never rotated, and a failing webhook message blocks later ones | Fixed | `TestMessageOfAHostWithAnyNumberOfHaltsFitsIntoAFrame`, `TestHaltIsConfirmedOnAFullDiskAndLoggedOnceThereIsSpace`, `TestEventLogKeepsItsLatestEventsInTwoFiles`, `TestMessageThatKeepsFailingBlocksNoLaterOneAndIsRepeated` |
 | K81 | A halt misses its 5 s while agents restart on a saturated CPU (`slow-restart-dials-every-relay`) | Partly fixed | [Handshakes get only spare CPU](connection-admission.md): `TestHandshakeWaitsForTheBacklogButNotForever`. While 4,000 agents restart on two cores, six halts took 3.1 to 5.4 s, with a median of 3.5. 12,000 were not measured again. |
 | K82 | Under heavy load, halts took up to 12 s, and no rollout ended for 3 minutes | Not reproduced | It did not recur during [the work on large pushes](push-at-scale.md). |
 | K83 | A server with an empty disk and no peers accepts no halt, and the console halts through one server (`known-32`) | Failed attempt | XF for the first |
@@ -119,8 +119,8 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K103 | The push simulator lacks dotted names and old disks, and judges no edited path or final file after a restore | Partly fixed | It judges edited paths, and `TestRestoreOfARandomHistoryChangesNoFile` final files. `TestRevertsInAnyOrderRestoreAYAMLFile` has dotted names, on one host without faults. The other random histories still lack them, and old disks. |
 | K104 | Checkers were loosened after failures | Partly fixed | Six excuses are gone from `test/faults` and `test/gate`. Six remain: `restoresLeftover`, `hasStageForWrite`, `hasFinalValues`, `isReimage`, `isAwaitingStage`, `checkAppliedValues`. |
 | K105 | Never tested: systemd, the image, a real kubelet, Argo and Flagger; secrets, clones and membership changes under faults (`weak-test-50`) | Not reached | |
-| K106 | Leads: harmless rollouts reversed for "no evidence" behind a burst; a halt took 5.1 s after all servers restarted (`own-delay-counts-as-missing-evidence`) | Partly fixed | The first: `TestSurveyDoesNotTimeOutWhileTheLeaderIsBehind`. A stage is still sealed after 2 minutes, even if twin was slow. |
-| K107 | Leads: an oversized decision is retried for ever; a caller loses its evidence; records are never deleted | Partly fixed | The first two: `TestOversizedStagesAndRollbacksAreDivided`, `TestCallerKeepsItsReportsForMoreRolloutsThanFitIntoAPresence`. Old permits are deleted: `TestOnlyTheLatestPermitsOfRemainingHostsAreKept`, which does not cover the hourly loop. Closed stages stay. |
+| K106 | Leads: harmless rollouts reversed for "no evidence" behind a burst; a halt took 5.1 s after all servers restarted (`own-delay-counts-as-missing-evidence`) | Fixed | `TestSurveyDoesNotTimeOutWhileTheLeaderIsBehind`, `TestStageOutlastsItsTimeoutWhileItsHostsAreServedSlowly`. [The halt](connection-admission.md#measurements) now takes about a second. |
+| K107 | Leads: an oversized decision is retried for ever; a caller loses its evidence; records are never deleted | Fixed | `TestOversizedStagesAndRollbacksAreDivided`, `TestCallerKeepsItsReportsForMoreRolloutsThanFitIntoAPresence`, `TestOnlyTheLatestPermitsOfRemainingHostsAreKept`, `TestExpiredStagesKeepOnlyTheirHosts`. The names of a stage's hosts stay as history. |
 | K108 | Leads: a slow peer holds chunks; a large task fails on small workers; a preloading worker blocks a group; scans starve | Partly fixed | `TestPeerThatHoldsItsRequestsIsReplaced`, `TestTaskThatFitsOnlyALargeWorkerReachesIt`, `TestRetryDoesNotWaitForAWorkerThatStillLoads`, `TestStepOfAScanEndsUnderSustainedLoad`, `TestGroupDoesNotWaitForAMemberThatStillLoads`. A divided fleet without a further worker still waits for one that loads. |
 | K109 | Leads: workers idled beside queued tasks; seven rehearsals timed out under load | Partly fixed | [The idle cores are fixed, and the repeated runs explained](repeated-controls.md#on-three-workers-of-two-cores). The timeouts are not diagnosed. |
 | K110 | Leads: the inert push excuses restarts; bundles clear a load ramp; a return ignores `startup_time`; a pair stays bound to a pruned snapshot | Partly fixed | The first: `TestTheInertPushRestartsOnlyTheHostsThatTheChangeRestarts`. Parts address the second, but those bundles were not rerun. |
@@ -160,7 +160,6 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Push | Seed 3 of `scripts/check-faults` did not name a scaled-away host. That matches what ed2e71d0 fixed, but was not rerun. | Developer |
 | Push | The file's syncs follow the agent's last check of its permit. | Developer |
 | Push | A moved host that lost its agent's data shows drift until another host of its new service has reported, or for good if there is none. | Developer |
-| Push | Permits are deleted only after an hour of one leadership, so frequent elections keep all of them. | Tester |
 | Restore | An agent of 0.5.0 or earlier to which the lost ledger had named no key counts as a new host. | Developer |
 | Restore | With an agent of 0.5.0, a new host whose file is invalid at the agent's start still gets no committed config after a restore. | Developer |
 | Review | Reproduced: an umbrella's override hides the edit of a chart that is also deployed alone (XF `umbrella-hides-edit-of-dependency`). | Tester |

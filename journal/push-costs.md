@@ -79,7 +79,6 @@ The single link stays because it halves the polls, which are 8,000 a second at 4
 
 - **Requests with only the changed values.** A server of 0.5.0 would take one for a host without keys, so it needs a negotiation, and a memory of each host's last report on every server. Encoding and decoding the values is now about a tenth of a start.
 - **No commit at a start.** `Host.ReportedPaths` and `ReconciledPaths` decide which values are a host's own, and most rules of restores read them.
-- **Deleting closed stages.** The API lists the hosts of any past stage from them.
 
 ## 470,000 instances
 

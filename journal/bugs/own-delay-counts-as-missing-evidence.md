@@ -6,4 +6,6 @@
 - Fix: Each relay returns a server's probe behind its presences, so the leader knows the age of its view. A survey's timeout grows by twice the highest such age since it was sent.
 - Tests: `TestSurveyDoesNotTimeOutWhileTheLeaderIsBehind`, `TestPresencesAreAsOldAsTheSlowestRelaysProbe`.
 - Cost: two small messages a second from each relay to each server. While a relay is paused, a host that hangs is detected up to 6 s later.
-- Remainder: a stage is still sealed after 2 minutes, also if twin has been too slow to give its hosts their permits.
+- The same mistake in the stage's timeout: it was sealed after 2 minutes, also if twin had been too slow to give its hosts their permits.
+  A forward stage now waits until, for 10 s, no host has confirmed, the leader has been the same, and no step of its gate has been 2 s late.
+  Tests: `TestStageOutlastsItsTimeoutWhileItsHostsAreServedSlowly`, `TestStageWaitsForASlowLeaderButNotForever`. Cost: a host that hangs can delay the bake by up to 10 minutes instead of 2, while twin is slow.

@@ -39,13 +39,16 @@ type Sender struct {
 	ledger   *replica.Replica
 	logger   *slog.Logger
 	receiver Receiver
+	queue    deliveryQueue
+	// unsavedCursor is nil unless messages after the ledger's cursor have been delivered or deferred.
+	unsavedCursor *ledger.NotificationCursor
 }
 
 // New starts no goroutine.
 func New(config Config) *Sender {
-	return &Sender{
-		term: config.Term, ledger: config.Ledger, logger: config.Logger, receiver: config.Receiver,
-	}
+	s := &Sender{term: config.Term, ledger: config.Ledger, logger: config.Logger, receiver: config.Receiver}
+	s.queue = deliveryQueue{postMessage: s.postMessage, logger: s.logger}
+	return s
 }
 
 // formatApprovalText returns the chat line of pending.
@@ -88,7 +91,9 @@ func (s *Sender) Run() {
 		isIdle, err := s.deliverNextMessage()
 		wake, retry := changed, (<-chan time.Time)(nil)
 		if err == nil {
-			retryDelay = minWebhookRetryDelay
+			if retryDelay = minWebhookRetryDelay; len(s.queue.deferred) > 0 {
+				retry = time.After(maxWebhookRetryDelay)
+			}
 		} else if s.term.Err() == nil {
 			s.logger.Warn("cannot deliver a webhook message", "error", err, "retry_delay", retryDelay.String())
 			wake, retry, retryDelay = nil, time.After(retryDelay), min(2*retryDelay, maxWebhookRetryDelay)
@@ -104,24 +109,32 @@ func (s *Sender) Run() {
 	}
 }
 
+// deliverNextMessage advances the queue by one entry of the ledger. The saved cursor stays before every deferred message.
 func (s *Sender) deliverNextMessage() (isIdle bool, err error) {
 	var cursor ledger.NotificationCursor
 	var messages []*api.WebhookMessage
 	err = s.ledger.ReadLocal(func(view *ledger.View) (err error) {
 		saved, isSaved := view.GetNotificationCursor()
-		cursor = saved
+		previous := *cmp.Or(s.unsavedCursor, &saved)
+		cursor = previous
 		messages, err = s.takeNextMessages(view, &cursor)
 		// The migration of an older ledger adds past events, which are no news.
-		isIdle = isSaved && cursor == saved || !view.HasCurrentConfig()
+		isIdle = isSaved && cursor == previous || !view.HasCurrentConfig()
 		return err
 	})
-	for index := 0; index < len(messages) && err == nil; index++ {
-		err = s.postMessage(messages[index])
+	if err == nil {
+		err = s.queue.deliverMessages(messages)
 	}
-	if err != nil || isIdle {
+	if err != nil || isIdle && s.unsavedCursor == nil {
 		return isIdle, err
 	}
-	return false, s.ledger.CallWithTimeout(s.term, func(ctx context.Context) error { return s.ledger.SaveNotificationCursor(ctx, cursor) })
+	if s.unsavedCursor = &cursor; len(s.queue.deferred) > 0 {
+		return isIdle, nil
+	}
+	if err = s.ledger.CallWithTimeout(s.term, func(ctx context.Context) error { return s.ledger.SaveNotificationCursor(ctx, cursor) }); err == nil {
+		s.unsavedCursor = nil
+	}
+	return false, err
 }
 
 // isEventNext merges the history and the finished rehearsals by time. A halt does not wait behind a burst of rehearsals.
@@ -203,7 +216,7 @@ func (s *Sender) postMessage(message *api.WebhookMessage) error {
 	case status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge || status == http.StatusUnprocessableEntity:
 		s.logger.Warn("the webhook's receiver rejected a message", "message", message.ID, "status", status)
 	case status >= http.StatusMultipleChoices:
-		return fmt.Errorf("the receiver answered message %s with status %d", message.ID, status)
+		return statusError{message.ID, status}
 	}
 	return nil
 }

@@ -6,19 +6,31 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/base/durable"
 )
 
 // maxEventBytes exceeds the length of any line of the event log.
 const maxEventBytes = 4096
 
+// An event log is rotated at minRotationBytes, or at rotationBytesPerHost if that is more. rotatedEventsSuffix names the previous file.
+const (
+	minRotationBytes, rotationBytesPerHost = 16 << 20, 16 << 10
+	rotatedEventsSuffix                    = ".1"
+)
+
 // eventLog appends to api.AgentEventsFile. appendEvent never waits for the disk.
 type eventLog struct {
-	file *os.File
+	path          string
+	file          *os.File
+	rotationBytes int64
 	// unwritten holds the lines, or their remainder, that a failed flush has left.
 	unwritten bytes.Buffer
 
@@ -26,15 +38,20 @@ type eventLog struct {
 	events []api.AgentEvent
 }
 
-func openEventLog(dataDirectory string) (*eventLog, error) {
-	file, err := os.OpenFile(filepath.Join(dataDirectory, api.AgentEventsFile), os.O_CREATE|os.O_RDWR|os.O_APPEND, 0o600)
+func openEventFile(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_CREATE|os.O_RDWR|os.O_APPEND, 0o600)
+}
+
+func openEventLog(dataDirectory string, hostCount int) (*eventLog, error) {
+	path := filepath.Join(dataDirectory, api.AgentEventsFile)
+	file, err := openEventFile(path)
 	if err != nil {
 		return nil, err
 	}
 	if err := truncatePartialLine(file); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &eventLog{file: file}, nil
+	return &eventLog{path: path, file: file, rotationBytes: max(minRotationBytes, rotationBytesPerHost*int64(hostCount))}, nil
 }
 
 // truncatePartialLine removes the end of a write that a crash interrupted.
@@ -66,9 +83,16 @@ func (l *eventLog) flush() error {
 	if len(events)+l.unwritten.Len() == 0 {
 		return nil
 	}
+	// A line that a failed flush has begun ends in its file.
+	mayRotate := l.unwritten.Len() == 0
 	encoder := json.NewEncoder(&l.unwritten)
 	for index := range events {
 		if err := encoder.Encode(&events[index]); err != nil {
+			return err
+		}
+	}
+	if info, err := l.file.Stat(); mayRotate && err == nil && info.Size() >= l.rotationBytes {
+		if err := l.rotateFile(); err != nil {
 			return err
 		}
 	}
@@ -78,12 +102,35 @@ func (l *eventLog) flush() error {
 	return l.file.Sync()
 }
 
+// rotateFile replaces the previous file with the current one. After an error, events go to l.file under either name.
+func (l *eventLog) rotateFile() error {
+	if err := os.Rename(l.path, l.path+rotatedEventsSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	file, err := openEventFile(l.path)
+	if err != nil {
+		return err
+	}
+	previous := l.file
+	l.file = file
+	return errors.Join(previous.Close(), durable.SyncDirectory(vfs.Default, filepath.Dir(l.path)))
+}
+
 func (l *eventLog) close() error { return errors.Join(l.flush(), l.file.Close()) }
 
-// ReadEvents returns the complete lines of the event log in an agent's data directory. The
-// agent may be running.
+// ReadEvents returns the complete lines of the event log in an agent's data directory, after those of its previous file. The
+// agent may be running, but a rotation during the call can hide events.
 func ReadEvents(dataDirectory string) ([]api.AgentEvent, error) {
 	path := filepath.Join(dataDirectory, api.AgentEventsFile)
+	previous, err := readEventFile(path + rotatedEventsSuffix)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	current, err := readEventFile(path)
+	return append(previous, current...), err
+}
+
+func readEventFile(path string) ([]api.AgentEvent, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err

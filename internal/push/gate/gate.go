@@ -19,6 +19,8 @@ const minCheckpointInterval = 200 * time.Millisecond
 type Timeouts struct {
 	// Stage is how long a stage waits for its hosts to confirm, and Permit outlasts every permit.
 	Stage, Permit time.Duration
+	// Delivery is how long a confirmation, or a delay of the leader, extends Stage.
+	Delivery time.Duration
 	// Report is how long a start waits for the hosts' values once all have been invited.
 	Report time.Duration
 	// Pusher is how long a stage keeps its turn while its pusher decides.
@@ -35,7 +37,7 @@ type Timeouts struct {
 // NewDefaultTimeouts returns the durations of a real cluster.
 func NewDefaultTimeouts() Timeouts {
 	return Timeouts{
-		Stage: 2 * time.Minute, Permit: 4 * time.Second, Report: 10 * time.Second, Pusher: 2 * time.Second,
+		Stage: 2 * time.Minute, Permit: 4 * time.Second, Delivery: 10 * time.Second, Report: 10 * time.Second, Pusher: 2 * time.Second,
 		Retry: time.Minute, Checkpoint: 5 * time.Second, Invitation: time.Second,
 	}
 }
@@ -94,6 +96,7 @@ type Gate struct {
 	wallTime               time.Time
 	// sealedAt holds the time at which this gate first saw each sealed stage.
 	sealedAt map[string]time.Duration
+	delivery deliveryState
 
 	// followedRecording is the last one whose names of zones the records had.
 	followedRecording string
@@ -135,6 +138,7 @@ func (g *Gate) Step(state *plan.State, now time.Duration, wallTime time.Time) Ou
 		return g.output
 	}
 	if g.isLeader {
+		g.observeDelivery()
 		g.inviteHosts()
 	}
 	if !g.isProposing {
@@ -234,7 +238,7 @@ func (g *Gate) advanceStages(decision *plan.Decision, stages []*plan.Stage) {
 			if !health.IsStarting {
 				decision.SetPhase(stage, plan.PhaseBaking)
 			}
-		case stage.Phase == plan.PhaseApplying && (age >= timeouts.Stage || stage.HasFailed || !g.state.HasPermits(stage, age >= timeouts.Permit)):
+		case stage.Phase == plan.PhaseApplying && (g.hasTimedOut(stage) || stage.HasFailed || !g.state.HasPermits(stage, age >= timeouts.Permit)):
 			decision.SetPhase(stage, plan.PhaseSealed)
 		}
 	}

@@ -12,10 +12,11 @@ import (
 	"github.com/kobaltline/twin/test/testsupport/ledgertest"
 )
 
-func TestOnlyTheLatestPermitsOfRemainingHostsAreKept(t *testing.T) {
-	replica, ctx, mirror := ledgertest.Start(t, 1).Servers[0].Ledger, ledgertest.NewContext(t), NewMirror(0)
-	commit := func(decide func(*ledger.View, *plan.Decision)) {
+// newCommitter returns a function that commits the decision which decide fills.
+func newCommitter(t *testing.T, replica *ledger.Ledger, mirror *Mirror) func(decide func(*ledger.View, *plan.Decision)) {
+	return func(decide func(*ledger.View, *plan.Decision)) {
 		var command ledger.Decision
+		ctx := ledgertest.NewContext(t)
 		testsupport.RequireNoError(t, replica.Read(ctx, func(view *ledger.View) (err error) {
 			testsupport.RequireNoError(t, mirror.Sync(view))
 			decision := mirror.State.BeginDecision(time.Now())
@@ -25,6 +26,11 @@ func TestOnlyTheLatestPermitsOfRemainingHostsAreKept(t *testing.T) {
 		}))
 		testsupport.RequireNoError(t, replica.CommitDecision(ctx, "", command))
 	}
+}
+
+func TestOnlyTheLatestPermitsOfRemainingHostsAreKept(t *testing.T) {
+	replica, ctx, mirror := ledgertest.Start(t, 1).Servers[0].Ledger, ledgertest.NewContext(t), NewMirror(0)
+	commit := newCommitter(t, replica, mirror)
 	commit(func(*ledger.View, *plan.Decision) {})
 	permitCounts := map[string]int{"old": retainedPermitCount + 3, "old-removed": 2, "young": 1}
 	for name, permitCount := range permitCounts {

@@ -87,6 +87,7 @@ func (s *Supervisor) Run(ctx context.Context) {
 	s.running.Go(func() { repeatUntilDone(ctx, nil, observeAgents) })
 	s.running.Go(func() { s.lifecycles.commitChanges(ctx, s.Hub) })
 	s.running.Go(func() { s.maintainHosts(ctx) })
+	s.running.Go(func() { repeatEachFullHour(ctx, s.deleteExpiredHistory) })
 	// The delayed claim of an earlier leader deposes a gate.
 	for ctx.Err() == nil {
 		s.runGate(ctx)

@@ -2,7 +2,6 @@ package supervisor
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
@@ -19,8 +18,6 @@ const (
 	removalInterval = time.Hour
 	removalTimeout  = time.Minute
 	maxRemovalCount = 5000
-	// maxExpiredPermitCount bounds the deletions of one removalInterval. It exceeds the permits of a rollout to 470,000 hosts.
-	maxExpiredPermitCount = 1_000_000
 )
 
 // maintainHosts keeps the hosts' records in line with the newest recording until ctx ends.
@@ -47,29 +44,10 @@ func (s *Supervisor) maintainHosts(ctx context.Context) {
 				decision.RemoveHosts(listDepartedHosts(mirror.State, recording, s.lifecycles.getView().lifecycles)...)
 				return nil
 			})
-			s.deleteExpiredPermits(ctx)
 			removedAt = time.Now()
 		}
 		return planningInterval
 	})
-}
-
-// deleteExpiredPermits searches outside the store's mutex. After an error, the next search finds the remaining ones.
-func (s *Supervisor) deleteExpiredPermits(ctx context.Context) {
-	var expired []plan.Attachment
-	err := s.Hub.ledger.ReadLocal(func(view *ledger.View) error {
-		expired = records.ListExpiredPermits(view, maxExpiredPermitCount)
-		return nil
-	})
-	for deletions := range slices.Chunk(expired, maxRemovalCount) {
-		if err != nil || !sleepUnlessDone(ctx, planningInterval) {
-			return
-		}
-		err = s.Hub.store.CommitDecision(ctx, "", removalTimeout, func(_ *ledger.View, _ *records.Mirror, decision *plan.Decision) error {
-			decision.Attachments = deletions
-			return nil
-		})
-	}
 }
 
 // listOutdatedHosts returns the hosts to which recording gives another zone or trust than their records have.
