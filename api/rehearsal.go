@@ -99,7 +99,7 @@ type RehearsalSummary struct {
 	NeedsApproval bool `json:"needs_approval,omitempty"`
 	// Approved is true with NeedsApproval while the change has an unexpired approval or an unfinished rollout.
 	Approved bool `json:"approved,omitempty"`
-	// HasManifests is true for a review of Kubernetes objects, which is applied instead of started.
+	// HasManifests is true for a review of Kubernetes objects, or only of unrendered files, which is applied instead of started.
 	HasManifests bool `json:"has_manifests,omitempty"`
 	// Error says why the status is StatusIncomplete.
 	Error *Error `json:"error,omitempty"`

@@ -10,8 +10,7 @@ Found by a tester and a developer (models), as leads. In each case, a cut from 6
 | A chart whose edit an umbrella overrides | An included chart never counted as deployed on its own. | It does if a script passes values to it. |
 | An application's `swagger.yaml` | The name made it inert. | Its content must be that tool's. |
 
-- Failed attempt: an approval for every edit that an umbrella overrides. It also hit charts that are only dependencies, which `TestChartIsRenderedWithItsDependencies` expects to pass.
-  So a chart that is also deployed alone, by no deployer or script with values, needs a stated source (`umbrella-hides-edit-of-dependency`, an expected failure).
+- The rest of the umbrella's case is [umbrella-hides-edit-of-dependency](umbrella-hides-edit-of-dependency.md).
 - Not reproduced: a plain manifest that moves out of its deployer's directory needs an approval.
 - Test: `TestEditBehindAHelperOrADependencyNeedsAnApproval`.
 - Cost: More approvals. An edit of values that a dependency's template names beside `lookup` needs one, as does a new version of such a template. The share of ordinary pull requests was not measured again on public repositories.

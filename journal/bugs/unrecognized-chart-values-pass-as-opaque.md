@@ -8,3 +8,4 @@
 - Limit: a copy of such a file outside its chart, for a fleet that was not imported from Kubernetes, cannot be told from an application's file.
 - Tests: TestFileOfAChartIsNoApplicationFile, TestKeyOfAFileIsUnverifiedForAKubernetesWorkload.
 - Since 0.6.0: In a review, a file that a deployer or a tool such as Helmfile passes to a chart needs an approval, whatever its name and fields (TestEveryChangedFileIsAccountedFor).
+  So does a file with the name of a chart of the repository, or with the top-level names that its templates read (TestValuesWithTheNameOfAServiceNeedAnApproval).

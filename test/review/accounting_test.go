@@ -21,7 +21,6 @@ import (
 	"github.com/kobaltline/twin/internal/fleet/render"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/reviewtest"
 )
 
@@ -99,7 +98,10 @@ type commitCase struct {
 	expected string
 }
 
-func checkCommits(t *testing.T, cases map[string]commitCase) {
+func checkCommits(t *testing.T, cases map[string]commitCase) { checkCommitsIn(t, ".", cases) }
+
+// checkCommitsIn reviews directory, which is relative to the repository.
+func checkCommitsIn(t *testing.T, directory string, cases map[string]commitCase) {
 	reviewtest.RequirePrograms(t, "helm", "kustomize")
 	for _, name := range []string{"CACHE", "CONFIG", "DATA"} {
 		t.Setenv("HELM_"+name+"_HOME", t.TempDir())
@@ -109,7 +111,7 @@ func checkCommits(t *testing.T, cases map[string]commitCase) {
 			r := reviewtest.NewRepository(t)
 			commitFiles(t, r, test.base)
 			commitFiles(t, r, test.head)
-			if actual := describeLastCommit(t, r.Directory); actual != test.expected && (!strings.HasPrefix(test.expected, "error") || !strings.HasPrefix(actual, test.expected)) {
+			if actual := describeLastCommit(t, filepath.Join(r.Directory, directory)); actual != test.expected && (!strings.HasPrefix(test.expected, "error") || !strings.HasPrefix(actual, test.expected)) {
 				t.Errorf("got %q; expected %q", actual, test.expected)
 			}
 		})
@@ -188,6 +190,9 @@ func TestEveryChangedFileIsAccountedFor(t *testing.T) {
 
 func TestInertEditsAreJudgedByContent(t *testing.T) {
 	const release, command = `resource "helm_release" "web" { values = [var.size] }`, "helm upgrade web --set count=$COUNT"
+	formatPipeline := func(version, count string) files {
+		return files{".github/workflows/up.yaml": "uses: actions/cache@" + version + "\nCOUNT: " + count + "\nrun: |\n  cat <<EOF >a\n  apiVersion: v1\n  replicas: $COUNT\n  EOF"}
+	}
 	checkCommits(t, map[string]commitCase{
 		"manifest with a tool's name": {files{"swagger.yaml": formatWeb("6", "")}, files{"swagger.yaml": formatWeb("1", "")}, changedWeb},
 		"broken one":                  {files{"mkdocs.yaml": formatWeb("6", "")}, files{"mkdocs.yaml": formatWeb("[", "")}, "error: mkdocs.yaml does not render"},
@@ -201,9 +206,14 @@ func TestInertEditsAreJudgedByContent(t *testing.T) {
 		"argument of a module": {files{"web/main.tf": release, "eu/main.tf": "source = \"../web\"\nsize = 6"}, files{"eu/main.tf": "source = \"../web\"\nsize = 1"}, "approval: eu/main.tf"},
 		"sourced variable": {files{"up.sh": ". ./env.sh\n" + command, "env.sh": "COUNT=6", "test.sh": "COUNT=6"},
 			files{"env.sh": "COUNT=1", "test.sh": "COUNT=1"}, "approval: env.sh"},
-		"unused variable":      {files{"up.sh": ". ./env.sh\n" + command, "env.sh": "COLOR=6"}, files{"env.sh": "COLOR=1"}, ""},
-		"indirect variable":    {files{"up.sh": "n=6\nCOUNT=$n\n" + command}, files{"up.sh": "n=1\nCOUNT=$n\n" + command}, "approval: up.sh"},
-		"argument of a script": {files{"up.sh": "COUNT=$1\n" + command, "Makefile": "up:\n\t./up.sh 6"}, files{"Makefile": "up:\n\t./up.sh 1"}, "approval: Makefile"},
+		"unused variable":   {files{"up.sh": ". ./env.sh\n" + command, "env.sh": "COLOR=6"}, files{"env.sh": "COLOR=1"}, ""},
+		"indirect variable": {files{"up.sh": "n=6\nCOUNT=$n\n" + command}, files{"up.sh": "n=1\nCOUNT=$n\n" + command}, "approval: up.sh"},
+		"here-document":     {formatPipeline("v1", "6"), formatPipeline("v1", "1"), "approval: .github/workflows/up.yaml"},
+		"action beside it":  {formatPipeline("v1", "6"), formatPipeline("v2", "6"), ""},
+		"deploying action": {files{".github/workflows/up.yaml": "uses: Azure/k8s-deploy@v5\nwith: {images: web:1}"},
+			files{".github/workflows/up.yaml": "uses: Azure/k8s-deploy@v5\nwith: {images: web:2}"}, "approval: .github/workflows/up.yaml"},
+		"version of a provider": {files{"main.tf": release, "a.tf": "required_providers { a = { version = 1 } }"}, files{"a.tf": "required_providers { a = { version = 2 } }"}, ""},
+		"argument of a script":  {files{"up.sh": "COUNT=$1\n" + command, "Makefile": "up:\n\t./up.sh 6"}, files{"Makefile": "up:\n\t./up.sh 1"}, "approval: Makefile"},
 	})
 }
 
@@ -230,12 +240,73 @@ func TestEditThatTheRenderingHidesNeedsAnApproval(t *testing.T) {
 var previewUmbrella = mergeFiles(chartFiles, files{"preview/values.yaml": "web: {count: 2}",
 	"preview/Chart.yaml": "{apiVersion: v2, name: preview, version: 1.0.0, dependencies: [{name: web, version: 1.0.0, repository: 'file://../charts/web'}]}"})
 
-func TestUmbrellaHidesNoEditOfAChartThatIsAlsoDeployedAlone(t *testing.T) {
-	reviewtest.RequirePrograms(t, "helm")
-	r := reviewtest.NewRepository(t)
-	commitFiles(t, r, mergeFiles(previewUmbrella, files{"README.md": "Production runs `helm upgrade web charts/web`."}))
-	commitFiles(t, r, chartCut)
-	knownbug.Expect(t, "umbrella-hides-edit-of-dependency", describeLastCommit(t, r.Directory) == "", "the cut is neither rehearsed nor listed")
+func TestIncluderHidesNoEditOfASourceThatMayBeDeployedAlone(t *testing.T) {
+	formatPreview := func(included string, count int) files {
+		return files{"preview/kustomization.yaml": fmt.Sprintf("{resources: [../%s], replicas: [{name: web, count: %d}]}", included, count)}
+	}
+	formatLeaf := func(directory, count string) files {
+		return files{directory + "/kustomization.yaml": "resources: [web.yaml]", directory + "/web.yaml": formatWeb(count, "")}
+	}
+	formatExtension := func(count int) files {
+		return files{"base/eu/kustomization.yaml": strings.Replace(formatOverlay(count), "../base", "../web", 1)}
+	}
+	argo := files{"argo.yaml": formatObject("argoproj.io/v1alpha1", "Application", "web", "spec: {source: {path: charts/web, helm: {values: 'a: true'}}}")}
+	checkCommits(t, map[string]commitCase{
+		"umbrella":           {previewUmbrella, chartCut, "approval: charts/web"},
+		"ignored dependency": {mergeFiles(previewUmbrella, files{"twin-review.yaml": "ignore: [charts/web]"}), chartCut, ""},
+		"shown edit":         {mergeFiles(previewUmbrella, files{"preview/values.yaml": "a: 1"}), chartCut, changedWeb},
+		"edit of both":       {previewUmbrella, mergeFiles(chartCut, files{"preview/values.yaml": "web: {count: 3}"}), changedWeb + "; approval: charts/web"},
+		"values of a dependency's deployer": {mergeFiles(previewUmbrella, argo, newChart("charts/web", "{{ if .Values.a }}{{ .Values.count }}{{ else }}6{{ end }}")),
+			chartCut, "approval: charts/web"},
+		"overlay named shared": {mergeFiles(formatLeaf("shared", "6"), formatPreview("shared", 1)), formatLeaf("shared", "2"), "approval: shared"},
+		"overlay below base":   {mergeFiles(formatLeaf("base/web", "6"), formatExtension(6), formatPreview("base/eu", 1)), formatExtension(2), "approval: base/eu"},
+		"applied base":         {mergeFiles(baseFiles, formatPreview("base", 1), files{"up.sh": "kubectl apply -k base"}), formatLeaf("base", "2"), "approval: base"},
+		"plain base":           {mergeFiles(baseFiles, formatPreview("base", 1), files{"up.sh": "kubectl apply -k preview"}), formatLeaf("base", "2"), ""},
+	})
+}
+
+func TestDeployersOutsideTheReviewedDirectoryCount(t *testing.T) {
+	formatArgo := func(path, values string) files {
+		return files{"argo.yaml": formatObject("argoproj.io/v1alpha1", "Application", "web", "spec: {source: {path: "+path+", helm: {values: '"+values+"'}}}")}
+	}
+	formatScript := func(arguments string) files { return files{"up.sh": "helm upgrade web " + arguments} }
+	checkCommitsIn(t, "charts", map[string]commitCase{
+		"values":           {mergeFiles(chartFiles, formatArgo("charts/web", "a: 1")), chartCut, changedWeb + "; approval: web"},
+		"no values":        {mergeFiles(chartFiles, formatArgo("charts/web", "")), chartCut, changedWeb},
+		"ignored deployer": {mergeFiles(chartFiles, formatArgo("charts/web", "a: 1"), files{"charts/twin-review.yaml": "ignore: [../argo.yaml]"}), chartCut, changedWeb},
+		"edited deployer":  {mergeFiles(chartFiles, formatArgo("charts/web", "count: 6")), formatArgo("charts/web", "count: 1"), "approval: ../argo.yaml"},
+		"removed deployer": {mergeFiles(chartFiles, formatArgo("charts/web", "")), files{"argo.yaml": ""}, "approval: ../argo.yaml; approval: Deployment web"},
+		"other deployer":   {mergeFiles(chartFiles, newChart("api", "1"), formatArgo("api", "count: 6")), mergeFiles(formatArgo("api", "count: 1"), newChart("api", "2")), ""},
+		"script":           {mergeFiles(chartFiles, formatScript("charts/web --set a=1")), chartCut, changedWeb + "; approval: web"},
+		"edited script":    {mergeFiles(chartFiles, formatScript("charts/web --set a=1")), formatScript("charts/web --set a=2"), "approval: ../up.sh"},
+		"script's values":  {mergeFiles(chartFiles, formatScript("charts/web -f eu.yaml"), files{"eu.yaml": "count: 6"}), files{"eu.yaml": "count: 1"}, "approval: ../eu.yaml"},
+		"other script":     {mergeFiles(chartFiles, formatScript("remote/api --set a=1")), formatScript("remote/api --set a=2"), ""},
+	})
+}
+
+func TestModulesOfADeployingProgramNeedAnApproval(t *testing.T) {
+	const command = `run(["helm", "upgrade", "web", "--set", "count=" + COUNT])`
+	python := files{"tools/up.py": "import subprocess\nfrom sizes import COUNT\n" + command, "tools/sizes.py": "from .eu.web import COUNT", "tools/eu/web.py": "COUNT = 6"}
+	checkCommits(t, map[string]commitCase{
+		"constant":   {files{"up.py": "import subprocess\nCOUNT = 6\n" + command}, files{"up.py": "import subprocess\nCOUNT = 1\n" + command}, "approval: up.py"},
+		"Python":     {python, files{"tools/eu/web.py": "COUNT = 1", "app/sizes.py": "COUNT = 1"}, "approval: tools/eu/web.py"},
+		"JavaScript": {files{"up.js": "require('child_process')\nimport {\n COUNT\n} from './sizes'\n" + command}, files{"sizes/index.ts": "COUNT = 1", "a.js": "a"}, "approval: sizes/index.ts"},
+		"Go": {files{"go.mod": "module example.com/shop", "up/main.go": "import (\n\"os/exec\"\n\"example.com/shop/sizes\"\n)\n" + command},
+			files{"sizes/a.go": "a", "sizes/a_test.go": "a", "up/b.go": "b", "web/c.go": "c"}, "approval: sizes/a.go; approval: up/b.go"},
+		"help text":             {files{"main.py": "import sizes\nprint('Run helm upgrade')"}, files{"sizes.py": "COUNT = 1"}, ""},
+		"argument of a program": {mergeFiles(python, files{"Makefile": "up:\n\tpython3 tools/up.py 6"}), files{"Makefile": "up:\n\tpython3 tools/up.py 1"}, "approval: Makefile"},
+		"remote module of Terraform": {files{"main.tf": "module \"web\" {\n  size = var.size\n  source = \"git::https://example.com/web.git\"\n}", "size.tf": "default = 6"},
+			files{"size.tf": "default = 1"}, "approval: size.tf"},
+		"provider of Terraform": {files{"main.tf": "terraform {\n  required_providers {\n    aws = {\n      source = \"hashicorp/aws\"\n    }\n  }\n}"}, files{"size.tf": "default = 1"}, ""},
+	})
+}
+
+func TestValuesWithTheNameOfAServiceNeedAnApproval(t *testing.T) {
+	checkCommits(t, map[string]commitCase{
+		"name that only a template has": {newChart("charts/shop", "{{ (.Values.sizing).pods | default 6 }}"), files{"eu/web.yaml": "sizing: {pods: 1}"}, "approval: eu/web.yaml"},
+		"name of the release":           {chartFiles, files{"eu/web.yaml": "sizing: {pods: 1}"}, "approval: eu/web.yaml"},
+		"other service":                 {chartFiles, files{"eu/api.yaml": "sizing: {pods: 1}"}, "file: eu/api.yaml"},
+	})
 }
 
 // formatArchive returns a packaged chart with the files of set.
@@ -384,7 +455,8 @@ func TestApprovalOfAnUnrenderedFileBindsToTheRevisions(t *testing.T) {
 	var review api.Review
 	testsupport.RequireNoError(t, json.Unmarshal([]byte(r.Expect(1, "twin review HEAD^ HEAD --json")), &review))
 	r.Expect(0, "twin rehearsal show "+review.Rehearsal.ID, "web.jsonnet")
-	r.Run("twin approve --reason read " + review.Rehearsal.ID)
+	r.Expect(0, "twin approve --reason read "+review.Rehearsal.ID, "Next: apply")
+	r.Expect(0, "twin rehearsal show "+review.Rehearsal.ID, "Next: apply")
 	r.Expect(0, "twin review HEAD^ HEAD", "Open:", "web.jsonnet")
 	commitFiles(t, r, files{"web.jsonnet": "{replicas: 1}"})
 	r.Expect(1, "twin review HEAD~2 HEAD", "## NEEDS AN APPROVAL", "web.jsonnet")

@@ -78,7 +78,7 @@ func TestChartIsRenderedWithItsDependencies(t *testing.T) {
 	r.Write("web/values.yaml", "web: {replicaCount: 9}")
 	r.Commit()
 	r.Replace(valuesPath, "replicaCount: 8", "replicaCount: 1")
-	reviewEdit(r, 0, "No setting differs")
+	reviewEdit(r, 1, "NEEDS AN APPROVAL", "charts/web, whose edit no source that includes it shows")
 	r.Replace(valuesPath, `tag: ""`, "tag: next")
 	reviewEdit(r, 0, "## PASS: web: image")
 	r.Expect(1, `cd charts/web && twin review HEAD~2 HEAD --local "$FLEET"`, "## FAIL: web: image, replicas")

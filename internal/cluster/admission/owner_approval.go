@@ -28,7 +28,6 @@ const (
 func (s *Service) ApproveRehearsal(
 	ctx context.Context, call rollouts.Call, id string, decodeRequest func() (api.ApprovalRequest, error),
 ) (result api.ApprovalResult, err error) {
-	result.HasManifests = len(s.readBindings(id)) > 0
 	described, err := s.describeAdmission(ctx, id)
 	if err != nil {
 		return result, err
@@ -39,6 +38,9 @@ func (s *Service) ApproveRehearsal(
 	var approval ledger.Approval
 	isRetry := false
 	err = s.ledger.ReadLocal(func(view *ledger.View) (err error) {
+		if record, err := rehearsalrecord.Read(view, id); err == nil { // describeAdmission has reported an error.
+			result.HasManifests = record.IsAppliedByDeployer()
+		}
 		described.proposal.Consents = view.ListConsents(described.approvalKey, time.Now())
 		approval, isRetry, err = view.FindConsent(call.RequestID)
 		return err

@@ -161,11 +161,20 @@ func encodeSavedVerdict(saved ledger.Verdict) json.RawMessage {
 	return slices.Concat(openObject, []byte(`,"saved":true,"stats":`), saved.Stats, []byte("}"))
 }
 
+// IsAppliedByDeployer reports whether r is a review of Kubernetes objects, or only of files that twin does not render. Neither has a start.
+func (r *Record) IsAppliedByDeployer() bool {
+	if len(r.Submission.Bindings) > 0 || !bytes.Contains(r.Submission.Change, []byte(spec.UnreviewedService)) {
+		return len(r.Submission.Bindings) > 0
+	}
+	change, err := r.DecodeChange()
+	return err == nil && slices.Equal(change.Services.Names, []string{spec.UnreviewedService})
+}
+
 // BuildSummary uses progress only if the rehearsal is unfinished.
 func (r *Record) BuildSummary(view *ledger.View, progress scheduler.Progress, required scenarioset.Set) api.RehearsalSummary {
 	summary := api.RehearsalSummary{
 		ID: r.ID, Change: r.Change, ChangeName: r.Submission.ChangeName, Snapshot: r.Snapshot, Status: api.RehearsalStatus(r.Status),
-		Author: r.Submission.Author, PullRequest: r.Submission.PullRequest, HasManifests: len(r.Submission.Bindings) > 0,
+		Author: r.Submission.Author, PullRequest: r.Submission.PullRequest, HasManifests: r.IsAppliedByDeployer(),
 		Submitter: r.Submitter, Priority: r.Submission.Priority, SubmittedAt: r.AcceptedAt, ScenarioCount: len(r.Scenarios),
 		ElapsedSeconds: max(0, r.FinishedAt.Sub(r.AcceptedAt).Seconds()), CPUSeconds: r.Outcome.CPUSeconds, Partial: r.isPartial(required),
 	}

@@ -2,7 +2,6 @@ package render
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -62,7 +61,8 @@ func (r *revisions) mayAffectDirectory(file changedFile) bool {
 	for _, current := range r.deployers[r.head] {
 		roots = append(append(roots, current.path), current.inputs...)
 	}
-	return slices.ContainsFunc(roots, func(root string) bool { return isWithin(r.head.locate(file.path), r.head.locate(root)) }) || r.isInput(file)
+	return slices.ContainsFunc(roots, func(root string) bool { return isWithin(r.head.locate(file.path), r.head.locate(root)) }) ||
+		r.isInput(file) || r.altersOutsideDeployment(file.path)
 }
 
 // isInput also counts the sources that are not rendered, such as a component that no kustomization includes.
@@ -99,6 +99,8 @@ func (c *Comparison) addFile(r *revisions, changed changedFile) {
 	case changed.isSubmodule:
 		c.addOmission(path, "which is a submodule; review its commits in its own repository, and ignore it in %s", ConfigFileName)
 	case r.isRead(latest, changed) && latest.hasPath(path), (r.isInertEdit(changed) || r.isUnusedText(changed)) && !r.isInput(changed), hasEqualValues(file):
+	case r.altersOutsideDeployment(path):
+		c.addOmission(path, "which is outside the reviewed directory, and may change how that is deployed; ignore it in %s if it is of another cluster", ConfigFileName)
 	case !hasDocumentExtension(path) || changed.isLink || programPattern.MatchString(path):
 		c.addOmission(path, "which twin does not render; %s", RemedyStateSource)
 	case latest.findChartOfValues(path) != "":
@@ -184,19 +186,19 @@ var templateActionPattern = regexp.MustCompile(`\{[{%]|#@`)
 // checkDeployment adds an omission if a source with changed inputs is deployed otherwise than it is rendered.
 func (c *Comparison) checkDeployment(r *revisions, before, after *renderedSource, changedInputs []string) {
 	t, path := r.head, after.Path
-	isChart, isDifferent := t.isRenderedByHelm(after.source), before.output != after.output
+	isChart, isDifferent, sources := t.isRenderedByHelm(after.source), before.output != after.output, append(slices.Clip(t.sources), after.source)
 	for _, current := range r.deployers[t] {
 		if !current.applies(t, path) {
 			continue
 		}
 		editedFields := listDifferences(listFields(before.objects), listFields(after.objects))
-		if isChart && !slices.ContainsFunc(t.sources, func(from source) bool { return from.Path == path && current.isMatchedBy(t, from) }) ||
+		if isChart && !slices.ContainsFunc(sources, func(from source) bool { return from.Path == path && current.isMatchedBy(t, from) }) ||
 			!isChart && slices.ContainsFunc(editedFields, current.altersObject) {
 			c.addOmission(path, "which %s deploys with values or patches that twin does not apply; move them to a source's `values` in %s, or to a kustomization",
 				current.name, ConfigFileName)
 			return
 		}
-		if isChart && !slices.ContainsFunc(t.sources, func(from source) bool { return from.Path == path && current.hasReleaseOf(t, from) }) {
+		if isChart && !slices.ContainsFunc(sources, func(from source) bool { return from.Path == path && current.hasReleaseOf(t, from) }) {
 			c.addOmission(path, "whose templates depend on the release or namespace that %s gives it; state its `release` and `namespace` in %s", current.name, ConfigFileName)
 			return
 		}
@@ -226,41 +228,5 @@ func (c *Comparison) checkDeployerInputs(r *revisions) {
 				c.addOmission(path, "which %s adds to %s; twin applies only the components of a kustomization", current.name, current.path)
 			}
 		}
-	}
-}
-
-// basePattern matches the path up to the last directory of bases in it.
-var basePattern = regexp.MustCompile(`(?i)^(.*/)?_?(bases?(/|$)|(common|shared)$)`)
-
-// mayBeDeployed reports whether a source that another includes may also be applied on its own, as production is beside a preview that extends it.
-// A directory of bases counts only if an includer is outside it.
-func (r *revisions) mayBeDeployed(included source) bool {
-	directory := basePattern.FindString(included.Path)
-	isBase := directory != "" && slices.ContainsFunc(r.head.includers[included.Path], func(includer string) bool {
-		return !isWithin(r.head.locate(includer), r.head.locate(directory))
-	})
-	if r.head.isChart(included.Path) { // A dependency is usually deployed only through its umbrella.
-		isBase = r.findOtherRenderer(included.Path) == ""
-	}
-	return !isBase || slices.ContainsFunc(r.deployers[r.head], func(current deployer) bool { return current.path == included.Path })
-}
-
-// checkIncludedSource adds an omission if a field of an included source differs, and no source that includes it shows that.
-func (c *Comparison) checkIncludedSource(r *revisions, before, after *renderedSource) {
-	type location struct{ kind, namespace, path string }
-	isShown := map[location]bool{}
-	for _, includer := range r.results[r.head] {
-		if slices.Contains(r.head.includers[after.Path], includer.Path) {
-			previous := cmp.Or(findResult(r.results[r.base], includer.source), &renderedSource{})
-			for _, edited := range listDifferences(listFields(previous.objects), listFields(includer.objects)) {
-				isShown[location{edited.object.Kind, edited.object.Metadata.Namespace, edited.path}] = true
-				isShown[location{edited.object.Kind, "", edited.path}] = true
-			}
-		}
-	}
-	if slices.ContainsFunc(listDifferences(listFields(before.objects), listFields(after.objects)), func(edited field) bool {
-		return !isShown[location{edited.object.Kind, edited.object.Metadata.Namespace, edited.path}]
-	}) {
-		c.addOmission(after.Path, "whose edit no source that includes it shows; state it in %s if it is deployed on its own, or else ignore it", ConfigFileName)
 	}
 }

@@ -264,8 +264,7 @@ func (d *deployer) altersObject(edited field) bool {
 
 // applies reports whether the deployer applies the source at path.
 func (d *deployer) applies(t *tree, path string) bool {
-	rest, hasPrefix := strings.CutPrefix(path, d.path)
-	return path == d.path || (d.path == "." || hasPrefix && rest[0] == '/') && t.findKustomization(d.path) == "" && !t.isChart(d.path) && !t.isChart(path)
+	return path == d.path || d.path != "" && isWithin(t.locate(path), t.locate(d.path)) && t.findKustomization(d.path) == "" && !t.isChart(d.path) && !t.isChart(path)
 }
 
 var (
@@ -293,11 +292,11 @@ func (r *revisions) findOtherRenderer(target string) string {
 			return current.name
 		}
 	}
-	for _, path := range r.listUnreadFiles() {
+	for _, path := range slices.Concat(r.listUnreadFiles(), t.outside.callers) {
 		text := t.readText(path)
-		if strings.Contains(text, filepath.Base(target)) && !sampleValuesPattern.MatchString(path) && valuesOptionPattern.MatchString(text) &&
+		if strings.Contains(text, filepath.Base(t.locate(target))) && !sampleValuesPattern.MatchString(path) && valuesOptionPattern.MatchString(text) &&
 			slices.ContainsFunc(pathPattern.FindAllString(text, -1), func(named string) bool {
-				return filepath.Join(filepath.Dir(path), named) == target || filepath.Join(t.root, named) == t.locate(target)
+				return t.normalizePath(filepath.Join(filepath.Dir(path), named)) == target || filepath.Join(t.root, named) == t.locate(target)
 			}) {
 			return path
 		}

@@ -34,8 +34,31 @@ type tree struct {
 	missingDependencies map[string][]dependency
 	// dependencyBuilds holds the *dependencyBuild of each chart, by its path.
 	dependencyBuilds sync.Map
-	// deployingLines caches listDeployingLines for all scripts, by path.
+	// deployingLines caches listDeployingLines for all programs, by path.
 	deployingLines map[string][]string
+	// valueNames caches listValueNames.
+	valueNames map[string]map[string]bool
+	outside    outsideFiles
+}
+
+// normalizePath returns the shortest form of a path that may leave the reviewed directory and enter it again.
+func (t *tree) normalizePath(path string) string {
+	path, _ = filepath.Rel(t.directory, t.locate(path)) // Both are absolute.
+	return path
+}
+
+func (t *tree) getRootPath() string {
+	path, _ := filepath.Rel(t.directory, t.root) // Both are absolute.
+	return path
+}
+
+// listEntryNames returns nil unless directory exists.
+func (t *tree) listEntryNames(directory string) (names []string) {
+	entries, _ := os.ReadDir(t.locate(directory))
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names
 }
 
 func (t *tree) locate(path string) string { return filepath.Join(t.directory, path) }

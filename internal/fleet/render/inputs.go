@@ -162,18 +162,35 @@ func (t *tree) findEnclosingChart(path string) (chart string) {
 	return chart
 }
 
-// mayHoldValues reports whether a document is in chart, or the chart's values have half of its top-level names.
+// mayHoldValues reports whether a document is in chart, has the chart's name, or the chart's values and templates have half of its top-level names.
 func (t *tree) mayHoldValues(path, chart string) bool {
 	if enclosing := t.findEnclosingChart(path); enclosing != "" && (enclosing != "." || strings.Contains(path, "values")) {
 		return enclosing == chart
 	}
-	fields, commonCount := t.readMapping(path), 0
-	for name := range t.readMapping(filepath.Join(chart, "values.yaml")) {
-		if _, isCommon := fields[name]; isCommon {
+	fields, commonCount, isKnown := t.readMapping(path), 0, t.listValueNames(chart)
+	for name := range fields {
+		if isKnown[name] || (File{Path: path}).GetServiceName() == t.getReleaseName(source{Path: chart}) {
 			commonCount++
 		}
 	}
 	return len(fields) > 0 && 2*commonCount >= len(fields)
+}
+
+// listValueNames returns the top-level names that the values or the templates of chart have.
+func (t *tree) listValueNames(chart string) map[string]bool {
+	if t.valueNames[chart] == nil {
+		isKnown := map[string]bool{}
+		for name := range t.readMapping(filepath.Join(chart, "values.yaml")) {
+			isKnown[name] = true
+		}
+		for _, path := range t.listFiles(filepath.Join(chart, "templates")) {
+			for _, match := range valueNamePattern.FindAllStringSubmatch(t.readText(path), -1) {
+				isKnown[match[1]] = true
+			}
+		}
+		t.valueNames[chart] = isKnown
+	}
+	return t.valueNames[chart]
 }
 
 // findChartOfValues returns a chart of which a document may hold values, or "".

@@ -12,7 +12,7 @@ import (
 
 var (
 	// definitionPattern matches a program that defines objects, and commandPattern a command that deploys them.
-	definitionPattern = regexp.MustCompile(`\b(helm_release|kubectl_manifest|cdk8s|pulumi)|resource "kubernetes_|apiVersion"?:`)
+	definitionPattern = regexp.MustCompile(`\b(helm_release|kubectl_manifest|cdk8s|pulumi)|resource "kubernetes_|apiVersion"?:|\buses:.*\b(k8s-deploy|k8s-bake|[/-]helm@)`)
 	commandPattern    = regexp.MustCompile(`\b(helm\b.{0,80}\b(upgrade|install|template)|kubectl\b.{0,80}\b(apply|create|replace|patch|set|scale|delete)|` +
 		`kustomize\W+edit|argocd\W+app|helmfile|skaffold\W+(run|deploy))\b|\s--(set(-\w+)?|values)\b`)
 	commentPattern = regexp.MustCompile(`^\s*($|#|//)`)
@@ -22,10 +22,16 @@ var (
 	// scriptPattern matches the programs that share variables with the files that they name.
 	scriptPattern = regexp.MustCompile(`\.((ba|z)?sh|ps1|mk|tf)$|(^|/)(Makefile|[Jj]ustfile|Jenkinsfile|Taskfile\.ya?ml|\.gitlab-ci\.yml|\.travis\.yml|cloudbuild\.yaml)$|` +
 		`(^|/)\.(github|circleci)/.*\.ya?ml$`)
-	scriptNamePattern = regexp.MustCompile(`[\w.-]+\.((ba|z)?sh|ps1|mk)\b`)
+	scriptNamePattern = regexp.MustCompile(`[\w.-]+\.((ba|z)?sh|ps1|mk|py|rb|[cm]?[jt]s)\b`)
 	includePattern    = regexp.MustCompile(`(^|[\s;])(source|\.|-?include)\s`)
 	// modulePattern's group is the directory of a local module of Terraform.
 	modulePattern = regexp.MustCompile(`\bsource\s*=\s*"(\.\.?/[^"]*)"`)
+	// providerVersionsPattern matches the block in which Terraform pins its plugins.
+	providerVersionsPattern = regexp.MustCompile(`\brequired_providers\s*\{([^{}]|\{[^{}]*\})*\}`)
+	// hereDocumentPattern's group is the delimiter of the here-document that a line starts.
+	hereDocumentPattern = regexp.MustCompile(`<<-?\s*["']?(\w+)`)
+	// remoteModulePattern matches the use of any other module, which may deploy.
+	remoteModulePattern = regexp.MustCompile(`(?ms)^\s*module\s+"?[\w-]+"?\s*\{.*?\bsource\s*=\s*"[^.]`)
 )
 
 // programFile holds the lines of a file, without comments.
@@ -38,8 +44,39 @@ type programFile struct {
 
 func (t *tree) readProgramFile(path string) *programFile {
 	text := t.readText(path)
+	if filepath.Ext(path) == ".tf" {
+		text = providerVersionsPattern.ReplaceAllString(text, "")
+	}
 	lines := slices.DeleteFunc(strings.Split(strings.NewReplacer("\\\n", " ", "\\\r\n", " ").Replace(text), "\n"), commentPattern.MatchString)
-	return &programFile{path, lines, definitionPattern.MatchString(text) || t.isInGenerator(path), slices.ContainsFunc(lines, commandPattern.MatchString)}
+	if scriptPattern.MatchString(path) {
+		lines = joinHereDocuments(lines)
+		text = strings.Join(slices.DeleteFunc(slices.Clone(lines), isDefiningHereDocument), "\n")
+	}
+	hasCommand := slices.ContainsFunc(lines, isDeployingLine)
+	runsTool := !scriptPattern.MatchString(path) && (hasCommand || toolNamePattern.MatchString(text)) && executionPattern.MatchString(text)
+	hasRemoteModule := filepath.Ext(path) == ".tf" && remoteModulePattern.MatchString(strings.Join(lines, "\n"))
+	return &programFile{path, lines, definitionPattern.MatchString(text) || runsTool || hasRemoteModule || t.isInGenerator(path), hasCommand}
+}
+
+// joinHereDocuments makes one line of each here-document and its command.
+func joinHereDocuments(lines []string) (joined []string) {
+	for index := 0; index < len(lines); index++ {
+		line := lines[index]
+		if match := hereDocumentPattern.FindStringSubmatch(line); match != nil {
+			length := max(slices.IndexFunc(lines[index:], func(other string) bool { return strings.TrimSpace(other) == match[1] }), 0)
+			line, index = strings.Join(lines[index:index+length+1], "\n"), index+length
+		}
+		joined = append(joined, line)
+	}
+	return joined
+}
+
+func isDefiningHereDocument(line string) bool {
+	return strings.Contains(line, "\n") && definitionPattern.MatchString(line)
+}
+
+func isDeployingLine(line string) bool {
+	return commandPattern.MatchString(line) || isDefiningHereDocument(line)
 }
 
 // listLinkKeys returns the name of a script and of those that it names, or for Terraform, the directories of the file and of its modules.
@@ -55,13 +92,16 @@ func (f *programFile) listLinkKeys() []string {
 	return keys
 }
 
-// listPrograms groups the scripts that are not ignored. Those that share a link key, directly or through others, are one program.
+// listPrograms groups the scripts and the deploying modules of the repository that are not ignored. Those that share a link key, directly or through others, are one program.
 func (t *tree) listPrograms() (programs [][]*programFile) {
 	var files []*programFile
 	filesByKey := map[string][]*programFile{}
-	for _, path := range t.listFiles(".") {
-		if scriptPattern.MatchString(path) && !t.config.isIgnored(path) {
-			file := t.readProgramFile(path)
+	for _, path := range t.listFiles(t.getRootPath()) {
+		isScript := scriptPattern.MatchString(path)
+		if t.config.isIgnored(path) || !isScript && (!moduleExtensionPattern.MatchString(path) || testModulePattern.MatchString(path) || !mayDeploy(t.readText(path))) {
+			continue
+		}
+		if file := t.readProgramFile(path); isScript || file.definesObjects {
 			files = append(files, file)
 			for _, key := range file.listLinkKeys() {
 				filesByKey[key] = append(filesByKey[key], file)
@@ -87,10 +127,16 @@ func (t *tree) listPrograms() (programs [][]*programFile) {
 
 // listDeployingLines returns the result of selectDeployingLines for a file of a program.
 func (t *tree) listDeployingLines(path string) []string {
-	if t.deployingLines == nil && scriptPattern.MatchString(path) {
+	if t.deployingLines == nil {
 		t.deployingLines = map[string][]string{}
+		isVisited := map[string]bool{}
 		for _, program := range t.listPrograms() {
 			maps.Copy(t.deployingLines, selectDeployingLines(program))
+			for _, file := range program {
+				if moduleExtensionPattern.MatchString(file.path) {
+					t.addModules(file.path, isVisited)
+				}
+			}
 		}
 	}
 	if lines, isCached := t.deployingLines[path]; isCached {
@@ -115,7 +161,7 @@ func selectDeployingLines(program []*programFile) map[string][]string {
 	assignments := map[string][]string{}
 	for _, file := range program {
 		for _, line := range file.lines {
-			if file.definesObjects || filepath.Ext(file.path) == ".tf" || commandPattern.MatchString(line) ||
+			if file.definesObjects || filepath.Ext(file.path) == ".tf" || isDeployingLine(line) ||
 				slices.ContainsFunc(scriptNamePattern.FindAllString(line, -1), func(name string) bool { return isDeployingName[name] || includePattern.MatchString(line) }) {
 				queue = append(queue, line)
 			} else if match := assignmentPattern.FindStringSubmatch(line); match != nil {

@@ -80,6 +80,7 @@ func CompareRevisions(ctx context.Context, directory, base, head, temporaryDirec
 	}) {
 		return c, nil
 	}
+	r.base.outside, r.head.outside = r.base.findOutsideFiles(), r.head.findOutsideFiles()
 	if r.results, err = r.renderSources(ctx, r.base.sources, r.head.sources); err != nil {
 		return nil, err
 	}
@@ -87,6 +88,7 @@ func CompareRevisions(ctx context.Context, directory, base, head, temporaryDirec
 		for _, result := range results {
 			r.deployers[t] = append(r.deployers[t], t.listDeployers(result.objects)...)
 		}
+		r.deployers[t] = append(r.deployers[t], t.outside.deployers...)
 	}
 	if err := cmp.Or(c.addRenderings(r), c.checkIncludedSources(ctx, r)); err != nil {
 		return nil, err
@@ -114,7 +116,7 @@ func checkOutRevisions(ctx context.Context, directory, base, head, temporaryDire
 	var group errgroup.Group
 	for index, revision := range []string{base, head} {
 		root := filepath.Join(temporaryDirectory, []string{"base", "head"}[index])
-		t := &tree{revision: revision, root: root, directory: filepath.Join(root, repo.prefix)}
+		t := &tree{revision: revision, root: root, directory: filepath.Join(root, repo.prefix), valueNames: map[string]map[string]bool{}}
 		trees[index] = t
 		group.Go(func() error {
 			if t.id, errs[index] = repo.resolveTree(ctx, revision); errs[index] == nil {
@@ -275,18 +277,4 @@ func (r *revisions) listRenderings(t, other *tree) (renderings []manifest.Render
 		renderings = append(renderings, rendering)
 	}
 	return renderings
-}
-
-// checkIncludedSources renders those that may be deployed, and whose inputs differ.
-func (c *Comparison) checkIncludedSources(ctx context.Context, r *revisions) error {
-	sources := slices.DeleteFunc(slices.Clone(r.head.includedSources), func(included source) bool {
-		return r.base.inputs[included.Path] == nil || len(r.listChangedInputs(included.Path)) == 0 || !r.mayBeDeployed(included)
-	})
-	results, err := r.renderSources(ctx, sources, sources)
-	for index := range sources {
-		if before, after := results[r.base][index], results[r.head][index]; before.err == nil && after.err == nil {
-			c.checkIncludedSource(r, before, after)
-		}
-	}
-	return err
 }
