@@ -40,8 +40,8 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K24 | A harmful object passes with a compensating one that is never applied (`edit-passes-by-unapplied-object`) | Failed attempt | XF. The fix for 0.6.0 refused reviewed Helm upgrades halfway, and was undone (`helm-order-refuses-reviewed-upgrade`). Later edits no longer count on the unapplied object: `TestALaterReviewIsRehearsedOnOnlyTheAdmittedObjects`. |
 | K25 | The webhook gates no Services, routes or Secrets; Argo's and Flagger's steps check no approval or ConfigMap | Partly fixed | Flagger's blue/green, A/B and mirroring now count as steps: `TestNextStepFollowsTheController`. The rest remains. |
 | K26 | An admission that commits after its timeout escapes the mutex (`late-admission-escapes-its-mutex`) | Fixed | `TestACommandIsRefusedOnceItsPremisesAreOutdated` |
-| K27 | Other rollouts see a Kubernetes change only once a recording has it | Partly fixed | Forward stages and rehearsed reverts: `TestStageIsAlsoRehearsedWithTheAdmittedEditsThatNoRecordingHas`. XF `revert-ignores-admitted-edit`. It also remains for incidents, and for an admission after the start of a last stage's rehearsal. |
-| K28 | A chart's unusual values file passes as an application's (`unrecognized-chart-values-pass-as-opaque`) | Partly fixed | In `twin review`: `TestEveryChangedFileIsAccountedFor`. It remains for a file that no deployer names. |
+| K27 | Other rollouts see a Kubernetes change only once a recording has it (`stage-ignores-admitted-edits`) | Fixed | The tests of `test/gate/admitted_edit_test.go`: stages, incidents, reverts, and admissions beside a running rollout. |
+| K28 | A chart's unusual values file passes as an application's (`unrecognized-chart-values-pass-as-opaque`) | Partly fixed | `TestEveryChangedFileIsAccountedFor`, `TestValuesWithTheNameOfAServiceNeedAnApproval`. No fix is possible if the repository has neither the chart nor a deployer, and the fleet was not imported from Kubernetes. |
 | K29 | Conditional fields and `lookup` are not reviewed (`conditional-template-is-not-reviewed`) | Fixed | Same test, and `TestEditBehindAHelperOrADependencyNeedsAnApproval` |
 | K30 | The import ignores node selectors and volumes' zones, and pools share spares (`tainted-nodes-count-as-spares`, `small-workload-lacks-spares`) | Not reached | The model needs several pools. |
 | K31 | A short startup deadline is not simulated, and a pushed target shifts with a sidecar (`diff-drops-probe-timing`, `pushed-target-keeps-old-capacity`) | Not reached | |
@@ -67,7 +67,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K51 | A paused virtual machine applies on an expired permit (`known-32`) | No fix | Its expected failure was removed; the manual states the assumption. |
 | K52 | A request that 0.3.0 served acts again if retried after the upgrade (`retry-across-upgrade-acts-twice`) | No fix | |
 | K53 | A write error stays in `twin status` after the revert (`write-error-outlasts-revert`) | Fixed | `TestWriteErrorEndsWithTheRevertOfItsRollout` |
-| K54 | Later edits are rehearsed on an admission that was never stored (`unstored-edit-refuses-its-correction`) | Partly fixed | For its correction: `TestAnEditIsNotRehearsedOnOneThatWasNeverStored`. It still counts for other edits. |
+| K54 | Later edits are rehearsed on an admission that was never stored (`unstored-edit-refuses-its-correction`) | Partly fixed | `TestAnEditIsNotRehearsedOnOneThatWasNeverStored`, `TestReversedTemplateDoesNotCountForOtherChanges`. A write that the API server refuses after the webhook still counts for other edits, until the next recording. |
 | K55 | A restored server counts one halt's confirmations for the next (`halt-id-ignored-after-restore`) | Fixed | `TestAConfirmationEndsOnceItsHostHasDroppedTheHalt` |
 | K56 | The console checks a rollout's state before an action's commit, not in it (`key-of-start-disables-expected-state`) | Partly fixed | `TestExpectedStateHoldsWithTheKeyOfAStart`. It remains for a resume. |
 | K57 | Outcomes take retries for demand, blame the last rollout, ignore callers, and can stay `pending` (`retries-pass-as-demand`) | Partly fixed | Retries of recorded callers: `TestRetriesOfStableCallersAreNoDemand`. Of outside clients, from the completion on: `TestRetriesOfOutsideClientsSinceTheRolloutAreNoDemand`. XF for a later onset. The other three remain. |
@@ -162,11 +162,9 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Push | A moved host that lost its agent's data shows drift until another host of its new service has reported, or for good if there is none. | Developer |
 | Restore | An agent of 0.5.0 or earlier to which the lost ledger had named no key counts as a new host. | Developer |
 | Restore | With an agent of 0.5.0, a new host whose file is invalid at the agent's start still gets no committed config after a restore. | Developer |
-| Review | Reproduced: an umbrella's override hides the edit of a chart that is also deployed alone (XF `umbrella-hides-edit-of-dependency`). | Tester |
-| Review | It may miss deployers outside the reviewed directory. | Developer |
-| Review | `.Files.Get` with a computed name may need an approval for nothing. With only omissions, `twin approve` still prints "Next: twin rollout start". | Developer |
-| Review | It misses imports of programs, and remote Terraform modules. | Developer |
-| Review | A production overlay below `base`, or named `common` or `shared`, with an includer outside that directory counts as a base. | Developer |
+| Review | `.Files.Get` with a computed name may need an approval for nothing. | Developer |
+| Review | It follows no import of a deploying program in another language than Python, JavaScript, Ruby or Go. | Developer |
+| Review | A kustomization at or below `base` that extends no other, and that nothing in the repository deploys, counts as a base. | Developer |
 | Review | An ApplicationSet's `{{path}}` with values or patches needs an approval in every directory. | Developer |
 | Review | The approvals for edits behind helpers and dependencies were not measured on public repositories. | Developer |
 | Scale | Measured on 8 loaded cores: one further key on 40,000 hosts with 100 managed keys needs 19 to 30 s until its first stage, and 3 s for that stage. The targets are 15 and 2. Later stages of 100 keys spend about 10 s in `model.assignVariants`. | Developer |

@@ -7,12 +7,15 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 // admitCPULimit reviews and admits an edit of the CPU limit of api from one core.
 func (c *testCluster) admitCPULimit(millicores int) {
+	testsupport.AssertEqual(c, "refusal of the edit", c.requestCPULimit(millicores, false).Reason, "")
+}
+
+func (c *testCluster) requestCPULimit(millicores int, isStaged bool) (decision api.ObjectDecision) {
 	formatDeployment := func(millicores int) string {
 		return fmt.Sprintf(`{"apiVersion": "apps/v1", "kind": "Deployment", "metadata": {"name": "api"},
 			"spec": {"template": {"spec": {"containers": [{"name": "api", "image": "api:1", "resources": {"limits": {"cpu": "%dm"}}}]}}}}`, millicores)
@@ -21,12 +24,11 @@ func (c *testCluster) admitCPULimit(millicores int) {
 	id := testsupport.RequireValue(c.Client.SubmitRehearsal(c.Context(), api.RehearsalRequest{Manifests: &api.Manifests{Base: before, Head: after}})).ID
 	testsupport.RequireValue(c.Client.WaitForRehearsal(c.Context(), id, nil))
 	c.runCommand("approve", id, "--reason", "test")
-	var decision api.ObjectDecision
 	c.waitUntil("the gate has rehearsed the edit", func() bool {
-		decision = testsupport.RequireValue(c.Client.AdmitObject(c.Context(), api.ObjectAdmissionRequest{OldObject: before, NewObject: after}))
+		decision = testsupport.RequireValue(c.Client.AdmitObject(c.Context(), api.ObjectAdmissionRequest{OldObject: before, NewObject: after, IsStaged: isStaged}))
 		return decision.RetryAfterSeconds == 0
 	})
-	testsupport.AssertEqual(c, "refusal of the edit", decision.Reason, "")
+	return decision
 }
 
 func TestStageIsAlsoRehearsedWithTheAdmittedEditsThatNoRecordingHas(t *testing.T) {
@@ -51,6 +53,37 @@ func TestRevertIsRehearsedIfOnlyAnAdmittedEditDependsOnIt(t *testing.T) {
 	c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.55}, "")
 	saving := c.waitForStatus(c.pushCallFactor("0.2"), api.RolloutComplete).ID
 	c.admitCPULimit(400)
-	isAccepted := clustertest.RunCommand(c, c.Cluster, "rollout", "revert", saving).ExitCode == 0
-	knownbug.Expect(t, "revert-ignores-admitted-edit", isAccepted, "the revert of a saving overloads the pods whose CPU was cut")
+	c.assertRefusal("the change fails", "rollout", "revert", saving)
+}
+
+func TestHarmlessRevertPassesBesideAnAdmittedEdit(t *testing.T) {
+	c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.2}, "")
+	id := c.waitForStatus(c.pushCallFactor("1.1"), api.RolloutComplete).ID
+	c.admitCPULimit(950)
+	clustertest.RunCommand(c, c.Cluster, "rollout", "revert", id)
+	c.waitForStatus(id, api.RolloutReverted)
+}
+
+func TestStageOfAnIncidentIsAlsoRehearsedWithTheAdmittedEdits(t *testing.T) {
+	c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.2}, "")
+	c.admitCPULimit(400)
+	c.assertStageDecision(c.pushCallFactor("3", "--incident", "4711"), 0, false)
+}
+
+func TestAdmissionIsAlsoRehearsedWithTheRunningRollouts(t *testing.T) {
+	c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.2}, "")
+	c.restartWithBlockableReloads("web")
+	defer c.blockReloads()()
+	c.pushCallFactor("3")
+	c.waitForValue("call_factor", "3", listHosts("web")...)
+	assertContains(t, c.requestCPULimit(400, false).Reason, "a running rollout")
+	c.admitCPULimit(950)
+}
+
+func TestReversedTemplateDoesNotCountForOtherChanges(t *testing.T) {
+	c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.2}, "")
+	id := c.requestCPULimit(400, true).Rollout.ID
+	clustertest.RunCommand(c, c.Cluster, "rollout", "revert", id)
+	c.waitForStatus(id, api.RolloutReverted)
+	c.assertTripledCalls(true)
 }

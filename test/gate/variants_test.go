@@ -37,10 +37,10 @@ func (c *testCluster) blockReloads() (unblock func()) {
 }
 
 // pushCallFactor starts a rollout of web with one stage.
-func (c *testCluster) pushCallFactor(factor string) string {
+func (c *testCluster) pushCallFactor(factor string, flags ...string) string {
 	rehearsal := c.rehearseChange("services: [web], set: {call_factor: "+factor+"}, accept: [{service: api, check: cost, up_to: 1000}]", "rollout: [{budget: 100%, bake: 0s}]")
 	c.runCommand("approve", rehearsal.ID, "--reason", "the calls need more hosts")
-	return c.startRollout(rehearsal.ID)
+	return c.startRollout(rehearsal.ID, flags...)
 }
 
 // haltBeforeCompletion returns a rollout that has tripled the calls on all hosts of web.

@@ -179,9 +179,9 @@ func selectRefitAttempt(now time.Time, getStatus func(attempt string) string) st
 type checkedReview struct {
 	*startAttempt
 	review *reviews.Review
-	// admittedPushes holds the admitted edits that concern review, and that the recording of pinned lacks.
-	pinned         catalog.PinnedConfig
-	admittedPushes []snapshot.Push
+	pinned catalog.PinnedConfig
+	// pendingPushes is the result of listPendingPushes for pinned.
+	pendingPushes [][]snapshot.Push
 }
 
 // checkReview returns the result of review, or of the rehearsal that has replaced its outdated fit. If that needs further verdicts,

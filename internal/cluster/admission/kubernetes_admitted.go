@@ -19,6 +19,8 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/scenarioset"
 	"github.com/kobaltline/twin/internal/fleet/manifest"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -26,9 +28,40 @@ import (
 // because a review's objects arrive one by one, and the API server asks again if a write conflicts.
 const admittedApprovalLifetime = 15 * time.Minute
 
-func (c *checkedReview) readAdmittedPushes() ([]snapshot.Push, error) {
-	admitted, err := c.listAdmittedReviews(c.pinned.RecordingID)
-	return reviews.ListAdmittedPushes(&c.pinned.Fleet, admitted, c.review, c.reviewIndex.WasAdmitted), err
+// listPendingPushes returns the states beyond the committed config on which the review must pass: with the admitted edits, and also with the
+// running rollouts, whose last stages may have been rehearsed without the review. The stages of those wait for a review that is partly admitted.
+func (c *checkedReview) listPendingPushes() (states [][]snapshot.Push, err error) {
+	admitted, isStored, err := c.listAdmittedReviews(c.pinned.RecordingID)
+	pushes := reviews.ListAdmittedPushes(&c.pinned.Fleet, admitted, c.review, isStored)
+	if len(pushes) > 0 {
+		states = append(states, pushes)
+	}
+	services := reviews.ListModelledServices(&c.pinned.Fleet.Config, c.review.Change)
+	if err != nil || len(services) == 0 || slices.Contains(admitted, c.review) {
+		return states, err
+	}
+	var running []records.Details
+	err = c.push.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) error {
+		for _, rollout := range mirror.State.ListRollouts() {
+			isRefused := rollout.StageCount == 0 && rollout.Failure != nil
+			if details := records.DecodeDetails(rollout); rollout.Status == plan.StatusForward && !isRefused && details.Workload == "" && !details.IsUnmodelled {
+				running = append(running, details)
+			}
+		}
+		return nil
+	})
+	combined := slices.Clone(pushes)
+	for _, details := range running {
+		change, err := c.rollouts.ReadRolloutChange(details)
+		if err != nil {
+			return nil, err
+		}
+		combined = append(combined, reviews.ListRolloutPushes(&c.pinned.Fleet, change, services)...)
+	}
+	if len(combined) > len(pushes) {
+		states = append(states, combined)
+	}
+	return states, err
 }
 
 // saveAdmission records an admitted edit, unless the request is a dry run. It returns errRehearsing if a concurrent admission
@@ -41,9 +74,7 @@ func (s *Service) saveAdmission(
 		return err
 	}
 	var sequence uint64
-	if slices.ContainsFunc(change.Services.Names, func(service string) bool {
-		return !manifest.SelectModelledEdit(&checked.pinned.Fleet.Config, change, service).IsEmpty()
-	}) {
+	if len(reviews.ListModelledServices(&checked.pinned.Fleet.Config, change)) > 0 {
 		s.admissionMutex.Lock()
 		defer s.admissionMutex.Unlock()
 		// The ledger checks the sequence, because a commit can outlast its timeout, and so the mutex.
@@ -51,7 +82,7 @@ func (s *Service) saveAdmission(
 			sequence = view.CountOrderedAdmissions() + 1
 			return nil
 		})
-		if current, err := checked.readAdmittedPushes(); err != nil || sequenceError != nil || !reflect.DeepEqual(current, checked.admittedPushes) {
+		if current, err := checked.listPendingPushes(); err != nil || sequenceError != nil || !reflect.DeepEqual(current, checked.pendingPushes) {
 			return cmp.Or(err, sequenceError, errRehearsing)
 		}
 	}
@@ -102,14 +133,20 @@ func (c *checkedReview) checkWithAdmittedEdits(ctx context.Context) error {
 	pinned, err := c.catalog.PinCommitted(ctx)
 	if err == nil {
 		c.pinned = pinned
-		c.admittedPushes, err = c.readAdmittedPushes()
+		c.pendingPushes, err = c.listPendingPushes()
 	}
-	if err != nil || len(c.admittedPushes) == 0 {
-		return err
+	for _, pushes := range c.pendingPushes {
+		if err == nil {
+			err = c.checkWithPushes(ctx, pushes)
+		}
 	}
-	combined := pinned.Mix
-	combined.Pushes = slices.Concat(combined.Pushes, c.admittedPushes)
-	derived, err := c.catalog.DeriveSnapshot(ctx, pinned.Snapshot, combined)
+	return err
+}
+
+func (c *checkedReview) checkWithPushes(ctx context.Context, pushes []snapshot.Push) error {
+	combined := c.pinned.Mix
+	combined.Pushes = slices.Concat(combined.Pushes, pushes)
+	derived, err := c.catalog.DeriveSnapshot(ctx, c.pinned.Snapshot, combined)
 	if err != nil {
 		return err
 	}
@@ -121,18 +158,18 @@ func (c *checkedReview) checkWithAdmittedEdits(ctx context.Context) error {
 	if isRefusal(err) {
 		c.details.Snapshot = derived.ID // A new fit must pass there.
 		var services []string
-		for _, push := range c.admittedPushes {
+		for _, push := range pushes {
 			services = append(services, push.Service)
 		}
-		err = api.Errorf(api.CodeGateRefused, "together with the edits of %.300s that `twin history` lists as admitted since the newest recording, %v. "+
-			"Review it again once a recording has those", strings.Join(slices.Compact(services), ", "), err)
+		err = api.Errorf(api.CodeGateRefused, "together with the edits of %.300s that `twin history` lists as admitted since the newest recording, or that a running rollout has, %v. "+
+			"Review it again once a recording has the former, and the rollouts have ended", strings.Join(slices.Compact(services), ", "), err)
 	}
 	return err
 }
 
 // ListConcurrentPushes returns the modelled edits of Kubernetes objects that pinned lacks, and that concern a stage of the rollout of rehearsalID to services.
 func (s *Service) ListConcurrentPushes(pinned *catalog.PinnedConfig, rehearsalID string, services []string) ([]snapshot.Push, error) {
-	admitted, err := s.listAdmittedReviews(pinned.RecordingID)
+	admitted, isStored, err := s.listAdmittedReviews(pinned.RecordingID)
 	if err != nil || len(admitted) == 0 {
 		return nil, err
 	}
@@ -142,15 +179,25 @@ func (s *Service) ListConcurrentPushes(pinned *catalog.PinnedConfig, rehearsalID
 		own = cmp.Or(found...)
 		return err
 	})
-	return reviews.ListConcurrentPushes(&pinned.Fleet, admitted, services, own, s.reviewIndex.WasAdmitted), err
+	return reviews.ListConcurrentPushes(&pinned.Fleet, admitted, services, own, isStored), err
 }
 
 // listAdmittedReviews returns the review of each admission since the end of a recording, oldest first.
-func (s *Service) listAdmittedReviews(recordingID string) (reviews []*reviews.Review, err error) {
+// isStored is false for an edit that was not admitted, and for a pod template that its rollout has reversed.
+func (s *Service) listAdmittedReviews(recordingID string) (admitted []*reviews.Review, isStored func(*manifest.Binding) bool, err error) {
+	isReversed := map[*manifest.Binding]bool{}
 	err = s.ledger.ReadLocal(func(view *ledger.View) error {
 		recording, _ := view.GetSnapshot(recordingID)
-		reviews, err = s.reviewIndex.ListAdmitted(view, recording.RecordingEnd)
+		admitted, err = s.reviewIndex.ListAdmitted(view, recording.RecordingEnd)
+		for _, review := range admitted {
+			for _, binding := range review.ListTemplateBindings() {
+				rollouts, _, readErr := listWorkloadRollouts(view, review.ID, binding.Service)
+				isReversed[binding], err = len(rollouts) > 0 && rollouts[len(rollouts)-1].Status == plan.StatusReverted, cmp.Or(err, readErr)
+			}
+		}
 		return err
 	})
-	return reviews, err
+	return admitted, func(binding *manifest.Binding) bool {
+		return !isReversed[binding] && s.reviewIndex.WasAdmitted(binding)
+	}, err
 }

@@ -3,11 +3,15 @@ package reviews
 import (
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/cluster/rehearsalrecord"
 	"github.com/kobaltline/twin/internal/fleet/manifest"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/push/mix"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
 // ListAdmittedPushes returns the modelled edits that the admitted objects of reviews have for the services of next, and for related ones.
@@ -100,6 +104,78 @@ func ListConcurrentPushes(fleet *snapshot.Fleet, admitted []*Review, services []
 		pushes[index].IsConcurrent = true
 	}
 	return pushes
+}
+
+// ListEditedServices returns the services with a modelled edit in a review of which an object was admitted from start on, and after the end of recording.
+// It needs no Index, whose first scan would delay a revert.
+func ListEditedServices(view *ledger.View, recording *plan.Recording, start time.Time) (services []string) {
+	if view.CountOrderedAdmissions() == 0 {
+		return nil
+	}
+	isRead := map[string]bool{}
+	for event := range view.ScanHistory("") {
+		if event.Time.Before(start) || event.Time.Before(recording.EndedAt) {
+			break
+		}
+		if event.Kind != ledger.EventAdmitted || isRead[event.Rehearsal] {
+			continue
+		}
+		isRead[event.Rehearsal] = true
+		record, err := rehearsalrecord.Read(view, event.Rehearsal)
+		var change *spec.Change
+		if err == nil {
+			change, err = record.DecodeChange()
+		}
+		if err == nil { // An unreadable review must not prevent a revert.
+			services = append(services, ListModelledServices(&recording.Fleet, change)...)
+		}
+	}
+	return services
+}
+
+// ListModelledServices returns those in which the change of a review has a modelled edit.
+func ListModelledServices(config *spec.FleetConfig, change *spec.Change) []string {
+	return slices.DeleteFunc(slices.Clone(change.Services.Names), func(service string) bool { return manifest.SelectModelledEdit(config, change, service).IsEmpty() })
+}
+
+// ListRolloutPushes returns the modelled edits that the change of an unfinished rollout has for the services that are related to services.
+func ListRolloutPushes(fleet *snapshot.Fleet, change *spec.Change, services []string) (pushes []snapshot.Push) {
+	zones := []string{""}
+	if slices.ContainsFunc(change.Edits, func(edit spec.ScopedEdit) bool { return len(edit.Zones) > 0 }) {
+		zones = nil
+		for _, zone := range fleet.Zones {
+			zones = append(zones, zone.Name)
+		}
+	}
+	names := fleet.ServiceNames()
+	for index, isRelated := range findRelatedServices(fleet, services) {
+		if !isRelated {
+			continue
+		}
+		for _, zone := range zones {
+			push := snapshot.Push{Service: names[index], Edit: manifest.SelectModelledKeys(&fleet.Config, change.GetEdit(names[index], zone))}
+			if zone != "" {
+				push.Zones = []string{zone}
+			}
+			if len(change.Accept) > 0 { // Its harm was approved, and does not count against a later change.
+				push.Baseline = push.Edit
+			}
+			if !push.IsEmpty() {
+				pushes = append(pushes, push)
+			}
+		}
+	}
+	return pushes
+}
+
+// ListTemplateBindings returns the bindings of r that edit only the pod template of a workload, which a reversal restores.
+func (r *Review) ListTemplateBindings() (bindings []*manifest.Binding) {
+	for index := range r.bindings {
+		if r.bindings[index].EditsOnlyTemplate() {
+			bindings = append(bindings, &r.bindings[index])
+		}
+	}
+	return bindings
 }
 
 func (r *Review) hasSameEdits(other *Review) bool {

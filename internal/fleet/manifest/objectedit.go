@@ -315,6 +315,13 @@ func (b *Binding) HasOldValuesOf(other *Binding) bool {
 	})
 }
 
+// EditsOnlyTemplate reports whether b is of a workload, and edits nothing outside its pod template.
+func (b *Binding) EditsOnlyTemplate() bool {
+	return b.Service != "" && slices.Equal(b.Counts, []string{keptCount}) && !slices.ContainsFunc(b.Paths, func(path string) bool {
+		return !strings.HasPrefix(path, templateMetadataPrefix) && !strings.HasPrefix(path, templateSpecPrefix)
+	})
+}
+
 // IsApplied reports whether a workload has the reviewed values and the reviewed pod template.
 func (b *Binding) IsApplied(workload *Object) bool {
 	return b.Service != "" && b.Key == workload.GetKey() && b.matchesNamespace(workload.Namespace) &&

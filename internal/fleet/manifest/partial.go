@@ -25,7 +25,12 @@ func SelectModelledEdit(config *spec.FleetConfig, change *spec.Change, service s
 	if !slices.Contains(change.Services.Names, service) {
 		return spec.Edit{}
 	}
-	edit := change.GetEdit(service, "").FilterKeys(func(key string) bool { return len(config.ListAffectedKeys(key)) > 0 })
+	return SelectModelledKeys(config, change.GetEdit(service, ""))
+}
+
+// SelectModelledKeys returns edit without its envelope, and without the keys that affect no built-in one.
+func SelectModelledKeys(config *spec.FleetConfig, edit spec.Edit) spec.Edit {
+	edit = edit.FilterKeys(func(key string) bool { return len(config.ListAffectedKeys(key)) > 0 })
 	edit.Envelope = spec.Envelope{}
 	return edit
 }

@@ -168,9 +168,20 @@ type Context struct {
 	Model string `json:"model"`
 }
 
-// computeContext returns the Context of a rollout after the decision. Its opaque keys affect other services only if they were measured to save CPU.
+// computeContext returns the Context of a rollout after the decision.
 func (d *Decision) computeContext(rollout *Rollout, targets []Target) Context {
 	footprint, own := d.state.computeCommitFootprint(targets), sha256.New()
+	for _, name := range footprint.Services {
+		if d.state.services[name] != nil {
+			fmt.Fprintf(own, "%q %d\n", name, d.getService(name).Number)
+		}
+	}
+	return Context{Own: fmt.Sprintf("%x", own.Sum(nil)[:16]), Model: d.digestModel(d.state.buildDependentMatcher(rollout, footprint))}
+}
+
+// buildDependentMatcher returns a function that reports whether a service's modelled values may depend on a rollout whose commit has footprint.
+// Its opaque keys affect other services only if they were measured to save CPU.
+func (s *State) buildDependentMatcher(rollout *Rollout, footprint Footprint) func(service string) bool {
 	groups := footprint.writtenGroups
 	savesCPU := func(service string) bool {
 		factor := rollout.Measurements[service].CPUCost
@@ -179,13 +190,8 @@ func (d *Decision) computeContext(rollout *Rollout, targets []Target) Context {
 	if slices.ContainsFunc(footprint.Services, savesCPU) {
 		groups = footprint.readGroups
 	}
-	for _, name := range footprint.Services {
-		if d.state.services[name] != nil {
-			fmt.Fprintf(own, "%q %d\n", name, d.getService(name).Number)
-		}
-	}
-	return Context{Own: fmt.Sprintf("%x", own.Sum(nil)[:16]), Model: d.digestModel(func(service string) bool {
+	return func(service string) bool {
 		_, isTarget := slices.BinarySearch(footprint.Services, service)
-		return isTarget || service == "" || sharesGroup(groups, []string{d.state.recording.Services[service].Group})
-	})}
+		return isTarget || service == "" || sharesGroup(groups, []string{s.recording.Services[service].Group})
+	}
 }
