@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"cmp"
+	"math"
 	"reflect"
 	"slices"
 	"strconv"
@@ -48,7 +49,7 @@ func (w *Workload) GetLatestReadySeconds() float64 { return w.latestReadySeconds
 
 // translateProbes translates the liveness and startup probes of a container.
 func (w *Workload) translateProbes(source container) {
-	const enabledKey, graceKey, periodKey = "repair.enabled", "repair.startup_grace", "repair.probe_period"
+	const enabledKey, graceKey, periodKey, thresholdKey = "repair.enabled", "repair.startup_grace", "repair.probe_period", "repair.failure_threshold"
 	liveness, startup := source.liveness, source.startup
 	livenessPrefix, startupPrefix := source.prefix+"livenessProbe.", source.prefix+"startupProbe."
 	translateDeadline := func(keys ...string) {
@@ -60,22 +61,29 @@ func (w *Workload) translateProbes(source container) {
 	switch {
 	case liveness.exists:
 		w.translateSetting(livenessPrefix+"periodSeconds", liveness.period, periodKey, enabledKey)
-		w.translateSetting(livenessPrefix+"failureThreshold", liveness.failureThreshold, "repair.failure_threshold", enabledKey)
+		w.translateSetting(livenessPrefix+"failureThreshold", liveness.failureThreshold, thresholdKey, enabledKey)
 		w.translateSetting(livenessPrefix+"timeoutSeconds", liveness.timeout, "repair.probe_timeout", enabledKey)
 		grace := liveness.initialDelay
 		w.translate(livenessPrefix+"initialDelaySeconds", grace, graceKey, enabledKey)
 		if startup.exists {
 			// The kubelet restarts a container as soon as its startup probe gives up, whereas repair starts to count
-			// failures only after the grace. No grace represents a deadline below the time of those failures.
+			// failures only after the grace. For a deadline below the time of those failures, repair must count fewer.
 			w.translate(livenessPrefix+"initialDelaySeconds", grace)
-			if grace = startup.getDeadline() - liveness.getFailureSeconds(); grace >= 0 {
+			if deadline := startup.getDeadline(); deadline >= liveness.getFailureSeconds() {
 				translateDeadline(graceKey)
 			} else {
 				translateDeadline()
+				w.translate(livenessPrefix+"periodSeconds", liveness.period)
+				w.translate(livenessPrefix+"failureThreshold", liveness.failureThreshold)
+				liveness.period = min(liveness.period, deadline)
+				liveness.failureThreshold = math.Floor(deadline / liveness.period)
+				w.setNumber(periodKey, liveness.period)
+				w.setNumber(thresholdKey, liveness.failureThreshold)
 			}
+			grace = startup.getDeadline() - liveness.getFailureSeconds()
 		}
-		w.setNumber(graceKey, max(grace, 0))
-		w.latestReadySeconds = max(grace, 0) + liveness.getFailureSeconds() - liveness.period
+		w.setNumber(graceKey, grace)
+		w.latestReadySeconds = grace + liveness.getFailureSeconds() - liveness.period
 	case startup.exists: // The kubelet restarts a container that starts too slowly, but none that is unhealthy later.
 		translateDeadline(startupTimeoutKey, enabledKey)
 		w.setNumber(startupTimeoutKey, startup.getDeadline())

@@ -43,6 +43,9 @@ func TestDiffTranslatesProbesAsTheKubeletRunsThem(t *testing.T) {
 	buildProbed := func(probe string) string { return buildDeployment("{name: app, " + probe + "}") }
 	assertDiffsContain(t, []diffCase{
 		{buildProbed("startupProbe: {failureThreshold: 30}"), buildProbed("startupProbe: {failureThreshold: 2}"), `"set":{"repair.startup_timeout":"20s"},"previous"`},
+		{buildProbed("startupProbe: {failureThreshold: 6}, livenessProbe: {failureThreshold: 6}"),
+			buildProbed("startupProbe: {failureThreshold: 2}, livenessProbe: {failureThreshold: 6}"), `"repair.failure_threshold":2`},
+		{buildProbed("startupProbe: {}, livenessProbe: {}"), buildProbed("startupProbe: {periodSeconds: 2}, livenessProbe: {}"), `"repair.probe_period":"6s"`},
 		{buildProbed("startupProbe: {}"), buildProbed("startupProbe: {}, livenessProbe: {}"), `"repair.startup_timeout":"0s"`},
 		{buildProbed("livenessProbe: {timeoutSeconds: 5}"), buildProbed("livenessProbe: {timeoutSeconds: 0, periodSeconds: 0}"), `"set":{"repair.probe_timeout":"1s"},"previous"`},
 	})

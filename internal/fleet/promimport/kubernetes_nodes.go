@@ -68,6 +68,8 @@ type scheduledPod struct {
 	containers     resources
 	initContainers map[model.LabelValue]resources
 	sidecars       []model.LabelValue
+	// volumeClaims holds the names of its PersistentVolumeClaims.
+	volumeClaims []model.LabelValue
 	// overhead is that of the runtime, and total is kube-scheduler's own result.
 	overhead, total resources
 	hasEnded        bool
@@ -173,6 +175,9 @@ func (c *cluster) listScheduledPodQueries(offset scrapeOffset) (queries []invent
 	})
 	addQuery(", container", `kube_pod_init_container_info{restart_policy="Always",$selector}`, func(p *scheduledPod, labels model.Metric, _ float64) {
 		p.sidecars = append(p.sidecars, labels["container"])
+	})
+	addQuery(", persistentvolumeclaim", `kube_pod_spec_volumes_persistentvolumeclaims_info{ephemeral!="true",$selector}`, func(p *scheduledPod, labels model.Metric, _ float64) {
+		p.volumeClaims = append(p.volumeClaims, labels["persistentvolumeclaim"])
 	})
 	for resource, metric := range map[model.LabelValue]string{"cpu": "kube_pod_overhead_cpu_cores", "memory": "kube_pod_overhead_memory_bytes"} {
 		addQuery("", metric+"{$selector}", func(p *scheduledPod, _ model.Metric, value float64) {

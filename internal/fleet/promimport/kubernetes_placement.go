@@ -127,7 +127,7 @@ func (s *scheduler) addPlacementSettings(w *workload, settings spec.Settings, sp
 	furtherCount := countFitting(s.freeQuotas[w.id.Namespace], charge, 1, func(model.LabelValue) bool { return true })
 	canAddNodes := s.server.options.SparePercent > 0
 	if !canAddNodes {
-		furtherCount = min(furtherCount, s.countFurtherPods(w, nodes))
+		furtherCount = min(furtherCount, s.countFurtherPods(w, nodes), s.countPoolShare(w, nodes, spareCount))
 	}
 	if w.id.kind != "DaemonSet" && furtherCount < int64(spareCount) {
 		settings[spec.UnmodelledHostLimitKey] = spec.EncodeValue(int64(len(w.currentPods)) + furtherCount)

@@ -43,6 +43,9 @@ func (r *recording) addClusterSettings(c *cluster) (err error) {
 		}
 		r.addPodSettings(c, source, settings)
 		addCapacitySettings(source, settings)
+		if cause := scheduler.describeZoneBinding(source, len(r.fleet.Zones)); cause != "" {
+			r.addUnmodelled(source.service, spec.UnmodelledStartKey, cause)
+		}
 		err = cmp.Or(err, r.addStartSettings(source, settings, provisionSeconds), r.addAutoscalerSettings(source, settings))
 		r.settings.addSettings(source.service, settings)
 	}

@@ -31,6 +31,8 @@ type scheduler struct {
 	demands map[*workload]*demand
 	// sparePriority is the lowest priority of a service. Only the pods below it yield without harm.
 	sparePriority int
+	// poolDemands is indexed by formatPoolKey.
+	poolDemands map[string]*poolDemand
 }
 
 type usableNode struct {
@@ -84,6 +86,7 @@ func newScheduler(c *cluster, fleet *snapshot.Fleet) *scheduler {
 	for _, source := range s.listSpareConsumers() {
 		s.sparePriority = min(s.sparePriority, s.demands[source].priority)
 	}
+	s.addPoolDemands()
 	return s
 }
 

@@ -3,6 +3,7 @@ package promimport
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/api/spec"
@@ -131,5 +132,47 @@ func TestSmallWorkloadHasSparesBesideALargeOne(t *testing.T) {
 	}, func(fleet *snapshot.Snapshot) string {
 		countPods := func(service string) int { return len(fleet.Spares) / fleet.Config.GetSparesPerHost(service) }
 		return fmt.Sprintf("web %d, db %d", countPods("web"), countPods("db"))
+	})
+}
+
+func TestWorkloadsOfOnePoolShareItsRoom(t *testing.T) {
+	// web and db have four pods of one core each in the pool a, and so may need eight more cores. The pool b has room for 40.
+	withFreeCores := func(freeCores float64) func(clusterScrape) {
+		return func(s clusterScrape) {
+			s.addNode("a", map[string]float64{"cpu": 8 + freeCores})
+			s.addNode("b", map[string]float64{"cpu": 41})
+			s.addPod(newSteadyPod("api-0", "StatefulSet/api", "b", 1))
+			for index := range 4 {
+				s.addPod(newSteadyPod(fmt.Sprint("web-", index), "StatefulSet/web", "a", 1))
+				s.addPod(newSteadyPod(fmt.Sprint("db-", index), "StatefulSet/db", "a", 1))
+			}
+		}
+	}
+	selectors := formatStatefulSet("web", "nodeSelector: {pool: a}") + formatStatefulSet("db", "nodeSelector: {pool: a}")
+	checkSituations(t, map[string]importCase{
+		"scarce": {withFreeCores(4), selectors, "6"}, "ample": {withFreeCores(8), selectors, "12"}, "one-pool": {withFreeCores(4), "", ""},
+	}, func(fleet *snapshot.Snapshot) string {
+		return string(fleet.Config.Imported["web"][spec.UnmodelledHostLimitKey])
+	})
+}
+
+func TestImportMarksAWorkloadThatIsBoundToItsZones(t *testing.T) {
+	withClaims := func(claims ...string) func(clusterScrape) {
+		return func(s clusterScrape) {
+			for index, zone := range []string{"a", "b"} {
+				s.addSeries("kube_node_labels,node="+zone+",label_topology_kubernetes_io_zone="+zone, 1)
+				s.addSeries("kube_node_status_allocatable,resource=cpu,node="+zone, 8)
+				s.addPod(newSteadyPod(fmt.Sprint("web-", index), "StatefulSet/web", zone, 1))
+			}
+			for index, claim := range claims {
+				s.addSeries(fmt.Sprintf("kube_pod_spec_volumes_persistentvolumeclaims_info,pod=web-%d,persistentvolumeclaim=%s", index, claim), 1)
+			}
+		}
+	}
+	checkSituations(t, map[string]importCase{
+		"no-volume": {withClaims(), "", "false"}, "own-volumes": {withClaims("data-0", "data-1"), "", "true"}, "shared-volume": {withClaims("data", "data"), "", "false"},
+		"selected-zone": {withClaims(), formatStatefulSet("web", "nodeSelector: {topology.kubernetes.io/zone: a}"), "true"},
+	}, func(fleet *snapshot.Snapshot) string {
+		return fmt.Sprint(strings.Contains(string(fleet.Config.Imported["web"][spec.UnmodelledStartKey]), "zone"))
 	})
 }
