@@ -35,7 +35,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K19 | Entry points beyond the tenth get no surge (`surge-omits-small-entry-points`) | Fixed | `TestEntryPointsBeyondTheTenthGetTheirSurge`. At most ten of them double at once. |
 | K20 | A controller can depend on the date unnoticed (`controller-may-depend-on-date`) | Partly fixed | A rule that starts on a future date: `TestCheckFindsADependencyOnAFutureDate`. XF for one future period. A date that needs a state, and Go on arm64, remain. |
 | K21 | After two edits, a recording counts as reflecting an undone value (`recording-assumes-replaced-aborted-value`) | Not reproduced | `TestRecordingReflectsAnAbortedValueUntilTheFirstOfTwoEdits` passes. |
-| K22 | Kubernetes stages measure neither CPU nor startup time (`envelope-of-pods-not-enforced`) | Partly fixed | CPU, with `metrics.k8s.io`: `TestStagesUnderDisturbances`. Startup time remains, and the CPU once the last old pod is gone. |
+| K22 | Kubernetes stages measure neither CPU nor startup time (`envelope-of-pods-not-enforced`) | Partly fixed | CPU, with `metrics.k8s.io`: `TestStagesUnderDisturbances`. Startup time remains, and the CPU once the last old pod is gone: XF. |
 | K23 | Only a Deployment's pod template is staged and reversed, and a complete update cannot be reverted | Not reached | |
 | K24 | A harmful object passes with a compensating one that is never applied (`edit-passes-by-unapplied-object`) | Failed attempt | XF. The fix for 0.6.0 refused reviewed Helm upgrades halfway, and was undone (`helm-order-refuses-reviewed-upgrade`). Later edits no longer count on the unapplied object: `TestALaterReviewIsRehearsedOnOnlyTheAdmittedObjects`. |
 | K25 | The webhook gates no Services, routes or Secrets; Argo's and Flagger's steps check no approval or ConfigMap | Partly fixed | Flagger's blue/green, A/B and mirroring now count as steps: `TestNextStepFollowsTheController`. The rest remains. |
@@ -43,8 +43,8 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K27 | Other rollouts see a Kubernetes change only once a recording has it (`stage-ignores-admitted-edits`) | Fixed | The tests of `test/gate/admitted_edit_test.go`: stages, incidents, reverts, and admissions beside a running rollout. |
 | K28 | A chart's unusual values file passes as an application's (`unrecognized-chart-values-pass-as-opaque`) | Partly fixed | `TestEveryChangedFileIsAccountedFor`, `TestValuesWithTheNameOfAServiceNeedAnApproval`. No fix is possible if the repository has neither the chart nor a deployer, and the fleet was not imported from Kubernetes. |
 | K29 | Conditional fields and `lookup` are not reviewed (`conditional-template-is-not-reviewed`) | Fixed | Same test, and `TestEditBehindAHelperOrADependencyNeedsAnApproval` |
-| K30 | The import ignores node selectors and volumes' zones, and pools share spares (`tainted-nodes-count-as-spares`, `small-workload-lacks-spares`) | Not reached | The model needs several pools. |
-| K31 | A short startup deadline is not simulated, and a pushed target shifts with a sidecar (`diff-drops-probe-timing`, `pushed-target-keeps-old-capacity`) | Not reached | |
+| K30 | The import ignores node selectors and volumes' zones, and pools share spares (`import-ignores-zone-and-pool-bounds`) | Partly fixed | `TestImportMarksAWorkloadThatIsBoundToItsZones`, `TestWorkloadsOfOnePoolShareItsRoom`. Pools that only overlap are counted separately. |
+| K31 | A short startup deadline is not simulated, and a pushed target shifts with a sidecar (`short-startup-deadline-is-not-simulated`, `pushed-target-keeps-old-capacity`) | Partly fixed | The first: `TestDiffTranslatesProbesAsTheKubeletRunsThem`. The second needs a target that agents push to a Kubernetes service. |
 | K32 | A pod escapes a stage's hold if the webhook dies (`reinstalled-chart-holds-no-pods`) | Fixed | `TestStagesUnderDisturbances` |
 | K33 | A fleet-wide stage misses harm to one service (`stage-misses-harm-to-one-of-many-services`, `known-14`) | Partly fixed | The crash of a service's only host, among up to eleven such services: `TestCrashOfTheOnlyHostOfAServiceReversesAStageOfManyHosts`. XF for more services (`other-version-clears-one-host-crash`), and for its CPU: that attempt was undone, because it held an outage's fix. |
 | K34 | A value that hangs hosts after their bake can complete (`hosts-lost-one-stage-later-pass`) | Partly fixed | `TestValueThatHangsHalfOfTheHostsAfterTheirBakeIsReversed`. A quarter of the hosts, or two, still pass. XF for up to half in one zone, which looks like its failure (`zone-loss-reverses-harmless-rollout`). |
@@ -89,7 +89,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K73 | At 470,000 instances, latencies miss their targets and the queue grows | Partly fixed | [The measurements, and what remains](large-size.md) |
 | K74 | Bursts under a failure, and fleet-wide changes, miss their latency targets | Partly fixed | [The measurements, and what remains](where-time-goes.md) |
 | K75 | `gate.Step` takes up to 1.7 s at 40,000 hosts, and delays rollbacks | Partly fixed | [A step repeats less](push-costs.md), but a start or a revert still plans all hosts under the store's mutex. A service's summary is rebuilt whole, and a judge visits all hosts of its services. |
-| K76 | Steady Kubernetes edits outdate a review for longer than kubectl retries (`steady-edits-outdate-review`) | Partly fixed | The retries last about 50 s instead of 20. It has no test or measurement. |
+| K76 | Steady Kubernetes edits outdate a review for longer than kubectl retries (`steady-edits-outdate-review`) | Fixed | `TestOutdatedEditPrecedesLaterRelatedOnes`, for rehearsals of up to 20 s. The webhook's p99 was not measured again. |
 | K77 | A rollout without pods refuses other edits (`orphaned-rollout-refuses-edits`) | Fixed | `TestAnotherEditAbortsAnOrphanedRollout` |
 | K78 | A frozen worker delays short tasks, and contention multiplies replicates (`frozen-worker-delays-short-tasks`, `contention-multiplies-replicates`) | Failed attempt | XF for both |
 | K79 | Higher priorities nearly starve a rehearsal, and a group has no checkpoint (`starved-verdict-blocks-urgent-rehearsal`) | Partly fixed | A starved rehearsal gets a tenth of a core: `TestStarvedRehearsalGetsAShareOfACore`. A predicted group still has no checkpoint, but is never a task's only attempt. A divided fleet's group never pauses a run. |
@@ -129,7 +129,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K113 | Leads: the previous version is no return after seven days; an owner cannot follow the incident guide; one unhealthy host stalls a small service | Partly fixed | `TestThePreviousVersionIsAReturnAfterAFortnightAndALaterFlag`, `TestAnOwnerFollowsTheIncidentGuideOverAManualFix`, `TestOneUnhealthyHostOfSixStallsNoRollout`. Fewer than six hosts still wait. |
 | K114 | Leads: a resumed rollout overwrites a lost value; a revert waits silently on full disks; old rollouts cannot be halted; old importers are refused; the upgrade erases a new host's drift | Partly fixed | The first: `TestRolloutsOfABackupOverwriteNoLostValue` |
 | K115 | Leads: viewers read XML passwords; wrong checks of `sub` and `azp`; a queued start checks no owners; `"*"` misses a slash | Fixed | `TestCredentialsAreSecretByDefault`, `TestLongSubjectsAreDistinctCallers`, `TestAnInvalidIdentityTokenChangesNothing`, `TestAQueuedStartNeedsItsOwnersAndItsRecordingAtItsTurn`, `TestAConsentCoversOnlyTheShownRisksOfItsOwner` |
-| K116 | Leads: `maxTrafficWeight` is ignored; a recording drops a running update; a restore locks a Deployment; Helm exits 0 after a reversal | Partly fixed | The first: `TestNextStepFollowsTheController` |
+| K116 | Leads: `maxTrafficWeight` is ignored; a recording drops a running update; a restore locks a Deployment; Helm exits 0 after a reversal | Partly fixed | The first three: `TestNextStepFollowsTheController`, `TestRecordingBeforeTheFirstPodKeepsAnAdmittedEdit`, `TestStagesUnderDisturbances/restore`. XF `deployer-succeeds-after-reversal`. |
 | K117 | Leads: a found value is shown as `pushed`; outcomes count reverted rollouts as completed; `hosts.csv` takes a misspelling for a service | Partly fixed | The first: `TestFleetYAMLDecidesARevertedKeyOnceItIsReleased` |
 | K118 | A quick fit makes the ledger refuse an accepted submission (`fit-refuses-accepted-submission`) | Fixed | `TestRequestIDActsOncePerSubmitter` |
 
@@ -148,8 +148,8 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Console | The table of workers does not show `disk_stalled`. | Developer |
 | Kubernetes | The check of a stage's hold reaches only one of several API servers. | Developer |
 | Kubernetes | While no replica of the controller runs, a scale-up gets only the old ReplicaSet's share, or waits. | Developer |
-| Kubernetes | An edit from 0 to 8 replicas with a new template starts 7 pods of the old one, as in 0.5.0. Twice, a rollout showed `reverted` during a controller's restart while updated pods still ran. | Tester |
-| Kubernetes | A restart of all pods reverses a harmless update if no old pod is left, or if the controller restarts meanwhile. Under a full quota, a replica may show `starting` instead of `start_blocked`. | Developer |
+| Kubernetes | Twice, a rollout showed `reverted` during a controller's restart while updated pods still ran. The ledger cannot tell the replicas of an absent controller from removed ones. | Tester |
+| Kubernetes | A restart of all pods reverses a harmless update if no old pod is left, where nothing tells it from a crash of the new template. Under a full quota, a replica may show `starting` instead of `start_blocked`. | Developer |
 | Kubernetes | A Deployment may drop `replicas` for an autoscaler that never comes, and ungated objects count as applied. An automatic rollback is refused for lack of a review, and a reviewed one can fail on top of the admitted edits. | Developer |
 | Outcomes | `prune --ended-rollouts` under a day may remove an outcome's baseline. | Tester |
 | Push | A retried `start --queue` may print "Started" for a refused rollout. | Tester |

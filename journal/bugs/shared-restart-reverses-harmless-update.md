@@ -6,3 +6,4 @@
 - Fix: That failure is cleared if most old pods restart within 30 s of it, before or after. Failing the old replicas for good too was rejected on paper: they would hide each later failure.
 - Test: `TestRestartOfBothTemplatesIsNoFailure`, `TestOnlyASimultaneousRestartIsCleared`.
 - Cost: One restart passes if the old pods restart with it for another reason. A shared restart still reverses an update that has no old pod left, or if no controller saw the old pods' counts rise.
+- Later: the times of restarts come from the containers' last states, so a restart of the controller no longer loses those of the old pods (`TestSharedRestartIsClearedAfterARestartOfTheController`).

@@ -3,6 +3,7 @@ package gate
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -83,7 +84,16 @@ func TestAdmissionIsAlsoRehearsedWithTheRunningRollouts(t *testing.T) {
 func TestReversedTemplateDoesNotCountForOtherChanges(t *testing.T) {
 	c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.2}, "")
 	id := c.requestCPULimit(400, true).Rollout.ID
+	c.waitUntil("the rollout has started", func() bool { return c.getRollout(id).Phase != api.PhaseQueued })
 	clustertest.RunCommand(c, c.Cluster, "rollout", "revert", id)
 	c.waitForStatus(id, api.RolloutReverted)
 	c.assertTripledCalls(true)
+}
+
+func TestRecordingBeforeTheFirstPodKeepsAnAdmittedEdit(t *testing.T) {
+	c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.2}, "")
+	testsupport.AssertEqual(t, "refusal of the edit", c.requestCPULimit(400, true).Reason, "")
+	c.recordingEnd = time.Now().Truncate(time.Minute) // The next one ends a minute later.
+	c.storeRecordingWithCaller(snapshottest.Service{CPU: 0.2}, "")
+	c.assertTripledCalls(false)
 }

@@ -28,7 +28,8 @@ func TestStagesUnderDisturbances(t *testing.T) {
 	c.waitForPods(t, "8 cart:1")
 	i.runSteps(t, []step{
 		{"spelling", c.checkSpellingReplacesNoPod}, {"reinstallation", c.checkPolicyOutlastsTheRelease}, {"scaling", c.checkScalingKeepsCapacity},
-		{"added-pods", c.checkAddedPodsAreReversed}, {"cpu", c.checkCPUIsEnforced}, {"outage", c.checkFailedFixAcceptsTheNext},
+		{"added-pods", c.checkAddedPodsAreReversed}, {"cpu", c.checkCPUIsEnforced}, {"restore", c.checkLostRolloutLocksNothing},
+		{"no-pods", c.checkNoOldPodStartsFromZero}, {"outage", c.checkFailedFixAcceptsTheNext},
 	}...)
 }
 
@@ -140,9 +141,42 @@ func (c *stagedCluster) checkCPUIsEnforced(t *testing.T, _ *installation) {
 	c.waitForPods(t, "8 cart:2")
 }
 
+// checkLostRolloutLocksNothing gives the record of a halted update an ID that the ledger lacks, as a restore from an earlier backup does.
+func (c *stagedCluster) checkLostRolloutLocksNothing(t *testing.T, _ *installation) {
+	c.pauseImage("cart:lost")
+	id := c.startUpdate("cart:lost")
+	c.waitForStarts(t, "cart:lost", 1)
+	c.Run("twin halt " + id)
+	c.pauseImage("")
+	c.waitForPods(t, "7 cart:2, 1 cart:lost")
+	c.stopController()
+	c.Run("twin rollout abort " + id + "; git reset --quiet --hard HEAD^\n" +
+		"kubectl get configmaps --namespace twin --selector twin.internal/holds-pods --output json | sed s/" + id + "/0123456789abcdef/ | kubectl replace --filename -")
+	c.startController(c.root)
+	waitUntilSucceeds(t, c.Repository, `kubectl get configmaps --namespace twin --selector twin.internal/holds-pods --output json | jq -e '.items[0].data.record | fromjson.reverted'`)
+	c.waitForPods(t, "7 cart:2, 1 cart:lost")
+	c.waitForEnd(t, c.startUpdate("cart:5"), api.RolloutComplete)
+	c.waitForPods(t, "8 cart:5")
+	c.assertStarts(t, "cart:lost", 1)
+	c.image = "cart:5"
+}
+
+func (c *stagedCluster) checkNoOldPodStartsFromZero(t *testing.T, _ *installation) {
+	c.scaleDeployment(0)
+	c.waitForPods(t, "")
+	startedCount, _ := c.countPods(t.Context(), c.image)
+	c.Replace("deploy/cart.yaml", c.image, "cart:6")
+	c.Replace("deploy/cart.yaml", "  strategy:", "  replicas: 8\n  strategy:")
+	c.reviewEdit(0)
+	c.Run(apply + " --server-side --force-conflicts")
+	c.waitForPods(t, "8 cart:6")
+	c.assertStarts(t, c.image, startedCount)
+	c.image = "cart:6"
+}
+
 // checkFailedFixAcceptsTheNext reverses a version that removes a field, while a pod of the old one is unready.
 func (c *stagedCluster) checkFailedFixAcceptsTheNext(t *testing.T, _ *installation) {
-	c.patchPodStatus(c.listPodNames("cart:2")[0], `{"conditions": [{"type": "Ready", "status": "False"}]}`)
+	c.patchPodStatus(c.listPodNames(c.image)[0], `{"conditions": [{"type": "Ready", "status": "False"}]}`)
 	const removeField = "sed -i '/livenessProbe/d' deploy/cart.yaml"
 	applyWithoutField := func(image string) string {
 		c.Run(removeField)

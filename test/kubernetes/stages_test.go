@@ -11,6 +11,7 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/reviewtest"
 )
 
@@ -40,7 +41,8 @@ func TestStages(t *testing.T) {
 	i.waitUntilEnforcing(t)
 	c.waitForPods(t, "8 cart:1")
 	i.runSteps(t, []step{
-		{"refusals", c.checkRefusals}, {"crash", c.checkCrashIsReversed}, {"pruning", c.checkOldConfigMapIsKept}, {"secret", c.checkOldSecretIsKept},
+		{"refusals", c.checkRefusals}, {"crash", c.checkCrashIsReversed}, {"exit-code", c.checkDeployerSeesTheReversal},
+		{"pruning", c.checkOldConfigMapIsKept}, {"secret", c.checkOldSecretIsKept},
 		{"quota", c.checkDelaysOfStartsAreShown}, {"budget", c.checkBudgetsAndHalts},
 		{"outages", c.checkOutages}, {"emergency", c.checkExemptEditEndsTheUpdate}, {"last-pod", c.checkAllUpdatedPodsAreReversed},
 		{"defaults", c.checkEachDeploymentGetsARollout},
@@ -130,6 +132,10 @@ func (c *stagedCluster) checkCrashIsReversed(t *testing.T, _ *installation) {
 	// A GitOps controller applies the object again.
 	c.Expect(1, apply+" --server-side", "its pods were reversed in rollout "+rollout.ID, "turned unhealthy")
 	c.Run("git reset --quiet --hard HEAD^")
+}
+
+func (c *stagedCluster) checkDeployerSeesTheReversal(t *testing.T, _ *installation) {
+	knownbug.Expect(t, "deployer-succeeds-after-reversal", c.Try(inShop+"rollout status deployment cart --timeout 1m").ExitCode == 0, "the reversed update counts as rolled out")
 }
 
 // checkOldConfigMapIsKept renames a ConfigMap as Kustomize's generator does, and prunes the old one before, during and after the update.

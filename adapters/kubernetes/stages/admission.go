@@ -52,7 +52,7 @@ func (m *Manager) AdmitEdit(
 	case running != nil && hasNewTemplate && !isRetry:
 		decision.Reason = fmt.Sprintf("rollout %s is updating Deployment %s; wait for its end, or revert it: `twin rollout show %[1]s`", running.Rollout.ID, before.Name)
 		return decision, nil
-	case running == nil && (!hasNewTemplate || *after.Spec.Replicas == 0):
+	case running == nil && (!hasNewTemplate || min(*before.Spec.Replicas, *after.Spec.Replicas) == 0):
 		return askGate(false)
 	case obstacle != "":
 		decision.Reason = fmt.Sprintf("an update of Deployment %s in stages needs %s", before.Name, obstacle)
@@ -81,7 +81,7 @@ func (m *Manager) AdmitEdit(
 func (m *Manager) replaceRecord(ctx context.Context, replaced, added *record) error {
 	switch {
 	case replaced == nil:
-	case replaced.Rollout.ID == added.Rollout.ID:
+	case replaced.Rollout.ID == added.Rollout.ID && !replaced.IsReverted: // A restored ledger repeats the ID of a lost rollout.
 		added.stored, added.AdmissionCount = replaced.stored, replaced.AdmissionCount+1
 	default:
 		if err := m.records.deleteRecord(ctx, replaced); err != nil && !apierrors.IsNotFound(err) {

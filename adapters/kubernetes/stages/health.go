@@ -30,7 +30,7 @@ type podHistory struct {
 	Failure string `json:"failure,omitempty"`
 	// RestartCount is that of the pod when it was last read.
 	RestartCount int `json:"restart_count,omitempty"`
-	// RestartedAt is when RestartCount last rose. For an updated replica, it is zero unless Failure is a restart of the current pod, and is then the time of that.
+	// RestartedAt is the time of the last restart. For an updated replica, it is zero unless Failure is a restart of the current pod, and is then the time of that.
 	RestartedAt time.Time `json:"restarted_at,omitzero"`
 }
 
@@ -63,21 +63,34 @@ func (h podHistory) assignPod(pod, ended *corev1.Pod, isUpdated bool) (podHistor
 	if next.Name == h.Name {
 		next.RestartedAt, hasRestarted = h.RestartedAt, next.RestartCount > h.RestartCount
 	}
-	switch {
-	case !isUpdated && hasRestarted:
-		next.RestartedAt = time.Now()
+	switch restartedAt := getRestartTime(pod); {
+	case !isUpdated && (hasRestarted || next.Name != h.Name && !restartedAt.IsZero()):
+		next.RestartedAt = cmp.Or(restartedAt, time.Now())
 	case !isUpdated || next.Failure != "":
 	case ended != nil && isEvictedForOwnUsage(ended):
 		next.Failure = fmt.Sprintf("pod %s was evicted: %.200s", h.Name, ended.Status.Message)
 	case ended == nil && h.IsUnready && h.Name != next.Name: // A scale-down deletes such pods first.
 		next.Failure = fmt.Sprintf("pod %s was failing when it was deleted", h.Name)
 	case hasRestarted:
-		next.Failure, next.RestartedAt = fmt.Sprintf("pod %s has restarted", next.Name), time.Now()
+		next.Failure, next.RestartedAt = fmt.Sprintf("pod %s has restarted", next.Name), cmp.Or(restartedAt, time.Now())
 	}
 	if next.Failure != "" {
 		status.IsStarting, status.IsReady = false, false
 	}
 	return next, status
+}
+
+// getRestartTime returns when a container of pod, which may be nil, last ended before a restart, or zero. It shows restarts while no controller ran.
+func getRestartTime(pod *corev1.Pod) (latest time.Time) {
+	if pod == nil {
+		return latest
+	}
+	for _, container := range slices.Concat(pod.Status.InitContainerStatuses, pod.Status.ContainerStatuses) {
+		if ended := container.LastTerminationState.Terminated; ended != nil && ended.FinishedAt.After(latest) {
+			latest = ended.FinishedAt.Time
+		}
+	}
+	return latest
 }
 
 func hasEnded(pod *corev1.Pod) bool {

@@ -53,7 +53,8 @@ type record struct {
 	OldOwnership *ownership `json:"old_ownership,omitempty"`
 	// HasOldOwnership is true once a reversal has restored OldOwnership.
 	HasOldOwnership bool `json:"has_old_ownership,omitempty"`
-	// IsReverted is true once the rollout has ended with all replicas in Others. The record then yields to that of another update.
+	// IsReverted is true once the rollout has ended with all replicas in Others, or is lost, and the Deployment has the old template.
+	// The record then yields to that of another update.
 	IsReverted bool `json:"reverted,omitempty"`
 	// IsReversing is true from just before the old template is restored.
 	IsReversing bool `json:"reversing,omitempty"`

@@ -8,6 +8,8 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/client-go/kubernetes/fake"
+
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 // publishRestartCounts publishes one ready pod for each of restartCounts, and returns the state of the first, which is the only updated one.
@@ -59,6 +61,28 @@ func TestRestartOfBothTemplatesIsNoFailure(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestSharedRestartIsClearedAfterARestartOfTheController(t *testing.T) {
+	restartedAt := time.Now().Add(-time.Hour)
+	readHistory := func(finishedAt time.Time, isUpdated bool) podHistory {
+		history, _ := podHistory{}.assignPod(&corev1.Pod{ObjectMeta: metav1.ObjectMeta{Name: "a"}, Status: corev1.PodStatus{ContainerStatuses: []corev1.ContainerStatus{{
+			RestartCount: 1, LastTerminationState: corev1.ContainerState{Terminated: &corev1.ContainerStateTerminated{FinishedAt: metav1.NewTime(finishedAt)}},
+		}}}}, nil, isUpdated)
+		return history
+	}
+	for offset, isCleared := range map[time.Duration]bool{time.Second: true, -time.Hour: false} {
+		history := readHistory(restartedAt, true).clearSharedRestart(map[int]podHistory{1: readHistory(restartedAt.Add(offset), false)})
+		if (history.Failure == "") != isCleared {
+			t.Errorf("with an offset of %v, the history is %+v", offset, history)
+		}
+	}
+}
+
+func TestCPUOfTheOnlyPodIsMeasured(t *testing.T) {
+	u := newPublishingUpdate(map[string]int64{"0": 540, "1": 270})
+	publishRestartCounts(t, u, []int32{0, 0})
+	knownbug.Expect(t, "envelope-of-pods-not-enforced", publishRestartCounts(t, u, []int32{0}).CPUMillicores == 0, "a doubled CPU is not reported once the old pod is gone")
 }
 
 func TestOnlyASimultaneousRestartIsCleared(t *testing.T) {

@@ -27,6 +27,10 @@ const (
 	requestLifetime = 5 * time.Second
 )
 
+// statusLost is the endStatus of a rollout that twin does not know, as after a restore from an earlier backup. No permit follows,
+// so the pods stay as they are, and the Deployment gets its old template, from which any reviewed edit can start.
+const statusLost api.RolloutStatus = "lost"
+
 var errEnded = errors.New("the update has ended")
 
 // update follows one record.
@@ -81,6 +85,10 @@ func (m *Manager) runUpdate(ctx context.Context, name string, uid types.UID) {
 		current, indexes, err := u.reconcileRecord(name, uid)
 		if err == nil {
 			watchRollout.Do(func() { go u.watchRollout(current.ID) })
+			if u.endStatus.Load() == statusLost { // The replicas' values would be drift, which refuses the next start.
+				connection.stopAgent()
+				return
+			}
 			err = connection.connectReplicas(current, indexes)
 		}
 		switch {
@@ -98,7 +106,9 @@ func (u *update) watchRollout(id string) {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
 		rollout, err := u.gate.GetRollout(ctx, id, false)
-		if err != nil || !rollout.Status.IsFinal() {
+		if api.HasCode(err, api.CodeNotFound) {
+			rollout.Status = statusLost
+		} else if err != nil || !rollout.Status.IsFinal() {
 			rollout.Status = ""
 		}
 		u.endStatus.Store(rollout.Status)
@@ -192,7 +202,8 @@ func (u *update) reconcileDeployment(ctx context.Context) error {
 	}
 	r.resize(int(*deployment.Spec.Replicas), func(index int) bool { return !u.waiting[index].IsZero() })
 	endStatus := u.endStatus.Load().(api.RolloutStatus)
-	if isWithdrawn := endStatus != "" && endStatus != api.RolloutComplete && len(r.Updated) == 0; isWithdrawn {
+	hasNoReverseStage := endStatus == statusLost || endStatus != "" && len(r.Updated) == 0
+	if hasNoReverseStage && endStatus != api.RolloutComplete {
 		r.IsReversing, r.FreeHashes = true, nil
 	}
 	if r.IsReversing && hash == r.OldHash {
@@ -200,7 +211,7 @@ func (u *update) reconcileDeployment(ctx context.Context) error {
 		if err != nil && !apierrors.IsConflict(err) { // No reverse stage waits for it.
 			slog.Warn("cannot restore the managers of a pod template", "namespace", r.Namespace, "name", r.Name, "error", err)
 		}
-		r.IsReverted = endStatus != "" && len(r.Updated) == 0 && !apierrors.IsConflict(err)
+		r.IsReverted = hasNoReverseStage && !apierrors.IsConflict(err)
 	}
 	if err := u.records.saveRecord(ctx, r); err != nil {
 		return err

@@ -53,6 +53,9 @@ func (s *Service) AdmitObject(ctx context.Context, requestID string, request api
 			}
 		}
 		decision, err := s.judgeReview(ctx, requestID, request, &edit, candidate, candidate.FindBinding(edit.Object.GetKey(), coversEdit))
+		if decision.RetryAfterSeconds > 0 && !request.DryRun {
+			s.retryQueue.RecordRetry(candidate, time.Now())
+		}
 		if err != nil || decision.Allowed || decision.RetryAfterSeconds > 0 {
 			return decision, err
 		}
@@ -131,7 +134,7 @@ func (s *Service) judgeReview(
 		started, err = checked.prepareWorkloadRollout(ctx, binding.Service, access.GetToken(ctx), request.DryRun)
 	}
 	if err == nil {
-		err = s.saveAdmission(ctx, requestID, request, edit, binding, checked)
+		err = s.saveAdmission(ctx, requestID, request, edit, binding, review, checked)
 	}
 	if err == nil && checked.queued.ID != "" && !request.DryRun {
 		err = checked.queueRollout(ctx)
@@ -182,6 +185,8 @@ type checkedReview struct {
 	pinned catalog.PinnedConfig
 	// pendingPushes is the result of listPendingPushes for pinned.
 	pendingPushes [][]snapshot.Push
+	// isPartlyAdmitted is true if an object of review has been admitted since the recording.
+	isPartlyAdmitted bool
 }
 
 // checkReview returns the result of review, or of the rehearsal that has replaced its outdated fit. If that needs further verdicts,

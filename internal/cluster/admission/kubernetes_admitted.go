@@ -37,21 +37,15 @@ func (c *checkedReview) listPendingPushes() (states [][]snapshot.Push, err error
 		states = append(states, pushes)
 	}
 	services := reviews.ListModelledServices(&c.pinned.Fleet.Config, c.review.Change)
-	if err != nil || len(services) == 0 || slices.Contains(admitted, c.review) {
+	if c.isPartlyAdmitted = slices.Contains(admitted, c.review); err != nil || len(services) == 0 || c.isPartlyAdmitted {
 		return states, err
 	}
-	var running []records.Details
-	err = c.push.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) error {
-		for _, rollout := range mirror.State.ListRollouts() {
-			isRefused := rollout.StageCount == 0 && rollout.Failure != nil
-			if details := records.DecodeDetails(rollout); rollout.Status == plan.StatusForward && !isRefused && details.Workload == "" && !details.IsUnmodelled {
-				running = append(running, details)
-			}
-		}
-		return nil
-	})
+	running, err := c.listModelledRollouts()
 	combined := slices.Clone(pushes)
 	for _, details := range running {
+		if details.Workload != "" {
+			continue
+		}
 		change, err := c.rollouts.ReadRolloutChange(details)
 		if err != nil {
 			return nil, err
@@ -64,10 +58,25 @@ func (c *checkedReview) listPendingPushes() (states [][]snapshot.Push, err error
 	return states, err
 }
 
+// listModelledRollouts returns the details of the unfinished rollouts with a modelled edit that hosts have, or may get without another admission.
+func (s *Service) listModelledRollouts() (running []records.Details, err error) {
+	err = s.push.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) error {
+		for _, rollout := range mirror.State.ListRollouts() {
+			details, isRefused := records.DecodeDetails(rollout), rollout.StageCount == 0 && rollout.Failure != nil
+			if !details.IsUnmodelled && (details.Workload != "" || rollout.Status == plan.StatusForward && !isRefused) {
+				running = append(running, details)
+			}
+		}
+		return nil
+	})
+	return running, err
+}
+
 // saveAdmission records an admitted edit, unless the request is a dry run. It returns errRehearsing if a concurrent admission
-// has outdated checked. An edit without a modelled key outdates no other check, so its commit needs no order.
+// has outdated checked, which is of requested or of its new fit, or if another edit precedes it. An edit without a modelled key outdates no other check, so its commit needs no order.
 func (s *Service) saveAdmission(
-	ctx context.Context, requestID string, request api.ObjectAdmissionRequest, edit *manifest.ObjectEdit, binding *manifest.Binding, checked *checkedReview,
+	ctx context.Context, requestID string, request api.ObjectAdmissionRequest, edit *manifest.ObjectEdit, binding *manifest.Binding,
+	requested *reviews.Review, checked *checkedReview,
 ) error {
 	change := checked.review.Change
 	if err := s.checkAdmitter(ctx, change.Services.Names); err != nil || request.DryRun {
@@ -84,6 +93,10 @@ func (s *Service) saveAdmission(
 		})
 		if current, err := checked.listPendingPushes(); err != nil || sequenceError != nil || !reflect.DeepEqual(current, checked.pendingPushes) {
 			return cmp.Or(err, sequenceError, errRehearsing)
+		}
+		// A review that is partly admitted must not be left so.
+		if !checked.isPartlyAdmitted && !s.retryQueue.TryAdmission(&checked.pinned.Fleet, requested, time.Now()) {
+			return errRehearsing
 		}
 	}
 	admission := ledger.ObjectAdmission{
@@ -182,13 +195,20 @@ func (s *Service) ListConcurrentPushes(pinned *catalog.PinnedConfig, rehearsalID
 	return reviews.ListConcurrentPushes(&pinned.Fleet, admitted, services, own, isStored), err
 }
 
-// listAdmittedReviews returns the review of each admission since the end of a recording, oldest first.
+// listAdmittedReviews returns the review of each admission that a recording lacks, oldest first.
 // isStored is false for an edit that was not admitted, and for a pod template that its rollout has reversed.
 func (s *Service) listAdmittedReviews(recordingID string) (admitted []*reviews.Review, isStored func(*manifest.Binding) bool, err error) {
 	isReversed := map[*manifest.Binding]bool{}
+	running, err := s.listModelledRollouts()
+	if err != nil {
+		return nil, nil, err
+	}
 	err = s.ledger.ReadLocal(func(view *ledger.View) error {
 		recording, _ := view.GetSnapshot(recordingID)
 		admitted, err = s.reviewIndex.ListAdmitted(view, recording.RecordingEnd)
+		if err == nil {
+			admitted, err = s.prependDelayedUpdates(view, running, recording.RecordingEnd, admitted)
+		}
 		for _, review := range admitted {
 			for _, binding := range review.ListTemplateBindings() {
 				rollouts, _, readErr := listWorkloadRollouts(view, review.ID, binding.Service)

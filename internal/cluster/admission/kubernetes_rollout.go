@@ -39,6 +39,44 @@ func listWorkloadRollouts(view *ledger.View, rehearsalID, service string) (rollo
 	}
 }
 
+// firstPodTimeout is how long after the start of its stage a pod may be missing from a recording.
+const firstPodTimeout = 2 * time.Minute
+
+// prependDelayedUpdates adds to admitted the earlier reviews with a staged update that had no ready pod at recordingEnd.
+// A recording has an edit of a pod template only from its first ready pod on.
+func (s *Service) prependDelayedUpdates(view *ledger.View, running []records.Details, recordingEnd time.Time, admitted []*reviews.Review) ([]*reviews.Review, error) {
+	var openIDs []string
+	for _, details := range running {
+		if details.Workload != "" {
+			openIDs = append(openIDs, details.Rehearsal)
+		}
+	}
+	open, openErr := s.reviewIndex.FindRehearsals(view, openIDs...)
+	recent, err := s.reviewIndex.ListAdmitted(view, recordingEnd.Add(-2*firstPodTimeout))
+	var delayed []*reviews.Review
+	for _, review := range slices.Concat(open, recent) {
+		if slices.Contains(admitted, review) || slices.Contains(delayed, review) {
+			continue
+		}
+		if slices.ContainsFunc(review.ListWorkloadServices(), func(service string) bool {
+			rollouts, _, readErr := listWorkloadRollouts(view, review.ID, service)
+			if err = cmp.Or(err, readErr); len(rollouts) == 0 {
+				return false
+			}
+			last := rollouts[len(rollouts)-1]
+			stages, readErr := records.ListStageSummaries(view, last.ID)
+			if err = cmp.Or(err, readErr); len(stages) == 0 || last.IsReversed {
+				return last.Status.IsOpen() && !last.IsReversed
+			}
+			first := stages[0]
+			return first.StartedAt.Add(firstPodTimeout).After(recordingEnd) && (first.ClosedAt.IsZero() || first.ClosedAt.After(recordingEnd))
+		}) {
+			delayed = append(delayed, review)
+		}
+	}
+	return append(delayed, admitted...), cmp.Or(openErr, err)
+}
+
 // describeReversal returns "" unless the rollout of any review with a matching binding of key has been reversed since the acceptance of review.
 // A controller that applies the edit again would otherwise get one rollout for each review.
 func (s *Service) describeReversal(review *reviews.Review, key string, matches func(*manifest.Binding) bool) (reversal string, err error) {

@@ -44,6 +44,7 @@ type Service struct {
 
 	unverifiedKeys *lru.Cache[evidenceKey, []verdict.UnverifiedKey]
 	reviewIndex    reviews.Index
+	retryQueue     reviews.RetryQueue
 	// admissionMutex serializes the commits of admitted Kubernetes edits that the model has keys for.
 	admissionMutex sync.Mutex
 	approvalMutex  sync.Mutex

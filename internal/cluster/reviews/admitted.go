@@ -168,6 +168,16 @@ func ListRolloutPushes(fleet *snapshot.Fleet, change *spec.Change, services []st
 	return pushes
 }
 
+// ListWorkloadServices returns the services of the workloads that r edits.
+func (r *Review) ListWorkloadServices() (services []string) {
+	for _, binding := range r.bindings {
+		if binding.Service != "" {
+			services = append(services, binding.Service)
+		}
+	}
+	return services
+}
+
 // ListTemplateBindings returns the bindings of r that edit only the pod template of a workload, which a reversal restores.
 func (r *Review) ListTemplateBindings() (bindings []*manifest.Binding) {
 	for index := range r.bindings {
