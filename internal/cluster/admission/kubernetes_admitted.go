@@ -36,7 +36,7 @@ func (c *checkedReview) listPendingPushes() (states [][]snapshot.Push, err error
 	if len(pushes) > 0 {
 		states = append(states, pushes)
 	}
-	services := reviews.ListModelledServices(&c.pinned.Fleet.Config, c.review.Change)
+	services := reviews.ListModelledServices(&c.pinned.Config, c.review.Change)
 	if c.isPartlyAdmitted = slices.Contains(admitted, c.review); err != nil || len(services) == 0 || c.isPartlyAdmitted {
 		return states, err
 	}
@@ -83,7 +83,7 @@ func (s *Service) saveAdmission(
 		return err
 	}
 	var sequence uint64
-	if len(reviews.ListModelledServices(&checked.pinned.Fleet.Config, change)) > 0 {
+	if len(reviews.ListModelledServices(&checked.pinned.Config, change)) > 0 {
 		s.admissionMutex.Lock()
 		defer s.admissionMutex.Unlock()
 		// The ledger checks the sequence, because a commit can outlast its timeout, and so the mutex.

@@ -12,7 +12,7 @@ import (
 
 var (
 	// definitionPattern matches a program that defines objects, and commandPattern a command that deploys them.
-	definitionPattern = regexp.MustCompile(`\b(helm_release|kubectl_manifest|cdk8s|pulumi)|resource "kubernetes_|apiVersion"?:|\buses:.*\b(k8s-deploy|k8s-bake|[/-]helm@)`)
+	definitionPattern = regexp.MustCompile(`\b(helm_release|kubectl_manifest|cdk8s|pulumi)|resource "kubernetes_|apiVersion"?:|\buses:.*\b(k8s-deploy|k8s-bake|/helm@)`)
 	commandPattern    = regexp.MustCompile(`\b(helm\b.{0,80}\b(upgrade|install|template)|kubectl\b.{0,80}\b(apply|create|replace|patch|set|scale|delete)|` +
 		`kustomize\W+edit|argocd\W+app|helmfile|skaffold\W+(run|deploy))\b|\s--(set(-\w+)?|values)\b`)
 	commentPattern = regexp.MustCompile(`^\s*($|#|//)`)
