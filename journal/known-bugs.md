@@ -111,7 +111,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K95 | Only 14 of 20 ordinary pull requests pass without a person; a renamed ConfigMap fails an upgrade once (`pruned-configmap-breaks-reversal`) | Not reached | |
 | K96 | A service that can spare no host waits without a deadline (`known-25`); a rollout whose key becomes opaque stops | Not reached | |
 | K97 | Lead: a catch-up's event named no rollout in seed 6 of `scripts/check-faults` | Not reached | |
-| K98 | Leads: a revert restored a drifted value; a start made another zone's drift an override | Not reached | |
+| K98 | Leads: a revert restored a drifted value; a start made another zone's drift an override | Fixed | `TestStartKeepsTheDriftOfOtherZones`. A revert restores the drift that an approved start has saved, which the history now shows: `TestHistoryHasTheEditsThatAStartSaves`. |
 | K99 | Leads: after two restores, a key stayed unset, and a lost removal was no drift | Not reached | |
 | K100 | Lead: rehearsals on the conservative engine stayed unfinished | Not reached | |
 | K101 | Two golden digests changed without a traced cause (11539bba) | Not reached | |
@@ -125,12 +125,12 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K109 | Leads: workers idled beside queued tasks; seven rehearsals timed out under load | Partly fixed | [The idle cores are fixed, and the repeated runs explained](repeated-controls.md#on-three-workers-of-two-cores). The timeouts are not diagnosed. |
 | K110 | Leads: the inert push excuses restarts; bundles clear a load ramp; a return ignores `startup_time`; a pair stays bound to a pruned snapshot | Partly fixed | The first: `TestTheInertPushRestartsOnlyTheHostsThatTheChangeRestarts`. Parts address the second, but those bundles were not rerun. |
 | K111 | Leads: a failover timeout never resets; decisions on stale recordings; halts without an author; retried approvals; a late approval or `fit_rehearsal` | Partly fixed | `TestFailoverTimeoutStartsAgainAfterALongAttempt`, `TestADecisionOnAReplacedRecordingIsMadeAgain`, `TestAHaltKeepsItsAuthorIfARelaysReportCommitsFirst`, `TestEveryMutatingRouteBindsItsKeyAndActsOnce`. An approval without `expected_state` covers the risks at its arrival. The late fit is untested. |
-| K112 | Leads: a moved host keeps an unreported write; the sweep forgets an absent host; no judge watches hosts after a halt; a host that joins under a halt keeps its image | Partly fixed | The first: `TestRulesOfMoves` |
+| K112 | Leads: a moved host keeps an unreported write; the sweep forgets an absent host; no judge watches hosts after a halt; a host that joins under a halt keeps its image | Partly fixed | The first: `TestRulesOfMoves`. The second, unless the ledger was ever restored: `TestHostCatchesUpAfterItsRecordWasRemoved`. The last is promise 4: no host writes under a halt. The third remains. |
 | K113 | Leads: the previous version is no return after seven days; an owner cannot follow the incident guide; one unhealthy host stalls a small service | Partly fixed | `TestThePreviousVersionIsAReturnAfterAFortnightAndALaterFlag`, `TestAnOwnerFollowsTheIncidentGuideOverAManualFix`, `TestOneUnhealthyHostOfSixStallsNoRollout`. Fewer than six hosts still wait. |
 | K114 | Leads: a resumed rollout overwrites a lost value; a revert waits silently on full disks; old rollouts cannot be halted; old importers are refused; the upgrade erases a new host's drift | Partly fixed | The first: `TestRolloutsOfABackupOverwriteNoLostValue` |
 | K115 | Leads: viewers read XML passwords; wrong checks of `sub` and `azp`; a queued start checks no owners; `"*"` misses a slash | Fixed | `TestCredentialsAreSecretByDefault`, `TestLongSubjectsAreDistinctCallers`, `TestAnInvalidIdentityTokenChangesNothing`, `TestAQueuedStartNeedsItsOwnersAndItsRecordingAtItsTurn`, `TestAConsentCoversOnlyTheShownRisksOfItsOwner` |
 | K116 | Leads: `maxTrafficWeight` is ignored; a recording drops a running update; a restore locks a Deployment; Helm exits 0 after a reversal | Partly fixed | The first three: `TestNextStepFollowsTheController`, `TestRecordingBeforeTheFirstPodKeepsAnAdmittedEdit`, `TestStagesUnderDisturbances/restore`. XF `deployer-succeeds-after-reversal`. |
-| K117 | Leads: a found value is shown as `pushed`; outcomes count reverted rollouts as completed; `hosts.csv` takes a misspelling for a service | Partly fixed | The first: `TestFleetYAMLDecidesARevertedKeyOnceItIsReleased` |
+| K117 | Leads: a found value is shown as `pushed`; outcomes count reverted rollouts as completed; `hosts.csv` takes a misspelling for a service | Fixed | `TestFleetYAMLDecidesARevertedKeyOnceItIsReleased`, `TestHarmAfterACompletionNamesItsRollout`, `TestListSimilarNamesFindsTypingErrors`. A similar service in `hosts.csv` gets a warning, because both may exist. |
 | K118 | A quick fit makes the ledger refuse an accepted submission (`fit-refuses-accepted-submission`) | Fixed | `TestRequestIDActsOncePerSubmitter` |
 
 ## New leads
@@ -152,13 +152,8 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Kubernetes | A restart of all pods reverses a harmless update if no old pod is left, where nothing tells it from a crash of the new template. Under a full quota, a replica may show `starting` instead of `start_blocked`. | Developer |
 | Kubernetes | A Deployment may drop `replicas` for an autoscaler that never comes, and ungated objects count as applied. An automatic rollback is refused for lack of a review, and a reviewed one can fail on top of the admitted edits. | Developer |
 | Outcomes | `prune --ended-rollouts` under a day may remove an outcome's baseline. | Tester |
-| Push | A retried `start --queue` may print "Started" for a refused rollout. | Tester |
-| Push | A killed agent's reload may outlive it. | Tester |
-| Push | `checkRelease` counts the overrides of departed hosts. | Tester |
-| Push | Drift between a start's last check and its commit is covered if that service already had approved drift. | Developer |
 | Push | `TestEveryForwardStage…` failed once from seed 9111 after its excuse was deleted, and passed eight later runs. It does not read the further mix of an unconfirmed write. | Developer |
 | Push | Seed 3 of `scripts/check-faults` did not name a scaled-away host. That matches what ed2e71d0 fixed, but was not rerun. | Developer |
-| Push | The file's syncs follow the agent's last check of its permit. | Developer |
 | Push | A moved host that lost its agent's data shows drift until another host of its new service has reported, or for good if there is none. | Developer |
 | Restore | An agent of 0.5.0 or earlier to which the lost ledger had named no key counts as a new host. | Developer |
 | Restore | With an agent of 0.5.0, a new host whose file is invalid at the agent's start still gets no committed config after a restore. | Developer |
@@ -188,7 +183,6 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Stages | The failure of a zone that has over half of the earlier stages' hosts and no comparison host reverses a harmless rollout, as in 0.5.0. | Developer |
 | Stages | On VictoriaMetrics, `errors default 0` leaves a host whose series ends with the apply without a sample while another host has that series. | Developer |
 | Tests | The fault checker's further live mix has no age bound, and no proof of an unconfirmed write. The harness has no ageing load. | Developer |
-| Tests | A checker of recorded histories, outside this repository, reported too many active hosts and a short bake in two of five runs. A tester found it wrong about the active hosts of an aborted stage, and probably about the bakes of parallel catch-ups. The run with the short bake left no record. | Developer, tester |
 | Tests | `faultcheck planted agent-writes-another-value` reports a miss, because the check of progress fires instead of that of the files. | Developer |
 | Tests | The pinned seeds of `test/pushsim` have other histories since 76d6016a, and may no longer reach their bugs. | Developer |
 | Tests | No search or fault plan has a storm of connections, and no test shows that the dispatcher speculates in a fit. One comparison of the [pools' trace](pool-trace.md) is neither tested nor shown redundant. | Developer |

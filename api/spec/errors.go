@@ -6,6 +6,7 @@ package spec
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -71,6 +72,27 @@ func FindIntendedName(name string, candidates []string) (intended string, found 
 		}
 	}
 	return "", false
+}
+
+// ListSimilarNames returns each name that FindIntendedName takes for a typing error of an earlier one, after that one.
+// Such names are equal without at most one character each, so its cost is linear in their number.
+func ListSimilarNames(names []string) (pairs [][2]string) {
+	namesByVariant := map[string][]string{}
+	for _, name := range names {
+		var candidates []string
+		folded := foldSpelling(name)
+		for index := range len(folded) + 1 {
+			if index < len(folded) && '0' <= folded[index] && folded[index] <= '9' {
+				continue
+			}
+			variant := folded[:index] + folded[min(index+1, len(folded)):]
+			candidates, namesByVariant[variant] = append(candidates, namesByVariant[variant]...), append(namesByVariant[variant], name)
+		}
+		if intended, found := FindIntendedName(name, slices.DeleteFunc(candidates, func(other string) bool { return other == name })); found {
+			pairs = append(pairs, [2]string{intended, name})
+		}
+	}
+	return pairs
 }
 
 // addsSuffix reports whether name is base with a further word, as worker-b is for worker.

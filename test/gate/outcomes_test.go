@@ -97,6 +97,11 @@ func TestHarmAfterACompletionNamesItsRollout(t *testing.T) {
 	events := testsupport.RequireValue(c.Client.GetHistory(t.Context(), "", 100)).Events
 	testsupport.AssertEqual(t, "events of harm", len(slices.DeleteFunc(events, func(event api.HistoryEvent) bool { return event.Action != api.EventHarmDetected })), 1)
 
+	c.revertRollout(harmful)
+	c.revertRollout(harmless)
+	assertContains(t, c.runCommand("outcomes"), "1 harmed, 0 without harm, 0 pending")
+	testsupport.AssertEqual(t, "error", clustertest.RunJSON[api.ErrorDocument](t, c.Cluster, 2, "outcomes", harmless).Error.Code, api.CodeNotFound)
+
 	halted := c.pushHaltedCanary("set: {mode: fast}")
 	testsupport.AssertEqual(t, "error", clustertest.RunJSON[api.ErrorDocument](t, c.Cluster, 2, "outcomes", halted).Error.Code, api.CodeNotFound)
 }

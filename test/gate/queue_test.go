@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
@@ -64,6 +65,18 @@ func TestQueueWithoutALockStartsAtOnce(t *testing.T) {
 	clustertest.RunJSON[api.ErrorDocument](t, c.Cluster, 2, "rollout", "start", id, "--queue", "--supersede")
 	if output := c.runCommand("rollout", "start", id, "--queue"); !strings.Contains(output, "Started rollout") {
 		t.Errorf("rollout start printed %q; expected a start", output)
+	}
+}
+
+func TestRetryOfAQueuedStartGetsItsRefusal(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	c.storeRecording(fleetConfig + "services: {api: {request_timeout: 1s}}")
+	c.startAgentsWithFile("config.json", `{"request_timeout": "5s"}`, listHosts("api")...)
+	id := c.rehearseChange("services: [api], multiply: {request_timeout: 2}", fastPlan).ID
+	c.runCommand("approve", id, "--reason", "test")
+	for range 2 {
+		_, response := c.sendWithKey("start", http.MethodPost, "/v1/rollouts", `{"queue": true, "rehearsal": "`+id+`"}`)
+		assertContains(t, response, string(api.CodeGateRefused), "its hosts have another value")
 	}
 }
 

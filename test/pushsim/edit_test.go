@@ -3,6 +3,7 @@ package pushsim
 import (
 	"testing"
 
+	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/test/testsupport"
 )
@@ -60,4 +61,19 @@ func TestStartKeepsTheDriftOfOtherZones(t *testing.T) {
 	f.requireDriftedHosts("h1")
 	f.editHosts("mode", "first", "h1")
 	f.requireDriftedHosts("")
+}
+
+func TestStartCoversOnlyTheDriftThatItsAdmissionHasSeen(t *testing.T) {
+	f := newFleet(t, "mode=old", 4)
+	f.pushValues("A", "mode=first", atOnce)
+	f.editHosts("mode", "approved", "h0")
+	f.isWorkerDown = true
+	testsupport.RequireNoError(t, f.queueRollout(newChange("B", "mode=second", atOnce, ""), plan.Request{ApprovedDrift: []string{"web"}}))
+	f.advanceTime(2)
+	rollout, targets := f.getState().GetRollout("B")
+	start := &plan.Start{Request: rollout.Request, Targets: targets, Drift: map[string][]plan.Difference{"web": f.getState().ListDrift("web")}}
+	takeStart := func() error { return f.getState().BeginDecision(f.getWallTime()).TakeStart(start, nil) }
+	testsupport.RequireNoError(t, takeStart())
+	f.editHosts("mode", "later", "h1")
+	testsupport.RequireError(t, takeStart(), plan.ErrOutdated)
 }

@@ -66,7 +66,7 @@ func (a *startAttempt) readProposal(reader *document.Reader) error {
 
 // listDriftRisks fills in the drift. Each value that the start would overwrite is a risk of its own, so no approval covers a later manual edit.
 func (a *startAttempt) listDriftRisks(reader *document.Reader) (risks []ledger.Risk) {
-	a.drift, a.queued.ApprovedDrift = map[string]string{}, nil
+	a.drift, a.judgedDrift, a.queued.ApprovedDrift = map[string]string{}, map[string][]plan.Difference{}, nil
 	isListed := map[ledger.Risk]bool{}
 	for _, target := range a.targets {
 		drift := reader.Mirror.State.ListDrift(target.Service)
@@ -74,7 +74,7 @@ func (a *startAttempt) listDriftRisks(reader *document.Reader) (risks []ledger.R
 			continue
 		}
 		// The admission refuses this drift unless it is approved, is on hosts that have left the fleet, or has the new values.
-		a.queued.ApprovedDrift = append(a.queued.ApprovedDrift, target.Service)
+		a.queued.ApprovedDrift, a.judgedDrift[target.Service] = append(a.queued.ApprovedDrift, target.Service), slices.Clone(drift)
 		var differences api.HostDifferences
 		drift = slices.DeleteFunc(drift, func(difference plan.Difference) bool { return reader.Mirror.State.EndsDrift(&target, difference) })
 		if reader.AddSelectedDrift(target.Service, drift, &differences); differences.DriftCount == 0 {

@@ -34,7 +34,6 @@ func (s *Service) StartRollout(ctx context.Context, call rollouts.Call, request 
 	if err == nil && (previous.Rehearsal != request.Rehearsal || request.DryRun) {
 		return api.Rollout{}, api.Errorf(api.CodeConflict, "the %s was already used for rollout %s", api.RequestIDHeader, id)
 	}
-	awaitsLocks := request.Queue
 	if errors.Is(err, ledger.ErrNotFound) {
 		var a *startAttempt
 		if a, err = s.admitRequest(ctx, call, request); err == nil && request.DryRun {
@@ -42,12 +41,11 @@ func (s *Service) StartRollout(ctx context.Context, call rollouts.Call, request 
 		}
 		if err == nil {
 			err = a.queueRollout(ctx)
-			awaitsLocks = a.describeLockWait() != ""
 		} else if _, readError := s.rollouts.DescribeRollout(ctx, id, rollouts.DocumentOptions{}); readError == nil {
 			err = nil // An earlier attempt has committed meanwhile. Its locks or its use of the approvals have refused this one.
 		}
 	}
-	if err == nil && !awaitsLocks {
+	if err == nil {
 		err = s.waitForStart(ctx, id)
 	}
 	if err != nil {
@@ -169,14 +167,14 @@ func (a *startAttempt) buildRequest() plan.Request {
 	return request
 }
 
-// waitForStart returns the gate's refusal of a queued start. It withdraws one that a halt stops.
+// waitForStart returns the gate's refusal of a queued start. Unless the start waits for locks, it waits for that answer, and withdraws one that a halt stops.
 func (s *Service) waitForStart(ctx context.Context, id string) error {
 	var haltRefusal error
 	record, err := s.rollouts.WaitForRollout(ctx, id, func(view *ledger.View, record *plan.Rollout) bool {
 		haltRefusal = rollouts.CheckNotHalted(view, record)
-		return record.Status != plan.StatusQueued || haltRefusal != nil
+		return record.Status != plan.StatusQueued || record.WaitsForLocks || haltRefusal != nil
 	})
-	if err != nil || record.Status != plan.StatusRefused && record.Status != plan.StatusQueued {
+	if err != nil || record.Status != plan.StatusRefused && (record.Status != plan.StatusQueued || record.WaitsForLocks) {
 		return err
 	}
 	if record.Status == plan.StatusRefused {
@@ -235,5 +233,5 @@ func (s *Service) resumeStartAttempt(ctx context.Context, rolloutID string) (*st
 
 // buildStart returns the request, the targets and the edits as they are on the config of the start.
 func (a *startAttempt) buildStart() *plan.Start {
-	return &plan.Start{Request: a.buildRequest(), Targets: a.targets, Attachments: records.EncodeEdits(a.queued.ID, a.edits.GroupByService())}
+	return &plan.Start{Request: a.buildRequest(), Targets: a.targets, Attachments: records.EncodeEdits(a.queued.ID, a.edits.GroupByService()), Drift: a.judgedDrift}
 }

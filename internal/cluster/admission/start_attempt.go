@@ -69,6 +69,8 @@ type startAttempt struct {
 	// unverified holds the keys among proposal.Risks, and drift describes that of each target service with some.
 	unverified []verdict.UnverifiedKey
 	drift      map[string]string
+	// judgedDrift is the result for plan.Start.Drift.
+	judgedDrift map[string][]plan.Difference
 	// hasFinalRisks is true if unverified is from the snapshot of the start.
 	hasFinalRisks bool
 	locks         []plan.Lock

@@ -33,7 +33,8 @@ func (l *leaderState) getOutcome(r *http.Request) (found *api.Outcome, err error
 		if err != nil {
 			return err
 		}
-		if found, err = records.ReadOutcome(view, record); err == nil && found == nil && record.Status != plan.StatusComplete {
+		found, err = records.ReadOutcome(view, record)
+		if err == nil && (found == nil && record.Status != plan.StatusComplete || found != nil && outcome.IsWithdrawn(record, found)) {
 			return api.Errorf(api.CodeNotFound, "rollout %s has no outcome, because it is not complete", record.ID)
 		}
 		found = cmp.Or(found, new(outcome.NewPending(record)))

@@ -84,7 +84,7 @@ func buildRecording(ctx context.Context, fleetDirectory string) (*Snapshot, []Pu
 	}
 	coverage.AddWarning("services whose calls or settings are ignored because hosts.csv has no host of theirs", absentServices)
 	coverage.AddWarning("files that are not read, although their names resemble those of fleet files", files.ignored)
-	coverage.AddWarning("services or zones that are treated as distinct but differ only in letter case", fleet.findCaseCollisions())
+	coverage.AddWarning("services or zones that are treated as distinct but differ only in spelling", fleet.findSimilarNames())
 	pushes := fleet.listOverridePushes(fleet.Config.Overrides)
 	built, err := New(*fleet, executables)
 	if err == nil {

@@ -68,7 +68,7 @@ func TestBuildReadsEveryFile(t *testing.T) {
 func TestBuildWarnsAboutNamesThatDifferInCase(t *testing.T) {
 	_, coverage, err := snapshot.Build(t.Context(), writeFleetDirectory(t, map[string]string{"hosts.csv": validHosts + "spare-2,,B\n"}))
 	testsupport.RequireNoError(t, err)
-	if report := coverage.String(); !strings.HasSuffix(report, "differ only in letter case: 1 (B and b)") {
+	if report := coverage.String(); !strings.HasSuffix(report, "differ only in spelling: 1 (B and b)") {
 		t.Errorf("got report %q", report)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/kobaltline/twin/api/spec"
 )
@@ -171,21 +170,14 @@ func (v *Inventory) placeInstances(fleet *Fleet) {
 	}
 }
 
-// findCaseCollisions lists the pairs of services, and of zones, whose names differ only in letter case.
-func (f *Fleet) findCaseCollisions() (collisions []string) {
+// findSimilarNames lists the pairs of services, and of zones, of which one name may be a typing error of the other.
+func (f *Fleet) findSimilarNames() (collisions []string) {
 	var zoneNames []string
 	for _, zone := range f.Zones {
 		zoneNames = append(zoneNames, zone.Name)
 	}
-	for _, names := range [][]string{f.ServiceNames(), zoneNames} {
-		namesByFolded := map[string]string{}
-		for _, name := range names {
-			folded := strings.ToLower(name)
-			if other, found := namesByFolded[folded]; found {
-				collisions = append(collisions, other+" and "+name)
-			}
-			namesByFolded[folded] = name
-		}
+	for _, pair := range slices.Concat(spec.ListSimilarNames(f.ServiceNames()), spec.ListSimilarNames(zoneNames)) {
+		collisions = append(collisions, pair[0]+" and "+pair[1])
 	}
 	return collisions
 }

@@ -63,6 +63,17 @@ func (h *host) applyConfig(permit *twinv1.Permit, startedAt time.Time) {
 	h.activateConfig()
 }
 
+// checkNotHalted defers the write under way if a halt has arrived during its sync. A permit that has only expired meanwhile still holds,
+// because a slow disk could otherwise never take a write.
+func (h *host) checkNotHalted() error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.machine.IsApplyHalted() {
+		return ErrWriteDeferred
+	}
+	return nil
+}
+
 // dropOutdatedPermit follows prepareWrite. The write itself detects any later edit, also one that fails this read.
 func (h *host) dropOutdatedPermit(permit *twinv1.Permit) bool {
 	values, err := h.target.readValues(slices.Collect(maps.Keys(permit.GetValues())))

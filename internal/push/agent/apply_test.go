@@ -196,3 +196,24 @@ func TestEditOfOnlyQuotesMakesARequestDue(t *testing.T) {
 	testsupport.AssertEqual(t, "request without an edit", requestsAfterWrite("key: NO\n"), false)
 	testsupport.AssertEqual(t, "request after the edit", requestsAfterWrite("key: 'NO'\n"), true)
 }
+
+func TestHaltDuringTheSyncOfAWriteLeavesTheFile(t *testing.T) {
+	const content = `{"key": 0}`
+	config, permit := newConfig(t), newPermit("1", false)
+	testsupport.RequireNoError(t, os.WriteFile(config.File.ConfigPath, []byte(content), 0o600))
+	a := testsupport.RequireValue(Open(config))
+	defer a.Close()
+	h := a.hosts[0]
+	h.machine.PollRequest(0)
+	h.machine.ScheduleRequest(nil)
+	request, _ := h.machine.PollRequest(rollout.PermitLifetime)
+	if h.machine.ReceiveReply(rollout.PermitLifetime, &twinv1.PermitReply{RequestId: request.GetId(), Generation: request.GetGeneration(), Permit: permit}) == nil {
+		t.Fatal("the host has dropped the permit")
+	}
+	testsupport.RequireNoError(t, h.target.prepareWrite(permit))
+	h.machine.CommitApply(permit, true)
+	testsupport.AssertEqual(t, "StartWrite", h.machine.StartWrite(rollout.PermitLifetime, permit), true)
+	h.machine.ReceiveNotice(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "later"}})
+	testsupport.RequireError(t, h.target.writeValues(permit.GetValues()), ErrWriteDeferred)
+	testsupport.AssertEqual(t, "content", string(testsupport.RequireValue(os.ReadFile(config.File.ConfigPath))), content)
+}

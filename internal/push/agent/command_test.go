@@ -41,3 +41,52 @@ func TestBackgroundProcessOfAHealthCommandCanKeepWriting(t *testing.T) {
 		return err == nil
 	})
 }
+
+// newReloadTarget returns the target of an agent process whose commands find the data directory in $d.
+func newReloadTarget(directory, command string, timeout time.Duration) *fileTarget {
+	return &fileTarget{
+		logger: slog.New(slog.DiscardHandler), environment: append(os.Environ(), "d="+directory), reloadLockPath: filepath.Join(directory, reloadLockName),
+		options: FileOptions{ReloadCommand: command, CommandTimeout: timeout},
+	}
+}
+
+// startOrphanedReload returns once a command runs that no agent waits for. It ends when the file "release" exists.
+func startOrphanedReload(t *testing.T, directory string) <-chan error {
+	killed := newReloadTarget(directory, `touch "$d/started"; until [ -e "$d/release" ]; do sleep 0.05; done; echo old >>"$d/log"`, time.Minute)
+	lock, result := killed.lockReload(), make(chan error, 1)
+	go func() { result <- killed.runCommand(t.Context(), killed.options.ReloadCommand, os.Stdout, lock) }()
+	testsupport.WaitUntil(t, "the command has started", func() bool {
+		_, err := os.Stat(filepath.Join(directory, "started"))
+		return err == nil
+	})
+	testsupport.RequireNoError(t, lock.Close())
+	return result
+}
+
+func TestReloadFollowsThatOfAKilledAgent(t *testing.T) {
+	directory := t.TempDir()
+	result := startOrphanedReload(t, directory)
+	time.AfterFunc(300*time.Millisecond, func() { _ = os.WriteFile(filepath.Join(directory, "release"), nil, 0o600) })
+	newReloadTarget(directory, `echo new >>"$d/log"`, time.Minute).reloadService(t.Context())
+	testsupport.RequireNoError(t, <-result)
+	testsupport.AssertEqual(t, "log", string(testsupport.RequireValue(os.ReadFile(filepath.Join(directory, "log")))), "old\nnew\n")
+}
+
+func TestReloadOfAKilledAgentHasATimeout(t *testing.T) {
+	directory := t.TempDir()
+	result := startOrphanedReload(t, directory)
+	if lock := newReloadTarget(directory, "true", time.Millisecond).lockReload(); lock != nil {
+		defer lock.Close()
+	}
+	if err := <-result; err == nil || err.Error() != "signal: killed" {
+		t.Errorf("the earlier command ended with %v; expected it to be killed", err)
+	}
+}
+
+func TestDaemonOfAReloadDelaysNoLaterOne(t *testing.T) {
+	directory := t.TempDir()
+	target := newReloadTarget(directory, `(while [ -d "$d" ]; do sleep 0.1; done) >/dev/null 2>&1 &`, time.Hour)
+	for range 2 {
+		target.reloadService(t.Context())
+	}
+}

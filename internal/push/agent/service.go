@@ -72,6 +72,10 @@ type fileTarget struct {
 	storedOwnValues string
 	// listAddedKeys returns the keys that only the agent's writes have put into the file. It is nil before trackOwnValues.
 	listAddedKeys func() []string
+	// checkNotHalted is the configfile.Edit.CheckAllowed of every write.
+	checkNotHalted func() error
+	// reloadLockPath is the argument of lockReload, or empty.
+	reloadLockPath string
 }
 
 func newFileTarget(config Config, states *store) (*fileTarget, error) {
@@ -84,6 +88,7 @@ func newFileTarget(config Config, states *store) (*fileTarget, error) {
 		environment: append(os.Environ(), "TWIN_HOST="+config.Hosts[0].Name, "TWIN_HOST_CONFIG="+path),
 		cpu:         cpuMeter{cgroupDirectory: config.File.CgroupDirectory}, cpuWarnings: rate.Sometimes{Interval: 10 * time.Minute},
 	}
+	t.reloadLockPath = filepath.Join(config.DataDirectory, reloadLockName)
 	if !t.hasHealthCheck() && !config.IsController {
 		t.logger.Warn("no --health-command: stages will see only failed reloads and lost heartbeats on this host")
 	}
@@ -119,6 +124,7 @@ func (t *fileTarget) writeValues(values map[string]string) error {
 		}
 		edit = document.PrepareEdit(values)
 	}
+	edit.CheckAllowed = t.checkNotHalted
 	if err := t.file.WriteEdit(edit); err != nil {
 		return err
 	}
@@ -164,7 +170,11 @@ func (t *fileTarget) wasHealthy(isHealthy bool) bool { return isHealthy }
 
 func (t *fileTarget) reloadService(ctx context.Context) {
 	// A daemon that the command starts keeps its output beyond the end of the agent, so that cannot be a pipe. stderr has the log.
-	err := t.runCommand(ctx, t.options.ReloadCommand, os.Stdout)
+	lock := t.lockReload()
+	if lock != nil {
+		defer lock.Close()
+	}
+	err := t.runCommand(ctx, t.options.ReloadCommand, os.Stdout, lock)
 	if err != nil {
 		t.logger.Warn("the reload command failed", "command", t.options.ReloadCommand, "error", err)
 	}
@@ -223,17 +233,20 @@ func (t *fileTarget) runHealthCommand(ctx context.Context) (<-chan []byte, error
 		prefixes <- prefix
 		_, _ = io.Copy(io.Discard, reader)
 	}()
-	return prefixes, t.runCommand(ctx, t.options.HealthCommand, writer)
+	return prefixes, t.runCommand(ctx, t.options.HealthCommand, writer, nil)
 }
 
-// runCommand fails unless the command exits with 0 in time. output gets its stdout and stderr.
-func (t *fileTarget) runCommand(ctx context.Context, commandLine string, output *os.File) error {
+// runCommand fails unless the command exits with 0 in time. output gets its stdout and stderr. lock is nil, or a result of lockReload.
+func (t *fileTarget) runCommand(ctx context.Context, commandLine string, output, lock *os.File) error {
 	if commandLine == "" {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, t.options.CommandTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "/bin/sh", "-c", commandLine)
+	if lock != nil {
+		command.Args, command.ExtraFiles = []string{"/bin/sh", "-c", lockHolderScript, "/bin/sh", commandLine}, []*os.File{lock}
+	}
 	command.Env = t.environment
 	command.Stdout, command.Stderr = output, output
 	// A timeout also ends the shell's children.

@@ -161,14 +161,16 @@ func (d *Document) WriteValues(values map[string]string, originals ...Original) 
 type Edit struct {
 	// Document has the new values.
 	Document *Document
-	data     []byte
-	err      error
+	// CheckAllowed, unless it is nil, runs between the sync of the new content and its rename. Its error leaves the file unchanged.
+	CheckAllowed func() error
+	data         []byte
+	err          error
 }
 
 // PrepareEdit does all of WriteValues that needs no access to the file. Edit.WriteContent returns its error.
 func (d *Document) PrepareEdit(values map[string]string, originals ...Original) *Edit {
 	data, err := d.applyValues(values, originals)
-	return &Edit{d, data, err}
+	return &Edit{Document: d, data: data, err: err}
 }
 
 // IsBasedOn reports whether current has the content that the edit replaces.
@@ -181,7 +183,7 @@ func (e *Edit) WriteContent() error {
 	if e.err != nil {
 		return e.err
 	}
-	if err := replaceContent(e.Document.path, e.Document.content, e.data); err != nil {
+	if err := replaceContent(e.Document.path, e.Document.content, e.data, e.CheckAllowed); err != nil {
 		return err
 	}
 	e.Document.content = e.data

@@ -114,7 +114,7 @@ func TestWriteValuesKeepsLinksAndIsAtomicThroughThem(t *testing.T) {
 func TestTemporaryCopyHasTheAccessRights(t *testing.T) {
 	path := createFile(t, "a.json", "{}")
 	hasAttribute := unix.Setxattr(path, "user.label", []byte("x"), 0) == nil
-	if err := installCopy(path, testsupport.RequireValue(os.ReadFile(path)), []byte("{ }")); err != nil {
+	if err := installCopy(path, testsupport.RequireValue(os.ReadFile(path)), []byte("{ }"), nil); err != nil {
 		t.Fatal(err)
 	}
 	_, err := unix.Getxattr(path, "user.label", nil)

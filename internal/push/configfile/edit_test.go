@@ -63,7 +63,7 @@ func TestWriteAfterACrashRestoresTheInode(t *testing.T) {
 	path := createFile(t, "a.yaml", "a: 1\n")
 	testsupport.RequireNoError(t, os.Link(path, path+".hard"))
 	testsupport.RequireNoError(t, os.Link(path, filepath.Join(filepath.Dir(path), ".a.yaml.twin-original")))
-	testsupport.RequireNoError(t, installCopy(path, testsupport.RequireValue(os.ReadFile(path)), []byte("a: 2\n")))
+	testsupport.RequireNoError(t, installCopy(path, testsupport.RequireValue(os.ReadFile(path)), []byte("a: 2\n"), nil))
 	testsupport.RequireNoError(t, writeValue(path, "b", "3"))
 	requireContent(t, path+".hard", "a: 2\nb: 3\n")
 }

@@ -35,8 +35,8 @@ var errConcurrentEdit = errors.New("another program has changed the config file 
 // replaceContent changes the content of the file at path, or of a symbolic link's target. Whoever opens
 // path sees the old or the new content, also after a crash. The file keeps its inode, and so its owner, ACL,
 // hard links and bind mounts: a copy takes its name while the inode is rewritten under a temporary one.
-// It refuses an existing file whose content is no longer previous.
-func replaceContent(path string, previous, data []byte) error {
+// It refuses an existing file whose content is no longer previous. checkAllowed is Edit.CheckAllowed.
+func replaceContent(path string, previous, data []byte, checkAllowed func() error) error {
 	target, err := filepath.EvalSymlinks(path)
 	if _, linkError := os.Lstat(path); errors.Is(linkError, fs.ErrNotExist) {
 		return durable.WriteFile(path, data, 0o644)
@@ -62,7 +62,7 @@ func replaceContent(path string, previous, data []byte) error {
 	case err != nil && !isLinkUnsupported(err):
 		return err
 	}
-	if err := installCopy(target, previous, data); err != nil {
+	if err := installCopy(target, previous, data, checkAllowed); err != nil {
 		return classifyWriteError(errors.Join(err, restoreInode(target, nil)), target, previous)
 	}
 	return classifyWriteError(restoreInode(target, checkUnchanged), target, previous)
@@ -223,7 +223,7 @@ func swapNames(exchangePath, target string) error {
 
 // installCopy durably replaces the file at path by one with the content data and the same access rights, if it still has previous.
 // Where the file system can exchange files, the replaced inode gets the name from getInodePath.
-func installCopy(path string, previous, data []byte) error {
+func installCopy(path string, previous, data []byte, checkAllowed func() error) error {
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
 	if err != nil {
 		return err
@@ -235,8 +235,11 @@ func installCopy(path string, previous, data []byte) error {
 	if _, err := file.Write(data); err != nil {
 		return err
 	}
-	// The check follows the slow sync, so that the rename follows it closely.
-	if err := errors.Join(file.Sync(), checkContent(path, previous)); err != nil {
+	// The checks follow the slow sync, so that the rename follows them closely.
+	if err = file.Sync(); err == nil && checkAllowed != nil {
+		err = checkAllowed()
+	}
+	if err := cmp.Or(err, checkContent(path, previous)); err != nil {
 		return err
 	}
 	if err := exchangeFiles(file.Name(), path); errors.Is(err, errors.ErrUnsupported) {

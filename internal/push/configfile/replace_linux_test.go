@@ -32,7 +32,7 @@ func TestReadOnlyFileKeepsItsInodeAndMode(t *testing.T) {
 		path := createFile(t, "a.json", "{}")
 		testsupport.RequireNoError(t, errors.Join(os.Chmod(path, 0o440), os.Link(path, path+".hard")))
 		if isInterrupted {
-			testsupport.RequireNoError(t, errors.Join(os.Link(path, getInodePath(path)), installCopy(path, testsupport.RequireValue(os.ReadFile(path)), []byte("{}"))))
+			testsupport.RequireNoError(t, errors.Join(os.Link(path, getInodePath(path)), installCopy(path, testsupport.RequireValue(os.ReadFile(path)), []byte("{}"), nil)))
 			testsupport.RequireNoError(t, os.Chmod(path+".hard", 0o640))
 		}
 		testsupport.RequireNoError(t, writeWithoutCapabilities(path, "a", "1"))
@@ -77,7 +77,7 @@ func TestOwnerCanUseTheCopyOfAnUnprivilegedAgent(t *testing.T) {
 	}
 	testsupport.RequireNoError(t, os.Chmod(filepath.Dir(path), 0o777))
 	t.Chdir(filepath.Dir(path)) // Its parents are private.
-	testsupport.RequireNoError(t, runAsUser(agentID, func() error { return installCopy("a.json", []byte("{}"), []byte("{ }")) }))
+	testsupport.RequireNoError(t, runAsUser(agentID, func() error { return installCopy("a.json", []byte("{}"), []byte("{ }"), nil) }))
 	checkCopy := func() error { return checkContent("a.json", []byte("{ }")) }
 	testsupport.RequireNoError(t, runAsUser(ownerID, checkCopy))
 	if err := runAsUser(otherID, checkCopy); !errors.Is(err, os.ErrPermission) {

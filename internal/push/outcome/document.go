@@ -71,9 +71,17 @@ func storeOutcome(view *ledger.View, decision *plan.Decision, completed *plan.Ro
 	return nil
 }
 
-// ListOutcomes returns at most limit outcomes, and the summary of the newest.
+// IsWithdrawn reports whether the revert of a rollout has ended the comparisons of its outcome before they showed harm.
+func IsWithdrawn(record *plan.Rollout, stored *api.Outcome) bool {
+	return record.IsReversed && stored.Status != api.OutcomeHarmed
+}
+
+// ListOutcomes returns at most limit outcomes, and the summary of the newest. It omits those for which IsWithdrawn is true.
 func ListOutcomes(view *ledger.View, limit int) (api.OutcomeList, error) {
-	outcomes, err := records.ListOutcomes(view, max(limit, summarizedCount))
+	outcomes, err := records.ListOutcomes(view, max(limit, summarizedCount), func(stored *api.Outcome) bool {
+		record, err := records.ReadRollout(view, stored.Rollout)
+		return err != nil || !IsWithdrawn(record, stored)
+	})
 	list := api.OutcomeList{Outcomes: []api.Outcome{}, Counts: map[api.OutcomeStatus]int{api.OutcomePending: 0, api.OutcomeNoHarm: 0, api.OutcomeHarmed: 0}}
 	for index, listed := range outcomes {
 		if index < summarizedCount {

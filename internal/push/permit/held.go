@@ -56,11 +56,13 @@ func convertHeldValues(values map[string]*twinv1.HeldValue) *plan.Report {
 			if writtenAt := time.UnixMilli(held.GetWrittenUnixMs()); held.GetWrittenUnixMs() != 0 && writtenAt.After(report.WrittenAt) {
 				report.WrittenAt = writtenAt
 			}
+		} else if held.Written != nil {
+			report.Edited = append(report.Edited, revision.Path(key))
 		}
 		if held.GetSecret() {
 			report.Secrets = append(report.Secrets, revision.Path(key))
 		}
 	}
-	report.Secrets = slices.Clip(report.Secrets)
+	report.Secrets, report.Edited = slices.Clip(report.Secrets), slices.Clip(report.Edited)
 	return report
 }

@@ -27,8 +27,8 @@ func ReadOutcome(view *ledger.View, rollout *plan.Rollout) (*api.Outcome, error)
 	return outcome, err
 }
 
-// ListOutcomes returns those of the limit rollouts that started last.
-func ListOutcomes(view *ledger.View, limit int) (outcomes []api.Outcome, err error) {
+// ListOutcomes returns the limit outcomes for which isListed is true, and whose rollouts started last.
+func ListOutcomes(view *ledger.View, limit int, isListed func(*api.Outcome) bool) (outcomes []api.Outcome, err error) {
 	for record := range view.ScanPushRecords(kindOutcome, "") {
 		if len(outcomes) == limit {
 			break
@@ -37,7 +37,9 @@ func ListOutcomes(view *ledger.View, limit int) (outcomes []api.Outcome, err err
 		if err := json.Unmarshal(record.Data, &outcome); err != nil {
 			return nil, fmt.Errorf("decode record %s %q: %w", kindOutcome, record.Name, err)
 		}
-		outcomes = append(outcomes, outcome)
+		if isListed(&outcome) {
+			outcomes = append(outcomes, outcome)
+		}
 	}
 	return outcomes, nil
 }

@@ -151,6 +151,13 @@ func (c *Checker) wasPushedTo(service, leaf, value string) bool {
 	return false
 }
 
+// wasReverted reports whether a reverted change of service has locked leaf.
+func (c *Checker) wasReverted(service, leaf string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(c.changes)), func(change *changeState) bool {
+		return change.status == "reverted" && isCovered(leaf, change.paths[service])
+	})
+}
+
 // isPushedOnly reports whether only a change can have given a leaf of a service's hosts that value.
 func (c *Checker) isPushedOnly(service, leaf, value string) bool {
 	if value == "" || c.isOwnValue[pathValue{service, leaf, value}] {

@@ -99,9 +99,10 @@ func (c *Checker) checkRehearsed(host *Host, changed []string, file Document, st
 			if !isCovered(leaf, config.Paths) {
 				return isPushed && host.written[leaf] == file[leaf] || isPushed && slices.Contains(changed, leaf)
 			}
-			// A disk can have the value of another service's change, which this service takes for the host's own if it has none.
+			// A disk can have the value of another service's change, which this service takes for the host's own if it has no default.
 			isKept := !slices.Contains(changed, leaf) && (host.written[leaf] == "" || host.hasLostData) || host.overwritten[leaf+"="+file[leaf]] != ""
-			if isKept && config.Document[leaf] == "" && !c.wasPushedTo(host.Service, leaf, file[leaf]) {
+			hasNoDefault := config.Document[leaf] == "" || !c.isPushedOnly(host.Service, leaf, config.Document[leaf]) && c.wasReverted(host.Service, leaf)
+			if isKept && hasNoDefault && !c.wasPushedTo(host.Service, leaf, file[leaf]) {
 				return false
 			}
 			isOwn := !isPushed && (!slices.Contains(changed, leaf) && host.written[leaf] == "" || host.overwritten[leaf+"="+file[leaf]] != "")

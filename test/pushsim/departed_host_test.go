@@ -1,0 +1,62 @@
+package pushsim
+
+import (
+	"testing"
+
+	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/test/testsupport"
+)
+
+// removeRecords deletes those of hosts that are away, as the leader does after a day.
+func (f fleet) removeRecords(names ...string) {
+	f.setHostsConnected(false, names...)
+	f.advanceTime(2 * pollInterval)
+	testsupport.RequireNoError(f.t, f.removeHosts(names...))
+}
+
+func TestHostCatchesUpAfterItsRecordWasRemoved(t *testing.T) {
+	f := newFleet(t, "banner=old mode=old size=old", 4)
+	f.addWebHost("away", "banner=own mode=own size=own")
+	f.advanceTime(2)
+	f.pushValues("A", "mode=first", atOnce)
+	f.pushValues("B", "banner=new", atOnce)
+	f.revertRollouts("B")
+	f.removeRecords("away")
+	f.pushValues("C", "mode=second size=new", atOnce)
+	f.connectAgents()
+	f.requireFiles("banner=old mode=second size=new", "away", "banner=own mode=second size=new")
+	f.requireDriftedHosts("")
+	f.revertRollouts("C", "A")
+	f.requireFiles("banner=old mode=old size=old", "away", "banner=own mode=own size=own")
+}
+
+func TestHostKeepsItsEditsAfterItsRecordWasRemoved(t *testing.T) {
+	f := newFleet(t, "banner=old mode=old size=old", 4)
+	f.pushValues("A", "mode=first", atOnce)
+	f.addWebHost("copied", "banner=old mode=first size=old")
+	f.pushValues("B", "size=new", atOnce)
+	f.editHosts("mode", "old", "h0", "copied")
+	f.editHosts("size", "edited", "h1")
+	f.removeRecords("h0", "h1", "copied")
+	f.pushValues("C", "banner=new size=last", atOnce)
+	f.connectAgents()
+	f.requireFiles("banner=new mode=first size=last", "h0 copied", "banner=new mode=old size=last", "h1", "banner=new mode=first size=edited")
+	f.requireDriftedHosts("copied h0 h1")
+}
+
+func TestReleaseIgnoresTheValuesOfDepartedHosts(t *testing.T) {
+	f := newFleet(t, "repair.startup_grace=10s", 3)
+	departed := f.addWebHost("departed", "repair.startup_grace=2m")
+	f.advanceTime(2)
+	f.pushValues("A", "repair.startup_grace=30s", atOnce)
+	f.revertRollouts("A")
+	releasePath := func() error {
+		f.storeRecording(nil)
+		f.recording.Fleet.Defaults = spec.Settings{"repair.startup_grace": "10s"}
+		return f.releasePath("web", "repair")
+	}
+	testsupport.RequireError(t, releasePath(), plan.ErrRefused)
+	f.removeHost(departed)
+	testsupport.RequireNoError(t, releasePath())
+}
