@@ -64,7 +64,7 @@ func TestAnEditDoesNotNarrowTheFaultsThatTestAnUpgrade(t *testing.T) {
 	rehearseFields(t, fleet, scenario, idleRepairUpgrade, exitFailed)
 	const editedUpgrade = "edits: [{services: [cache], multiply: {cpu_cost: 0.99}}], " + idleRepairUpgrade
 	for text, expectedExitCode := range map[string]int{scenario: exitFailed, "faults: [{kind: traffic_surge, services: changed, factor: 1.01, at: 1h, duration: 2m}]": 0} {
-		testsupport.AssertEqual(t, "reason under "+text, hasReason(rehearseFields(t, fleet, text, editedUpgrade, expectedExitCode), "a change of its own"), true)
+		testsupport.AssertEqual(t, "unverified keys under "+text, len(rehearseFields(t, fleet, text, editedUpgrade, expectedExitCode).Unverified), 0)
 	}
 }
 

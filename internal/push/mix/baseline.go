@@ -57,7 +57,7 @@ func (s *service) resolveBaseline(accepted *plan.Reference) assignments {
 	var given map[string]spec.Setting
 	for path, original := range s.Record.Originals {
 		key := s.Record.GetKey(path)
-		if !s.recording.IsModelled(path) || spec.IsPlatformKey(key) || s.isRestated(key, accepted) {
+		if !s.recording.IsModelled(path) || spec.IsPlatformKey(key) != (s.name == "") || s.isRestated(key, accepted) {
 			continue
 		}
 		if given == nil {

@@ -105,3 +105,25 @@ func TestAnAcceptMovesTheBaselineOfAController(t *testing.T) {
 	f.revertRollout(accepted)
 	testsupport.AssertEqual(t, "baseline after the reverts", getBaselineGain(), "")
 }
+
+func TestAnAcceptMovesTheBaselineOfAPlatformKey(t *testing.T) {
+	f := newSmallFleet(t)
+	pushValue := func(value string, request plan.Request) string {
+		return f.commitRollout(f.startChange(parseChange("services: all, set: {platform.provision_time: "+value+"}"), request))
+	}
+	getBaselineValue := func() spec.Duration {
+		pinned := f.pinCommitted()
+		return testsupport.RequireValue(pinned.Config.Resolve("api", spec.Inferred{}, pinned.ListBaselineEdits("api")...)).Platform.ProvisionTime
+	}
+	original := getBaselineValue()
+	first := pushValue("10m", plan.Request{})
+	testsupport.AssertEqual(t, "baseline without an accept", getBaselineValue(), original)
+	accepted := pushValue("20m", plan.Request{AcceptedServices: []string{""}})
+	testsupport.AssertEqual(t, "baseline after the accept", getBaselineValue(), 20*spec.Minute)
+	later := pushValue("30m", plan.Request{})
+	testsupport.AssertEqual(t, "baseline after a later push", getBaselineValue(), 20*spec.Minute)
+	for _, rolloutID := range []string{later, accepted, first} {
+		f.revertRollout(rolloutID)
+	}
+	testsupport.AssertEqual(t, "baseline after the reverts", getBaselineValue(), original)
+}

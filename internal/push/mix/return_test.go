@@ -30,3 +30,16 @@ func TestALiveMixLacksPushedReplicasThatALaterRecordingLacks(t *testing.T) {
 		testsupport.AssertEqual(t, "live and committed replicas", actual, []spec.Value{expected, "12"})
 	}
 }
+
+// Stages measure no startup time below half of the stated one.
+func TestAReturnHasItsStartupTimeAfterAPushOfAShorterOne(t *testing.T) {
+	for pushed, expected := range map[string]spec.Ratio{"60s": spec.One, "10s": 6 * spec.One} {
+		f := newSmallFleet(t)
+		f.commitChange("services: [api], set: {startup_time: 60s}")
+		f.commitRollout(f.startMeasured("set: {version: 1}", plan.Measurement{StartupTime: spec.Minute, StatedStartupTime: spec.Minute}))
+		f.commitChange("services: [api], set: {version: 2}")
+		f.commitChange("services: [api], set: {startup_time: " + pushed + ", drain_time: 11s}")
+		returns := FindReturns(f.state, &f.pinCommitted().Fleet, parseChange("services: [api], set: {version: 1}"), f.now)
+		testsupport.AssertEqual(t, "factor at "+pushed, returns["api"].Effect.StartupTime, expected)
+	}
+}

@@ -11,11 +11,14 @@ import (
 )
 
 func TestAChangeNeedsNoApprovalOfHarmThatItOnlyInherits(t *testing.T) {
-	const changed, bystander, margin = 0, 1, spec.One / 1000
+	const changed, bystander, caller, margin = 0, 1, 2, spec.One / 1000
 	parseChange := func(text string) *spec.Change {
 		return new(testsupport.RequireValue(spec.ParseChange("change", []byte(text))))
 	}
-	recording := snapshottest.New(t, snapshottest.Fleet{Services: []snapshottest.Service{{Name: "api", HostCount: 3, CPU: 0.3}, {Name: "db", HostCount: 3, CPU: 0.3}}})
+	recording := snapshottest.New(t, snapshottest.Fleet{
+		Services: []snapshottest.Service{{Name: "api", HostCount: 3, CPU: 0.3}, {Name: "db", HostCount: 3, CPU: 0.3}, {Name: "web", HostCount: 3, CPU: 0.3}},
+		Calls:    []snapshottest.Call{{Caller: "web", Callee: "api", Share: 1}},
+	})
 	prepared := testsupport.RequireValue(model.Prepare(snapshottest.CommitChange(t, recording, parseChange("{services: [db], set: {cpu_cost: 1.1}}"))))
 	source := testsupport.RequireValue(spec.SelectScenarios(scenario.ListBuiltIn(), []string{"surge-fleet"}))[0]
 	// The earlier pushes add 16 margins to one pair in inheritedPeriod, and the change a tenth of a margin to stepCount pairs.
@@ -28,6 +31,7 @@ func TestAChangeNeedsNoApprovalOfHarmThatItOnlyInherits(t *testing.T) {
 		{"a difference in most pairs", bystander, 20, 1, 7, Pass},
 		{"harm near the margin", bystander, 1, 1, 11, Pass},
 		{"the changed service", changed, 1, 1, 7, Pass},
+		{"its caller", caller, 1, 1, 7, Pass},
 		{"severe harm", bystander, 1, 0, 3, Fail},
 	} {
 		e := testsupport.RequireValue(NewEvaluation(prepared, scenario.NewResolver(&prepared.Snapshot.Fleet), parseChange("{services: [api], set: {cpu_cost: 1.01}}"), &source))

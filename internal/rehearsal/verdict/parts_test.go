@@ -2,6 +2,7 @@ package verdict_test
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -174,5 +175,33 @@ func TestOtherVersionsDoNotHideTheJointHarmOfAPlatformKeyAndAnEdit(t *testing.T)
 	for edits, failureCount := range map[string]int{platformEdit: 0, costEdit: 0, platformEdit + costEdit: 1} {
 		change := parseChange(fleet, "edits: ["+edits+"{services: "+names+", set: {image: v2, restart_waits_for_ready: true}}]")
 		testsupport.AssertEqual(t, "failures of "+edits, len(rehearseChange(t, fleet, change, "changed-load-ramp").failed), failureCount)
+	}
+}
+
+func TestTwoEditsGetTheirOwnFaultsBesideOthers(t *testing.T) {
+	// The larger fleet has more pairs of edits than get faults of their own.
+	for _, otherCount := range []int{5, 12} {
+		services, _ := listServices("app", otherCount, 3, 0.05)
+		fleet := newStatedFleet(t, snapshottest.Fleet{
+			Services: append(services, snapshottest.Service{Name: "db", HostCount: 9, CPU: 0.05}, snapshottest.Service{Name: "front", HostCount: 9, CPU: 0.02}),
+			Calls:    []snapshottest.Call{{Caller: "front", Callee: "db", Share: 1}},
+		})
+		newEvaluation := func(edits string) *verdict.Evaluation {
+			source := &testsupport.RequireValue(spec.SelectScenarios(scenario.ListBuiltIn(), []string{"changed-surge"}))[0]
+			return testsupport.RequireValue(verdict.NewEvaluation(fleet.Prepared, scenario.NewResolver(&fleet.Snapshot.Fleet), parseChange(fleet, "edits: ["+edits+"]"), source))
+		}
+		edits := "{services: [db], multiply: {cpu_cost: 1.15}}, {services: [front], set: {max_retries: 5}}"
+		expected := newEvaluation(edits).NewRequest(verdict.PairKey{}).Run.Faults
+		for index, service := range services {
+			edits += fmt.Sprintf(", {services: [%s], set: {queue_limit: %d}}", service.Name, 1000+index)
+		}
+		whole, hasFaults := newEvaluation(edits), false
+		for number := 1; !hasFaults; number++ {
+			part, err := whole.SelectPart(number)
+			if err != nil {
+				t.Fatalf("no part has the faults of the two edits beside %d others", otherCount)
+			}
+			hasFaults = reflect.DeepEqual(part.NewRequest(verdict.PairKey{}).Run.Faults, expected)
+		}
 	}
 }

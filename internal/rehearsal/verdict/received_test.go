@@ -124,3 +124,18 @@ func TestAReturnWithoutAnEffectNeedsNoFidelity(t *testing.T) {
 		testsupport.AssertEqual(t, "deviation in "+unverified, strings.Contains(unverified, "does not follow the recording"), needsFidelity)
 	}
 }
+
+func TestALocalReferenceHasTheControllerBeforeEveryUpgrade(t *testing.T) {
+	recorded := newChainFleet(t)
+	newControllers := func(executable string) map[spec.ControllerName]spec.ControllerProcess {
+		digest := snapshot.ComputeDigest([]byte(executable))
+		recorded.Snapshot.AddChunks(map[string][]byte{digest: []byte(executable)})
+		return map[spec.ControllerName]spec.ControllerProcess{spec.Autoscaler: {Executable: executable, Digest: digest}}
+	}
+	upgrade := &spec.Change{Services: spec.ServiceSet{Group: spec.GroupAll}, Controllers: newControllers("later")}
+	fleet := deriveFleet(recorded, snapshot.Mix{Controllers: newControllers("current"), Pushes: []snapshot.Push{newPush("api", "call_factor", "0.7")}})
+	evaluation := testsupport.RequireValue(verdict.NewEvaluation(fleet.Prepared, scenario.NewResolver(&fleet.Snapshot.Fleet), upgrade, &spec.Scenario{Name: "steady"}))
+	local := evaluation.NewRequest(verdict.PairKey{Kind: verdict.PairLocalBaseline}).Run.Change
+	testsupport.AssertEqual(t, "controllers", local.Controllers, map[spec.ControllerName]spec.ControllerProcess{spec.Autoscaler: {}})
+	testsupport.AssertEqual(t, "restored keys", local.ListKeys(), nil)
+}

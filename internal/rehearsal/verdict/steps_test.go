@@ -8,6 +8,7 @@ import (
 	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/rehearsal"
+	"github.com/kobaltline/twin/internal/rehearsal/scenario"
 	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
@@ -243,5 +244,26 @@ func TestAnEarlierReductionOfCallsInAMiddleTierHidesNoStepOfItsCaller(t *testing
 	}
 	if isBlocked(100, percent) {
 		t.Errorf("steps reach a call_factor of %d%%, which is blocked as one change", percent)
+	}
+}
+
+func TestStepsOfAPlatformKeyAddUpBesideOtherPushes(t *testing.T) {
+	recorded := newCallerFleet(t, idleService, snapshottest.Service{HostCount: 9, CPU: 0.2},
+		"services: {db: {autoscaler.enabled: true, autoscaler.min_hosts: 9, autoscaler.max_hosts: 18, autoscaler.target_cpu: 0.7}}")
+	accepted := newPush("web", "drain_time", "11s")
+	accepted.IsAccepted = true
+	for name, other := range map[string]snapshot.Push{"a reduction of calls": newPush("web", "call_factor", "0.99"), "a running accept": accepted} {
+		for baseline, failureCount := range map[spec.Value]int{"4m": 1, "40m": 0} {
+			earlier := newPush("", "platform.provision_time", "40m")
+			earlier.Baseline.Set = spec.Settings{"platform.provision_time": baseline}
+			fleet := derivePushes(recorded, earlier, other)
+			change := parseChange(fleet, "services: all, set: {platform.provision_time: 40m10s}")
+			evaluation := testsupport.RequireValue(verdict.NewEvaluation(fleet.Prepared, scenario.NewResolver(&fleet.Snapshot.Fleet), change, &spec.Scenario{Name: "steady"}))
+			kind := map[bool]verdict.PairKind{false: verdict.PairLocalBaseline, true: verdict.PairBaseline}[other.IsAccepted]
+			if restored := evaluation.NewRequest(verdict.PairKey{Kind: kind}).Run.Change.GetEdit("", ""); failureCount > 0 {
+				testsupport.AssertEqual(t, "reference beside "+name, restored.Set["platform.provision_time"], baseline)
+			}
+			testsupport.AssertEqual(t, fmt.Sprint("failures beside ", name, " with the baseline ", baseline), len(rehearseChange(t, fleet, change, "changed-load-ramp").failed), failureCount)
+		}
 	}
 }

@@ -52,16 +52,6 @@ func (e *Evaluation) listKeysWithAssumedInputs() (unverified unverifiedList) {
 	return unverified
 }
 
-// listNarrowedUpgrades returns the upgrades that the scenario tests on fewer services than it would without the change's edits.
-func (e *Evaluation) listNarrowedUpgrades() (unverified unverifiedList) {
-	isRelative := slices.ContainsFunc(e.source.Faults, func(fault spec.Fault) bool { return fault.Services.IsRelative() })
-	if count := len(e.effects.Services); isRelative && count > 0 && count < len(e.effects.Targets) {
-		unverified.addKeys("", e.listLiveUpgradeKeys(), formatReason("faults on the changed services select only the edited ones",
-			"at each such fault of another service, the new controller may fail more of its requests", "submit the upgrade as a change of its own"))
-	}
-	return unverified
-}
-
 // listLowFidelityUpgrades is listLowFidelityKeys for upgrades.
 func (e *Evaluation) listLowFidelityUpgrades(fidelity *Fidelity) (unverified unverifiedList) {
 	keys := e.listLiveUpgradeKeys()
