@@ -70,7 +70,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K54 | Later edits are rehearsed on an admission that was never stored (`unstored-edit-refuses-its-correction`) | Partly fixed | `TestAnEditIsNotRehearsedOnOneThatWasNeverStored`, `TestReversedTemplateDoesNotCountForOtherChanges`. A write that the API server refuses after the webhook still counts for other edits, until the next recording. |
 | K55 | A restored server counts one halt's confirmations for the next (`halt-id-ignored-after-restore`) | Fixed | `TestAConfirmationEndsOnceItsHostHasDroppedTheHalt` |
 | K56 | The console checks a rollout's state before an action's commit, not in it (`key-of-start-disables-expected-state`) | Partly fixed | `TestExpectedStateHoldsWithTheKeyOfAStart`. It remains for a resume. |
-| K57 | Outcomes take retries for demand, blame the last rollout, ignore callers, and can stay `pending` (`retries-pass-as-demand`) | Partly fixed | Retries of recorded callers: `TestRetriesOfStableCallersAreNoDemand`. Of outside clients, from the completion on: `TestRetriesOfOutsideClientsSinceTheRolloutAreNoDemand`. XF for a later onset. The other three remain. |
+| K57 | Outcomes take retries for demand, blame the last rollout, ignore callers, and can stay `pending` (`retries-pass-as-demand`) | Partly fixed | Retries of recorded callers: `TestRetriesOfStableCallersAreNoDemand`. Of outside clients, from the completion on: `TestRetriesOfOutsideClientsSinceTheRolloutAreNoDemand`. XF for a later onset. Harm also names the earlier rollouts that may be its cause: `TestHarmAlsoNamesThePredecessorsThatTheBaselineLacks`. Callers and `pending` remain. |
 | K58 | An explanation lacks the chain through two controllers (`explanation-lacks-joint-chain`) | Failed attempt | XF. For 0.6.0, naming a joint cause gained nothing. 54 of 55 new failures have the chain. |
 | K59 | The import confuses a removed crashed host with a scale-down (`known-19`) | Not reached | |
 | K60 | The README, changelog and manual have stale figures and claims | Partly fixed | The README says which figures predate model version 8, and they await new measurements. No test. |
@@ -114,7 +114,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K98 | Leads: a revert restored a drifted value; a start made another zone's drift an override | Fixed | `TestStartKeepsTheDriftOfOtherZones`. A revert restores the drift that an approved start has saved, which the history now shows: `TestHistoryHasTheEditsThatAStartSaves`. |
 | K99 | Leads: after two restores, a key stayed unset, and a lost removal was no drift | Not reached | |
 | K100 | Lead: rehearsals on the conservative engine stayed unfinished | Not reached | |
-| K101 | Two golden digests changed without a traced cause (11539bba) | Not reached | |
+| K101 | Two golden digests changed without a traced cause (11539bba) | Fixed | No fault: 523d7ad4 reordered the interactions of a verdict on purpose. Its parent gives both old digests, and it gives both new ones. |
 | K102 | Lead: other services' harmless edits hide harm near the margin; the benchmark has no bundles | Partly fixed | `TestAHarmfulChangeStaysBlockedBesideOtherEdits`, and the benchmark has bundles. An edit of over 64 services is still sampled. The four weakened protections were not rerun. |
 | K103 | The push simulator lacks dotted names and old disks, and judges no edited path or final file after a restore | Partly fixed | It judges edited paths, and `TestRestoreOfARandomHistoryChangesNoFile` final files. `TestRevertsInAnyOrderRestoreAYAMLFile` has dotted names, on one host without faults. The other random histories still lack them, and old disks. |
 | K104 | Checkers were loosened after failures | Partly fixed | Six excuses are gone from `test/faults` and `test/gate`. Six remain: `restoresLeftover`, `hasStageForWrite`, `hasFinalValues`, `isReimage`, `isAwaitingStage`, `checkAppliedValues`. |
@@ -123,7 +123,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K107 | Leads: an oversized decision is retried for ever; a caller loses its evidence; records are never deleted | Fixed | `TestOversizedStagesAndRollbacksAreDivided`, `TestCallerKeepsItsReportsForMoreRolloutsThanFitIntoAPresence`, `TestOnlyTheLatestPermitsOfRemainingHostsAreKept`, `TestExpiredStagesKeepOnlyTheirHosts`. The names of a stage's hosts stay as history. |
 | K108 | Leads: a slow peer holds chunks; a large task fails on small workers; a preloading worker blocks a group; scans starve | Partly fixed | `TestPeerThatHoldsItsRequestsIsReplaced`, `TestTaskThatFitsOnlyALargeWorkerReachesIt`, `TestRetryDoesNotWaitForAWorkerThatStillLoads`, `TestStepOfAScanEndsUnderSustainedLoad`, `TestGroupDoesNotWaitForAMemberThatStillLoads`. A divided fleet without a further worker still waits for one that loads. |
 | K109 | Leads: workers idled beside queued tasks; seven rehearsals timed out under load | Partly fixed | [The idle cores are fixed, and the repeated runs explained](repeated-controls.md#on-three-workers-of-two-cores). The timeouts are not diagnosed. |
-| K110 | Leads: the inert push excuses restarts; bundles clear a load ramp; a return ignores `startup_time`; a pair stays bound to a pruned snapshot | Partly fixed | The first: `TestTheInertPushRestartsOnlyTheHostsThatTheChangeRestarts`. Parts address the second, but those bundles were not rerun. The third: `TestAReturnHasItsStartupTimeAfterAPushOfAShorterOne`. |
+| K110 | Leads: the inert push excuses restarts; bundles clear a load ramp; a return ignores `startup_time`; a pair stays bound to a pruned snapshot | Partly fixed | The first: `TestTheInertPushRestartsOnlyTheHostsThatTheChangeRestarts`. Parts address the second, but those bundles were not rerun. The third: `TestAReturnHasItsStartupTimeAfterAPushOfAShorterOne`. The fourth holds by reading `newRunTask`, and was not reproduced. |
 | K111 | Leads: a failover timeout never resets; decisions on stale recordings; halts without an author; retried approvals; a late approval or `fit_rehearsal` | Partly fixed | `TestFailoverTimeoutStartsAgainAfterALongAttempt`, `TestADecisionOnAReplacedRecordingIsMadeAgain`, `TestAHaltKeepsItsAuthorIfARelaysReportCommitsFirst`, `TestEveryMutatingRouteBindsItsKeyAndActsOnce`. An approval without `expected_state` covers the risks at its arrival. The late fit is untested. |
 | K112 | Leads: a moved host keeps an unreported write; the sweep forgets an absent host; no judge watches hosts after a halt; a host that joins under a halt keeps its image | Partly fixed | The first: `TestRulesOfMoves`. The second, unless the ledger was ever restored: `TestHostCatchesUpAfterItsRecordWasRemoved`. The last is promise 4: no host writes under a halt. The third remains. |
 | K113 | Leads: the previous version is no return after seven days; an owner cannot follow the incident guide; one unhealthy host stalls a small service | Partly fixed | `TestThePreviousVersionIsAReturnAfterAFortnightAndALaterFlag`, `TestAnOwnerFollowsTheIncidentGuideOverAManualFix`, `TestOneUnhealthyHostOfSixStallsNoRollout`. Fewer than six hosts still wait. |
@@ -151,7 +151,7 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Kubernetes | Twice, a rollout showed `reverted` during a controller's restart while updated pods still ran. The ledger cannot tell the replicas of an absent controller from removed ones. | Tester |
 | Kubernetes | A restart of all pods reverses a harmless update if no old pod is left, where nothing tells it from a crash of the new template. Under a full quota, a replica may show `starting` instead of `start_blocked`. | Developer |
 | Kubernetes | A Deployment may drop `replicas` for an autoscaler that never comes, and ungated objects count as applied. An automatic rollback is refused for lack of a review, and a reviewed one can fail on top of the admitted edits. | Developer |
-| Outcomes | `prune --ended-rollouts` under a day may remove an outcome's baseline. | Tester |
+| Outcomes | By reading: once `prune --ended-rollouts` has deleted a rollout's recording, a new leader cannot continue its outcome unless the newest recording has the baseline. The prune must not keep it, because it also purges secrets. | Tester |
 | Push | `TestEveryForwardStage…` failed once from seed 9111 after its excuse was deleted, and passed eight later runs. It does not read the further mix of an unconfirmed write. | Developer |
 | Push | Seed 3 of `scripts/check-faults` did not name a scaled-away host. That matches what ed2e71d0 fixed, but was not rerun. | Developer |
 | Push | A moved host that lost its agent's data shows drift until another host of its new service has reported, or for good if there is none. | Developer |
@@ -169,9 +169,6 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Scheduling | A started speculative pair is not paused for a needed one. On 128 cores, the cap of `maySpeculate` seems to hold a fleet-wide change at about 60 pairs. | Developer |
 | Scheduling | Workers with under about 25 GiB together execute a fleet-wide change's later controls again for the next one. | Developer |
 | Scheduling | An incident's bakes, a fit at a stage, `rehearse --local` and `twin suggest` still try their steps in series. All probes of one scenario queue on its holders, and so do cones that end oversized. | Developer |
-| Searches | A prune does not protect a running search's snapshot. | Tester |
-| Searches | Suggestions may drop a key's public values if another service's value is secret. | Tester |
-| Searches | Scoped scan probes missed four loops that exact ones find. | Tester |
 | Servers | A server was once unreachable for 60 s after a fault. | Tester |
 | Servers | A test of agents with many halts failed once on a stalled disk write. | Developer |
 | Stages | The CPU before an outage is unknown after a day, on a new or older agent, and for Kubernetes replicas. A costly fix of hosts that were all down then completes. | Developer |

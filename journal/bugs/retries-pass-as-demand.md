@@ -9,6 +9,8 @@
   So the failed requests are left out while the service has served fewer than its baseline's peak ever since the completion, unless it was overloaded before the start, or a caller has a surge. A surge that collapses it during its rollout is now harm.
 - Open: a collapse that begins later, or whose first ten minutes no recording has.
   Counting only the callers' successful requests was rejected: a real surge that collapses the callee would then be harm.
-- The rest of K57 is unchanged. A recording holds no cause, so harm names the last rollout. `pending` is true of a service that has no 15 minutes without a rollout. Comparing callers would be a new feature.
+- Third fix: Harm also names the earlier rollouts that the baseline lacks, any of which may be its cause (`TestHarmAlsoNamesThePredecessorsThatTheBaselineLacks`).
+- Rejected without a prototype: Giving those the last one's outcome would end `pending`, but call a harmful version `no_harm` once the next has fixed it.
+  Comparing callers would blame every callee's rollout of the last day for a caller's own errors.
 - Tests: `TestRetriesOfStableCallersAreNoDemand`, `TestRetriesOfOutsideClientsSinceTheRolloutAreNoDemand`, and the expected failure `TestRetriesOfOutsideClientsAreNoDemand`, of `internal/push/outcome`.
 - Cost: one index of the calls for each loaded recording.

@@ -3,7 +3,9 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/kobaltline/twin/api"
@@ -92,6 +94,13 @@ func listUnusedRecordings(view *ledger.View, request api.PruneRequest) (unused [
 	}
 	for _, rehearsal := range view.ListUnfinishedRehearsals() {
 		markUsed(rehearsal.Snapshot)
+	}
+	for _, search := range view.ListRunningSearches() {
+		var state api.SearchState
+		if err := json.Unmarshal(view.GetSearchContent(search).Document, &state); err != nil {
+			return nil, fmt.Errorf("decode search %s: %w", search.ID, err)
+		}
+		markUsed(state.Snapshot)
 	}
 	for unfinished := range view.ScanUnfinishedRollouts() {
 		for _, id := range unfinished.Snapshots {

@@ -17,6 +17,7 @@ const (
 
 // Predecessor is another rollout of the service that completed before the judged one did.
 type Predecessor struct {
+	ID          string
 	CompletedAt time.Time
 	Effect      Effect
 }
@@ -41,6 +42,8 @@ type Baseline struct {
 	failureCount, hostHours float64
 	// endedAt is the start of the rollout.
 	endedAt time.Time
+	// unobservedIDs has the predecessors that are too recent for a baseline of their own, so that any harm may be theirs.
+	unobservedIDs []string
 }
 
 // isExceededBy reports whether an interval has a request rate that may explain errors and restarts.
@@ -64,6 +67,12 @@ func ReadBaseline(recording *Recording, service string, before time.Time, gaps [
 	baseline := &Baseline{
 		hostCount: math.Round(last.hostCount), hostCapacity: cmp.Or(divide(last.capacity, last.hostCount), 1), recentFactor: 1,
 		failureCount: sumIntervals(intervals, countFailures), hostHours: sumIntervals(intervals, getHostHours), endedAt: before,
+	}
+	for _, predecessor := range slices.SortedFunc(slices.Values(predecessors), func(a, b Predecessor) int { return b.CompletedAt.Compare(a.CompletedAt) }) {
+		if isEvidence(selectIntervals(intervals, func(i *interval) bool { return !predecessor.CompletedAt.After(i.Start) })) {
+			break
+		}
+		baseline.unobservedIDs = append(baseline.unobservedIDs, predecessor.ID)
 	}
 	baseline.maxCallerRates, _ = recording.readCallerRates(service, Span{intervals[0].Start, last.End})
 	if measured := selectIntervals(intervals, hasMetrics); isEvidence(measured) {

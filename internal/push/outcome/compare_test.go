@@ -2,6 +2,7 @@ package outcome
 
 import (
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -181,5 +182,20 @@ func TestAWindowEndsAtTheNextRolloutWhoseValuesStay(t *testing.T) {
 	intervals := readIntervals(normalLevel.buildFleet(t, testStart.Add(6*time.Hour)), "api", window, gaps)
 	if hours := sumIntervals(intervals, (*interval).getHours); hours > 3 || hours < 2.8 {
 		t.Errorf("%v hours are compared; expected just under 3", hours)
+	}
+}
+
+func TestHarmAlsoNamesThePredecessorsThatTheBaselineLacks(t *testing.T) {
+	newPredecessor := func(id string, age time.Duration) Predecessor {
+		return Predecessor{ID: id, CompletedAt: testStart.Add(-age), Effect: Effect{CPUCost: 1, MaxCPUCost: 1.2}}
+	}
+	observed, failing := newPredecessor("observed", time.Hour), level{cpu: 0.4, requestRate: 100, errorRate: 0.03}
+	for expected, predecessors := range map[string][]Predecessor{
+		"are allowed":          {observed},
+		"shows: second, first": {newPredecessor("first", 5*time.Minute), observed, newPredecessor("second", time.Minute)},
+	} {
+		if harms := compareLevels(t, "set: {version: v2}", normalLevel, failing, predecessors...).Harms; len(harms) != 1 || !strings.HasSuffix(harms[0].Description, expected) {
+			t.Errorf("the harms are %+v; expected one that ends with %q", harms, expected)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/kobaltline/twin/api"
 )
@@ -40,8 +41,23 @@ func (p *Prediction) listHarms(compared []comparedInterval) (harms []api.LateHar
 	for index := range harms {
 		harm := &harms[index]
 		harm.Service, harm.Description = p.Service, fmt.Sprintf("since %s, service %s %s", harm.Since.Format("2006-01-02 15:04 MST"), p.Service, harm.Description)
+		harm.Description += p.Baseline.describeOtherCauses()
 	}
 	return harms
+}
+
+// describeOtherCauses returns a clause that names the newest of b.unobservedIDs, or "" if there is none.
+func (b *Baseline) describeOtherCauses() string {
+	const maxNamedCount = 5
+	count := len(b.unobservedIDs)
+	if count == 0 {
+		return ""
+	}
+	names := strings.Join(b.unobservedIDs[:min(count, maxNamedCount)], ", ")
+	if count > maxNamedCount {
+		names += fmt.Sprintf(" and %d more", count-maxNamedCount)
+	}
+	return "; the cause may also be an earlier rollout that no baseline shows: " + names
 }
 
 // findLastingExcess returns the means of the first consecutive intervals that all exceed their limit, and are evidence.

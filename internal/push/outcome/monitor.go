@@ -235,7 +235,7 @@ func (u *update) loadBaselines(ctx context.Context, r *rollout, services []strin
 				}
 			}
 			if effect, isKnown := other.effects[service]; isKnown {
-				predecessors = append(predecessors, Predecessor{other.EndedAt, effect})
+				predecessors = append(predecessors, Predecessor{other.ID, other.EndedAt, effect})
 			}
 		}
 		_, gaps := u.timeline.selectWindow(r, service)

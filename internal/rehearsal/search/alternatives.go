@@ -52,9 +52,10 @@ func (s *simulator) planAlternatives(change *spec.Change, violations []verdict.V
 		if err != nil {
 			return result, err
 		}
+		var secretKeys []string
 		for key, value := range edit.Set {
 			if s.Snapshot.Config.IsSecretValue(key, value) {
-				result.SecretKeys = sortUnique(result.SecretKeys, []string{key})
+				secretKeys = sortUnique(secretKeys, []string{key})
 			} else if !s.Snapshot.Config.IsOpaque(key) && !s.Snapshot.Config.Keys[key].Inert {
 				current[key] = values[key].Value
 			}
@@ -63,7 +64,7 @@ func (s *simulator) planAlternatives(change *spec.Change, violations []verdict.V
 			current["max_backends"] = spec.Value(strconv.Itoa(2 * countMaxHosts(s.describeService(service, change).Config)))
 		}
 		maps.DeleteFunc(current, func(_ string, value spec.Value) bool { return value == "" })
-		result.CurrentValues = append(result.CurrentValues, current)
+		result.CurrentValues, result.SecretKeys = append(result.CurrentValues, current), append(result.SecretKeys, secretKeys)
 	}
 	return result, nil
 }

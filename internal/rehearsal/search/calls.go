@@ -45,7 +45,7 @@ func (s *simulator) indexHardCallers() map[int][]int {
 	return callers
 }
 
-// listNeighborhood returns services with their callers, and with the callees that they can overload.
+// listNeighborhood returns services with their callers, the result of listIndirectCallers, and the callees that they can overload.
 func (s *simulator) listNeighborhood(services ...int) []int {
 	const minShare = 5 * percent
 	var neighbors []int
@@ -57,7 +57,24 @@ func (s *simulator) listNeighborhood(services ...int) []int {
 			neighbors = append(neighbors, call.Callee)
 		}
 	}
-	return sortUnique(services, neighbors)
+	return sortUnique(services, neighbors, s.listIndirectCallers(services))
+}
+
+// listIndirectCallers returns hard callers of the hard callers of services. A fault reaches them, and may start their own loops.
+// The limit bounds the cost of a hub's probes.
+func (s *simulator) listIndirectCallers(services []int) (callers []int) {
+	const maxCallerCount = 32
+	hardCallers := s.getHardCallers()
+	for _, service := range services {
+		for _, direct := range hardCallers[service] {
+			for _, indirect := range hardCallers[direct] {
+				if len(callers) < maxCallerCount && !slices.Contains(callers, indirect) && !slices.Contains(hardCallers[service], indirect) {
+					callers = append(callers, indirect)
+				}
+			}
+		}
+	}
+	return callers
 }
 
 // listReachable returns start, followed by the services that edges lead to from it, the nearest first.

@@ -34,11 +34,18 @@ type SuggestOptions struct {
 // kindOrder has first the kinds that keep all of the change's values.
 var kindOrder = []api.SuggestionKind{api.SuggestStages, api.SuggestEnvelope, api.SuggestCompanion, api.SuggestServices, api.SuggestValue, api.SuggestSubset}
 
+// setting is a key with one of its values. The same key can have a public value in another edit.
+type setting struct {
+	key   string
+	value spec.Value
+}
+
 type suggester struct {
 	SuggestOptions
 	// Each sequence of alternatives gets its own copy of checker.
-	checker    checker
-	secretKeys []string
+	checker checker
+	// secretValues has the settings of Change that are secret.
+	secretValues map[setting]bool
 
 	mutex    sync.Mutex
 	document api.Suggestions
@@ -80,8 +87,14 @@ func (s *suggester) searchAlternatives(ctx context.Context) error {
 		verdicts = append(verdicts, failure.Verdict)
 	}
 	plan, err := s.checker.RunTask(ctx, Task{Kind: taskPlanAlternatives, Change: s.Change, Violations: violations})
-	if s.secretKeys = plan.SecretKeys; err != nil {
+	if err != nil {
 		return err
+	}
+	s.secretValues = map[setting]bool{}
+	for index, keys := range plan.SecretKeys {
+		for _, key := range keys {
+			s.secretValues[setting{key, s.Change.Edits[index].Set[key]}] = true
+		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.storeRemainingServices(ctx, verdicts) })
@@ -180,14 +193,21 @@ func (s *suggester) startTrial(alternative api.Suggestion) *trial {
 	return newTrial(alternative.Change)
 }
 
-// removeSecretKeys leaves no placeholder, which would be pushed as the secret's value if suggestion were submitted unread.
-func removeSecretKeys(suggestion *api.Suggestion, secretKeys []string) {
-	removed := slices.DeleteFunc(suggestion.Change.ListKeys(), func(key string) bool { return !slices.Contains(secretKeys, key) })
-	if len(removed) > 0 {
-		suggestion.Description += secretKeysNotice + strings.Join(removed, ", ")
-		suggestion.Change = suggestion.Change.MapEdits(func(edit spec.Edit) spec.Edit {
-			return edit.FilterKeys(func(key string) bool { return !slices.Contains(removed, key) })
+// removeSecretValues leaves no placeholder, which would be pushed as the secret's value if suggestion were submitted unread.
+func removeSecretValues(suggestion *api.Suggestion, isSecret map[setting]bool) {
+	var removed []string
+	public := suggestion.Change.MapEdits(func(edit spec.Edit) spec.Edit {
+		return edit.FilterKeys(func(key string) bool {
+			value, isSet := edit.Set[key]
+			isRemoved := isSet && isSecret[setting{key, value}]
+			if isRemoved {
+				removed = append(removed, key)
+			}
+			return !isRemoved
 		})
+	})
+	if len(removed) > 0 {
+		suggestion.Change, suggestion.Description = public, suggestion.Description+secretKeysNotice+strings.Join(sortUnique(removed), ", ")
 	}
 }
 
@@ -220,15 +240,15 @@ func RedactSuggestions(fleet *spec.FleetConfig, document api.Suggestions) api.Su
 			_, isReference := spec.FindOrderReference(names)
 			return isReference
 		})
-		var secretKeys []string
-		for _, edit := range fleet.RedactChange(suggestion.Change).Edits {
+		isSecret := map[setting]bool{}
+		for editIndex, edit := range fleet.RedactChange(suggestion.Change).Edits {
 			for key, value := range edit.Set {
 				if value == spec.RedactedValue {
-					secretKeys = append(secretKeys, key)
+					isSecret[setting{key, suggestion.Change.Edits[editIndex].Set[key]}] = true
 				}
 			}
 		}
-		removeSecretKeys(suggestion, secretKeys)
+		removeSecretValues(suggestion, isSecret)
 		describeSecretDefaults(suggestion)
 	}
 	return document
@@ -242,7 +262,7 @@ func (s *suggester) storeSuggestion(added api.Suggestion, passed *trial) {
 	if assessment.RemoveLackOfHeadroom(); passed.change.HasFittedEnvelope() && len(assessment.Unverified) == 0 {
 		added.Evidence = ""
 	}
-	removeSecretKeys(&added, s.secretKeys)
+	removeSecretValues(&added, s.secretValues)
 	s.updateDocument(func() {
 		suggestions := slices.DeleteFunc(slices.Clone(s.document.Suggestions), func(other api.Suggestion) bool {
 			return added.Kind == other.Kind && (added.Kind == api.SuggestValue || added.Kind == api.SuggestServices || added.Description == other.Description)

@@ -28,7 +28,7 @@ const (
 	taskProbe             taskKind = "probe"              // Service -> Candidates
 	taskMinimize          taskKind = "minimize"           // Candidates -> Finding, Remedies
 	taskTestFix           taskKind = "test_fix"           // Finding, Change -> Passed
-	taskPlanAlternatives  taskKind = "plan_alternatives"  // Change, Violations -> Remedies, CurrentValues, SecretKeys
+	taskPlanAlternatives  taskKind = "plan_alternatives"  // Change, Violations -> Remedies, CurrentValues and SecretKeys, by edit
 	taskAttributeFailures taskKind = "attribute_failures" // Change, Failures -> Services, Omitted
 	taskEvaluate          taskKind = "evaluate"           // Change, Scenario -> Passed, Verdict
 )
@@ -53,7 +53,7 @@ type Result struct {
 	Finding       *api.Finding         `json:"finding,omitempty"`
 	Remedies      []remedy             `json:"remedies,omitempty"`
 	CurrentValues []spec.Settings      `json:"current_values,omitempty"`
-	SecretKeys    []string             `json:"secret_keys,omitempty"`
+	SecretKeys    [][]string           `json:"secret_keys,omitempty"`
 	Omitted       []api.OmittedService `json:"omitted,omitempty"`
 	Passed        bool                 `json:"passed,omitempty"`
 	Verdict       *verdict.Verdict     `json:"verdict,omitempty"`

@@ -114,7 +114,12 @@ func (v *View) ListSearches(kind string) []Search {
 	})
 }
 
-// GetSearchContent takes a search from ListSearches of the same view.
+// ListRunningSearches returns those of all kinds.
+func (v *View) ListRunningSearches() []Search {
+	return slices.DeleteFunc(slices.Collect(scanRecords[Search](v, TableSearches, "")), func(search Search) bool { return !search.IsRunning })
+}
+
+// GetSearchContent takes a search of the same view.
 func (v *View) GetSearchContent(search Search) SearchContent {
 	content, _ := getRecord[SearchContent](v, tableSearchContents, search.formatKey())
 	return content
