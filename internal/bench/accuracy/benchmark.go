@@ -51,6 +51,8 @@ type Outcome struct {
 	Violation     *verdict.Violation `json:"violation,omitempty"`
 	ScenarioCount int                `json:"scenarios"`
 	PairCount     int                `json:"pairs"`
+	// Part is the Verdict.Part of that failure.
+	Part int `json:"part,omitempty"`
 	// Unverified lists the reasons for which a change that passed needs an approval.
 	Unverified []verdict.UnverifiedKey `json:"unverified,omitempty"`
 	// ExceedsMargin is true if a scenario passed with a mean above the margin, so that the test itself requires an approval.
@@ -184,7 +186,7 @@ func (b *benchmark) rehearseCase(ctx context.Context, recorded *rehearsal.Fleet,
 		outcome.ScenarioCount++
 		outcome.PairCount += result.Replicates
 		if result.Result == verdict.Fail && (err == nil || !fitting.CanAlterVerdict(submitted, scenarios[index].Mode)) {
-			outcome.BlockedBy, outcome.Violation = result.Scenario, &result.Violations[0]
+			outcome.BlockedBy, outcome.Violation, outcome.Part = result.Scenario, &result.Violations[0], result.Part
 			return fleet, result, nil
 		}
 		verdicts = append(verdicts, *result)
@@ -203,7 +205,11 @@ func (b *benchmark) labelCase(ctx context.Context, judge *oracle.Oracle, outcome
 		finding, err := judge.JudgeScenario(ctx, &outcome.Change, source)
 		if err == nil && outcome.MainChange != nil && scenario.IsRelative(source) {
 			worst = oracle.SelectWorse(worst, finding)
-			finding, err = judge.JudgeWithFaultsOf(ctx, &outcome.Change, outcome.MainChange, source)
+			finding, err = judge.JudgeWithFaultsOf(ctx, &outcome.Change, outcome.MainChange, 0, source)
+		}
+		if err == nil && offset == 0 && outcome.Part > 0 {
+			worst = oracle.SelectWorse(worst, finding)
+			finding, err = judge.JudgeWithFaultsOf(ctx, &outcome.Change, &outcome.Change, outcome.Part, source)
 		}
 		worst = oracle.SelectWorse(worst, finding)
 		if err != nil || !outcome.isRandom() || outcome.BlockedBy != "" && worst.Label == oracle.Harmful {

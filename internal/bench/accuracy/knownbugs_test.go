@@ -184,3 +184,13 @@ func TestSevereHarmWithLowScoresInFourPairsIsBlocked(t *testing.T) {
 	outcome := rehearseFields(t, 551207, "surge-entry-points", "services: all, multiply: {retry_budget: 2.396}")
 	testsupport.AssertEqual(t, "failed scenario", outcome.BlockedBy, "surge-entry-points")
 }
+
+func TestTheOracleJudgesAFailureUnderTheFaultsOfItsPart(t *testing.T) {
+	b, outcome := newBenchmark(t, 1310002, "callee-slowdown"), newOutcome(`multiply: {request_timeout: 2.452}, services: [billing-ranker, checkout, email-gateway,
+		inventory-db, inventory-store, mobile-api, pricing-cache, pricing-store, search-cache, session-gateway, shipping-worker, user-cache, web]`)
+	testsupport.RequireNoError(t, b.judgeCase(t.Context(), outcome))
+	if outcome.Part == 0 || outcome.Oracle.Label != oracle.Harmful {
+		t.Errorf("part %d fails, and the oracle finds %+v: expected harm under the faults of a part", outcome.Part, outcome.Oracle)
+	}
+	t.Log(outcome.Oracle)
+}

@@ -76,12 +76,12 @@ type sample map[int]*series
 
 // JudgeScenario labels a change by one scenario.
 func (o *Oracle) JudgeScenario(ctx context.Context, change *spec.Change, source *spec.Scenario) (Finding, error) {
-	return o.JudgeWithFaultsOf(ctx, change, change, source)
+	return o.JudgeWithFaultsOf(ctx, change, change, 0, source)
 }
 
-// JudgeWithFaultsOf labels a change by the faults that a scenario has for part.
-func (o *Oracle) JudgeWithFaultsOf(ctx context.Context, change, part *spec.Change, source *spec.Scenario) (Finding, error) {
-	request, err := o.Fleet.PlanCandidate(part, source)
+// JudgeWithFaultsOf labels a change by the faults that a scenario has for other, or for its part with a number above 0.
+func (o *Oracle) JudgeWithFaultsOf(ctx context.Context, change, other *spec.Change, part int, source *spec.Scenario) (Finding, error) {
+	request, err := o.Fleet.PlanPart(other, source, part)
 	if err != nil {
 		return Finding{}, err
 	}
