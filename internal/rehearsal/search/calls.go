@@ -61,15 +61,20 @@ func (s *simulator) listNeighborhood(services ...int) []int {
 }
 
 // listIndirectCallers returns hard callers of the hard callers of services. A fault reaches them, and may start their own loops.
-// The limit bounds the cost of a hub's probes.
+// It omits those on which services depend, whose harm would take the blame for a loop. The limit bounds the cost of a hub's probes.
 func (s *simulator) listIndirectCallers(services []int) (callers []int) {
 	const maxCallerCount = 32
-	hardCallers := s.getHardCallers()
+	hardCallers, isOmitted := s.getHardCallers(), map[int]bool{}
+	for pending := slices.Clone(services); len(pending) > 0; pending = pending[1:] {
+		if !isOmitted[pending[0]] {
+			isOmitted[pending[0]], pending = true, append(pending, s.listCallees(pending[0], snapshot.CallHard, snapshot.CallBoot)...)
+		}
+	}
 	for _, service := range services {
 		for _, direct := range hardCallers[service] {
 			for _, indirect := range hardCallers[direct] {
-				if len(callers) < maxCallerCount && !slices.Contains(callers, indirect) && !slices.Contains(hardCallers[service], indirect) {
-					callers = append(callers, indirect)
+				if len(callers) < maxCallerCount && !isOmitted[indirect] && !slices.Contains(hardCallers[service], indirect) {
+					isOmitted[indirect], callers = true, append(callers, indirect)
 				}
 			}
 		}
