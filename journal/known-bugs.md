@@ -181,7 +181,7 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Stages | On VictoriaMetrics, `errors default 0` leaves a host whose series ends with the apply without a sample while another host has that series. | Developer |
 | Tests | The fault checker's further live mix has no age bound, and no proof of an unconfirmed write. The harness has no ageing load. | Developer |
 | Tests | `faultcheck planted agent-writes-another-value` reports a miss, because the check of progress fires instead of that of the files. | Developer |
-| Tests | The pinned seeds of `test/pushsim` have other histories since 76d6016a, and may no longer reach their bugs. | Developer |
+| Tests | One rule that a [pinned seed](pinned-seeds.md) found has no test that fails without it. | Developer |
 | Tests | No search or fault plan has a storm of connections, and no test shows that the dispatcher speculates in a fit. One comparison of the [pools' trace](pool-trace.md) is neither tested nor shown redundant. | Developer |
 | Tests | `TestAnAutoscalerNeedsTheTelemetryOfItsInputs` failed once at a load average above 200, when its controller passed the timeout of 10 s. | Developer |
 | Upgrade | The repair of 0.5.0's conversion leaves the wrong default for images that lack the key. | Developer |

@@ -60,3 +60,20 @@ func TestReleaseIgnoresTheValuesOfDepartedHosts(t *testing.T) {
 	f.removeHost(departed)
 	testsupport.RequireNoError(t, releasePath())
 }
+
+func TestEditOfADepartedHostRefusesNoRevert(t *testing.T) {
+	for _, isAdoptedFirst := range []bool{false, true} {
+		f := newFleet(t, "banner=old mode=old", 4)
+		f.pushValues("A", "banner=new", atOnce)
+		f.pushValues("B", "mode=new", atOnce)
+		if f.editHosts("mode", "edited", "h3"); isAdoptedFirst {
+			testsupport.RequireNoError(t, f.adoptDrift("web"))
+		}
+		f.removeHost(f.findAgent("h3"))
+		f.editHosts("banner", "edited", "h0", "h1", "h2")
+		testsupport.RequireNoError(t, f.adoptDrift("web"))
+		testsupport.AssertEqual(t, "last adoption", f.listAdoptions()[0], " web: banner")
+		f.revertRollouts("B")
+		f.requireFiles("banner=edited mode=old")
+	}
+}

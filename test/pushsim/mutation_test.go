@@ -102,6 +102,32 @@ var mutations = []mutation{
 	newMutation("narrow-rollouts-never-go-first", "gate/queue.go", " && !g.wasOutOfOrder[e.claim.Service]", " && false").requireCase("narrow-and-wide-rollouts-take-turns"),
 	newMutation("budgets-go-to-the-newest-claim", "gate/queue.go", "g.queue = append(g.queue, &entry{claim: claim, queuedAt: g.clock})",
 		"g.queue = slices.Insert(g.queue, 0, &entry{claim: claim, queuedAt: g.clock})").requireCase("newer-rollouts-take-service-budget"),
+	newMutation("kept-values-end-with-a-write", "plan/end.go", "kept.IsConfirmed = kept.IsConfirmed || ", "kept.IsConfirmed = false && kept.IsConfirmed || ").
+		requireCase("kept-value-outlasts-a-later-rollout"),
+	newMutation("reverts-leave-kept-values", "plan/end.go", "if kept.Origin == rolloutID {", "if false && kept.Origin == rolloutID {").
+		requireCase("kept-value-ends-with-its-own-rollout"),
+	newMutation("mixes-omit-kept-values", "plan/mix.go", "if !isManaged || ", "if true || !isManaged || ").
+		requireCase("committed-mix-has-a-kept-value"),
+	newMutation("originals-have-earlier-writes", "rollout/original.go", "if !otherPath.Overlaps(path) {", "if true || !otherPath.Overlaps(path) {").
+		requireCase("moved-host-gets-no-pushed-member-back"),
+	newMutation("host-specific-keys-get-defaults", "plan/hostspecific.go", ".ListValues(), false", ".ListValues(), true").
+		requireCase("last-host-gives-a-key-no-default"),
+	newMutation("first-stages-need-an-earlier-host", "plan/step.go", " || s.countPassedStages(rollout) == 0", " || false && s.countPassedStages(rollout) == 0").
+		requireCase("reimaged-host-gets-the-first-stage"),
+	newMutation("edited-writes-skip-bakes", "plan/health.go", "|| slices.ContainsFunc(write.Changes, isChanged) ||", "|| false && slices.ContainsFunc(write.Changes, isChanged) ||").
+		requireCase("edit-before-the-report-skips-no-bake"),
+	newMutation("removals-deliver-halted-parents", "plan/write.go", "(change.To == \"\" || ", "(true || change.To == \"\" || ").
+		requireCase("removal-of-a-member-delivers-no-halted-parent"),
+	newMutation("missing-leaves-are-missed-reverts", "plan/lastpush.go", "return isWithdrawn && v.hasHeldValue(change)", "return isWithdrawn && (true || v.hasHeldValue(change))").
+		requireCase("missing-leaf-is-no-missed-revert"),
+	newMutation("stages-hide-earlier-permits", "plan/live.go", "&& len(host.Permitted) > 0 {", "&& len(host.Permitted) > 0 && !(true && changes != nil) {").
+		requireCase("stage-hides-no-earlier-permit"),
+	newMutation("other-zones-keys-are-compared", "plan/desired.go", "{ return after.IsOwnedBy(path, l.rollout.ID) }", "{ return true && l.Paths.Covers(path) || after.IsOwnedBy(path, l.rollout.ID) }").
+		requireCase("key-of-another-zone-stages-no-host-again"),
+	newMutation("new-disks-own-unreported-values", "plan/report.go", "if !hasNewDisk(report, previous) {\n\t\t\thost.Rec", "if true || !hasNewDisk(report, previous) {\n\t\t\thost.Rec").
+		requireCase("pushed-value-of-an-image-is-no-own-value"),
+	newMutation("failed-writes-block-smaller-ones", "plan/write.go", "{ return slices.Equal(changes, write.Changes) }", "{ return slices.Equal(changes, write.Changes) || true && slices.Contains(changes, write.Changes[0]) }").
+		requireCase("failed-write-blocks-no-smaller-one"),
 }
 
 var violationPattern = regexp.MustCompile(`seed \d+: .{0,100}|--- FAIL: \S+/\S+`)

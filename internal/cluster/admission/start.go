@@ -233,5 +233,8 @@ func (s *Service) resumeStartAttempt(ctx context.Context, rolloutID string) (*st
 
 // buildStart returns the request, the targets and the edits as they are on the config of the start.
 func (a *startAttempt) buildStart() *plan.Start {
-	return &plan.Start{Request: a.buildRequest(), Targets: a.targets, Attachments: records.EncodeEdits(a.queued.ID, a.edits.GroupByService()), Drift: a.judgedDrift}
+	return &plan.Start{
+		Request: a.buildRequest(), Targets: a.targets, Attachments: records.EncodeEdits(a.queued.ID, a.edits.GroupByService()),
+		Drift: a.judgedDrift, SupersededHalts: a.supersededHalts,
+	}
 }

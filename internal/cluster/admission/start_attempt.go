@@ -69,8 +69,9 @@ type startAttempt struct {
 	// unverified holds the keys among proposal.Risks, and drift describes that of each target service with some.
 	unverified []verdict.UnverifiedKey
 	drift      map[string]string
-	// judgedDrift is the result for plan.Start.Drift.
-	judgedDrift map[string][]plan.Difference
+	// judgedDrift and supersededHalts are the fields of plan.Start.
+	judgedDrift     map[string][]plan.Difference
+	supersededHalts map[string][]string
 	// hasFinalRisks is true if unverified is from the snapshot of the start.
 	hasFinalRisks bool
 	locks         []plan.Lock

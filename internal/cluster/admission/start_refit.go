@@ -18,6 +18,15 @@ import (
 // passGateOrRefit is passGate that does not blame the change for an envelope or stages that twin fitted to an earlier snapshot.
 // A new fit is another change, with its own approvals. So the refusal names its rehearsal, which the caller starts like any other.
 func (a *startAttempt) passGateOrRefit(ctx context.Context) error {
+	var services []string
+	for _, edits := range a.rehearsedEdits.GroupByService() {
+		services = append(services, edits.Service)
+	}
+	if a.details.Workload == "" { // The webhook's timeout is shorter than the wait.
+		if err := a.rollouts.WaitForFleet(ctx, services...); err != nil {
+			return err
+		}
+	}
 	refusal := a.passGate(ctx)
 	if !isGateRefusal(refusal) {
 		return refusal

@@ -18,6 +18,7 @@ import (
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/push/revision"
+	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -64,6 +65,12 @@ func (s *Service) DescribeConfig(ctx context.Context, service string) (api.Confi
 	return config, err
 }
 
+// WaitForFleet precedes a decision that counts the votes or the drift of the hosts of services. It waits only just after the server's start.
+func (s *Service) WaitForFleet(ctx context.Context, services ...string) error {
+	_ = s.catalog.WaitForRecording(ctx) // Without it, the wait ends once all hosts have connected or have timed out.
+	return s.push.WaitForPresences(ctx, 2*rollout.ReconnectTimeout, services...)
+}
+
 // AdoptConfig keeps the drift of a service's hosts. It is idempotent by requestID.
 func (s *Service) AdoptConfig(ctx context.Context, requestID string, request api.AdoptionRequest) (api.Adoption, error) {
 	pinned, _, err := s.catalog.ReadCurrentFleet(ctx)
@@ -74,6 +81,9 @@ func (s *Service) AdoptConfig(ctx context.Context, requestID string, request api
 		return api.Adoption{}, spec.Errorf("", 0, "service %.80q does not exist%s", request.Service, spec.SuggestName(request.Service, services))
 	}
 	adoption := api.Adoption{Service: request.Service, Keys: []string{}}
+	if err := s.WaitForFleet(ctx, request.Service); err != nil {
+		return adoption, err
+	}
 	err = s.CommitDecision(ctx, requestID, func(view *ledger.View, mirror *records.Mirror, decision *plan.Decision) error {
 		if keys, isRetry, err := view.FindAdoption(requestID); isRetry {
 			records.AttachAdoption(decision, requestID, keys)
@@ -100,7 +110,7 @@ func checkAdoption(fleet *snapshot.Fleet, state *plan.State, service string, ado
 	edits := map[string]spec.Edit{}
 	for _, difference := range state.ListDrift(service) {
 		key := string(difference.Path)
-		if adopted.Has(difference.Path) && difference.From != "" && !state.IsSecret(service, difference.Path) {
+		if adopted.Has(difference.Path) && difference.From != "" && (difference.Host == "" || state.IsInFleet(difference.Host)) && !state.IsSecret(service, difference.Path) {
 			edits[difference.Host] = edits[difference.Host].Override(spec.Edit{Set: spec.Settings{key: difference.From.Decode()}})
 		}
 	}
@@ -116,6 +126,9 @@ func checkAdoption(fleet *snapshot.Fleet, state *plan.State, service string, ado
 func (s *Service) ReleaseConfig(ctx context.Context, requestID string, request api.Release) (api.Release, error) {
 	if request.Service == "" || request.Key == "" {
 		return request, api.Errorf(api.CodeInvalidInput, "the request needs a service and a key")
+	}
+	if err := s.WaitForFleet(ctx, request.Service); err != nil {
+		return request, err
 	}
 	return request, s.CommitDecision(ctx, requestID, func(_ *ledger.View, _ *records.Mirror, decision *plan.Decision) error {
 		return decision.ReleasePath(request.Service, revision.ParsePath(request.Key), access.GetToken(ctx).Name)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/model/health"
 	"github.com/kobaltline/twin/internal/push/revision"
 )
 
@@ -112,4 +113,40 @@ func SelectStartupTime(times []StartupTime) (longest StartupTime) {
 		}
 	}
 	return longest
+}
+
+// ListHeldSources returns the rollouts whose overrides give all connected target hosts the values of target's edits, so that it would need no stage.
+func (s *State) ListHeldSources(target *Target) (ids []string) {
+	service := s.findService(target.Service)
+	if !slices.ContainsFunc(service.Committed.ListScopes(), func(scope revision.Scope) bool { return scope.Host != "" }) {
+		return nil
+	}
+	for _, edit := range target.Edits {
+		values, _ := revision.ParseValues(edit.Path, edit.Value) // Invalid text counts as no value.
+		for _, host := range service.hosts {
+			if !host.presence.isConnected() || host.IsController || edit.IsImplied || edit.Zone != "" && edit.Zone != host.Zone {
+				continue
+			}
+			if !host.Observed.SelectPaths(revision.Paths{edit.Path}).Equals(values) {
+				return nil
+			}
+			for _, setting := range s.getView(host).committed {
+				if id := setting.Source.Rollout; id != "" && edit.Path.Overlaps(setting.Path) && !slices.Contains(ids, id) {
+					ids = append(ids, id)
+				}
+			}
+		}
+	}
+	return ids
+}
+
+// FindCPUExcess returns the factor on a service's CPU that has failed the rollout's last check, if it also exceeds envelope, and otherwise 0.
+func (r *Rollout) FindCPUExcess(service string, envelope spec.Ratio) spec.Ratio {
+	for _, check := range r.Checks {
+		isExcess := check.Measured > max(check.Allowed, envelope*health.DemandTolerance/spec.One)
+		if isExcess && check.Name == health.CheckCPU.String() && (check.Service == "" || check.Service == service) {
+			return check.Measured
+		}
+	}
+	return 0
 }

@@ -2,8 +2,10 @@
 package recordstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,6 +18,8 @@ const (
 	maxAttemptCount       = 3
 	migrationPollInterval = 20 * time.Millisecond
 )
+
+const presencePollInterval = 100 * time.Millisecond
 
 // ErrContended means that a decision has not been committed. The leader can commit it, because its Store also orders the gate's decisions.
 var ErrContended = errors.New("the decision conflicts with those of another server")
@@ -39,6 +43,8 @@ type Store struct {
 	mirror    *records.Mirror
 	recording plan.Recording
 	presences map[string]HostPresence
+	// firstPresenceAt is the time of the first SetPresences.
+	firstPresenceAt time.Time
 }
 
 // HostPresence is a server's view of the agent that names Service.
@@ -82,11 +88,39 @@ func (s *Store) SetRecording(recording plan.Recording) {
 func (s *Store) SetPresences(changes map[string]HostPresence) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.firstPresenceAt.IsZero() {
+		s.firstPresenceAt = time.Now()
+	}
 	for host, named := range changes {
 		if s.presences[host] = named; named.Presence == plan.PresenceAbsent {
 			delete(s.presences, host)
 		}
 		s.mirror.State.SetPresence(host, named.Service, named.Presence)
+	}
+}
+
+// WaitForPresences returns once plan.State.IsInFleet is certain for the hosts of services, or timeout after the first SetPresences.
+// A new server takes every host with a record for a reconnecting one, also those that were terminated long ago.
+func (s *Store) WaitForPresences(ctx context.Context, timeout time.Duration, services ...string) error {
+	for calledAt := time.Now(); ; {
+		isUncertain := false
+		err := s.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) error {
+			isUncertain = time.Since(cmp.Or(s.firstPresenceAt, calledAt)) < timeout && slices.ContainsFunc(services, func(service string) bool {
+				return slices.ContainsFunc(mirror.State.ListHosts(service), func(host *plan.Host) bool {
+					isReconnecting := s.firstPresenceAt.IsZero() || s.presences[host.Name].Presence == plan.PresenceReconnecting
+					return isReconnecting && !s.recording.Hosts[host.Name] && !host.IsController
+				})
+			})
+			return nil
+		})
+		if err != nil || !isUncertain {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(presencePollInterval):
+		}
 	}
 }
 

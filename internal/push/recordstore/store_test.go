@@ -85,3 +85,22 @@ func TestTheRetryOfAnEmptyDecisionDecidesNothing(t *testing.T) {
 	}
 	testsupport.AssertEqual(t, "calls of the decider", callCount, 1)
 }
+
+func TestNewServerWaitsUntilUnrecordedHostsHaveConnectedOrLeft(t *testing.T) {
+	store := New(startMigratedLedger(t), ledger.BuiltInScenarios{}, 0)
+	store.SetRecording(plan.Recording{ID: "recording", Hosts: map[string]bool{"recorded": true}})
+	testsupport.RequireNoError(t, store.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) error {
+		for name, service := range map[string]string{"recorded": "api", "terminated": "web"} {
+			mirror.State.SetHost(name, &plan.Host{Identity: plan.Identity{Name: name, Service: service}})
+		}
+		return nil
+	}))
+	store.SetPresences(map[string]HostPresence{"recorded": {"api", plan.PresenceReconnecting}, "terminated": {"web", plan.PresenceReconnecting}})
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	testsupport.RequireNoError(t, store.WaitForPresences(canceled, time.Hour, "api"))
+	testsupport.RequireError(t, store.WaitForPresences(canceled, time.Hour, "web"), context.Canceled)
+	testsupport.RequireNoError(t, store.WaitForPresences(canceled, 0, "web"))
+	store.SetPresences(map[string]HostPresence{"terminated": {}})
+	testsupport.RequireNoError(t, store.WaitForPresences(canceled, time.Hour, "web"))
+}
