@@ -40,6 +40,7 @@ type Options struct {
 	LargeHostCount    int
 	SendsLateRequests bool
 	HasLiveProcesses  bool
+	HasAgeingLoad     bool
 
 	// The remaining fields apply only to a local cluster; see injector.Options and injector.Schedule.
 	ServerCount, WorkerCount int
@@ -110,7 +111,7 @@ func (o Options) startWorkload(ctx context.Context, clientConfigPath string, rec
 	return workload.Start(ctx, workload.Options{
 		ClientConfigPath: clientConfigPath, Executable: o.Executable, Seed: o.Seed, HasAgents: o.HasAgents, ProgressTimeout: o.ProgressTimeout,
 		Profile: o.Profile, LargeHostCount: o.LargeHostCount, WaitsForCatchUp: o.HasRealAgents, SendsLateRequests: o.SendsLateRequests,
-		HasLiveProcesses: o.HasLiveProcesses,
+		HasLiveProcesses: o.HasLiveProcesses, HasAgeingLoad: o.HasAgeingLoad,
 	}, recorder)
 }
 

@@ -110,7 +110,7 @@ func (c *checker) checkFilesAtStage(pushed api.Rollout, stage api.RolloutStage) 
 			switch {
 			case slices.ContainsFunc(held, func(held heldValue) bool { return held.value == host.values[key] }):
 				c.report.Counts["values in files that equal the rehearsed ones"]++
-			case !isStaged && key == history.UniqueKey && (host.values[key] == "" || c.wasCommittedBefore(host.service, host.values[key], stage.StartedAt)):
+			case !isStaged && history.HasUniqueValues(key) && (host.values[key] == "" || c.wasCommittedBefore(host.service, host.values[key], stage.StartedAt)):
 				c.report.Counts["inert values in files that the mix omits"]++
 			case !isStaged && c.wasRolledBackDuringRehearsal(pushed, stage, host, key):
 				c.report.Counts["values that a rollback withdrew during a stage's rehearsal"]++

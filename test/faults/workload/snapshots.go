@@ -36,6 +36,9 @@ func (s *session) uploadRecording(ctx context.Context) error {
 	}
 	record := history.Snapshot{Options: GetFleetOptions(s.options.Profile)}
 	record.Options.End = time.Now()
+	if s.options.HasAgeingLoad {
+		record.AgedKeyCount = agedKeyCount
+	}
 	if s.options.HasLiveProcesses {
 		record.ControllerPath = s.options.Executable
 	}

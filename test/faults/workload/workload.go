@@ -37,6 +37,8 @@ type Options struct {
 	SendsLateRequests bool
 	// HasLiveProcesses gives every recording process controllers, so that rollouts also use a process pusher.
 	HasLiveProcesses bool
+	// HasAgeingLoad adds many keys to the rollouts, and clients that poll those.
+	HasAgeingLoad bool
 	// Profile is that of the rehearsed fleets.
 	Profile generator.Profile
 	// LargeHostCount, if positive, is the size of a further fleet with rehearsals of its own, most of them partitioned.
@@ -159,6 +161,9 @@ func (w *Workload) listClientGroups() []clientGroup {
 	if w.options.HasAgents {
 		groups = append(groups, clientGroup{"rollout", len(rolloutServices), (*session).pushChange},
 			clientGroup{"halt", 1, (*session).haltFleetOccasionally}, clientGroup{"gate", 1, (*session).probeGate})
+	}
+	if w.options.HasAgeingLoad {
+		groups = append(groups, clientGroup{"poller", pollerCount, (*session).pollRollouts})
 	}
 	return groups
 }

@@ -54,6 +54,7 @@ func addWorkloadFlags(command *cobra.Command, options *faults.Options) {
 	flags.StringVar((*string)(&options.Profile), "profile", string(generator.ProfileCalm), "profile of the generated fleets: calm or busy")
 	flags.IntVar(&options.LargeHostCount, "large-hosts", 0, "hosts of a further fleet, which is mostly rehearsed in partitions")
 	flags.BoolVar(&options.SendsLateRequests, "late-requests", false, "also revert completed rollouts, and repeat acknowledged interventions under later halts")
+	flags.BoolVar(&options.HasAgeingLoad, "ageing", false, "give the rollouts 40 of 100 further keys each, and poll them")
 	flags.BoolVar(&options.HasLiveProcesses, "live-processes", false, "run the controllers of every recording, and the pusher of rollouts, as processes")
 	flags.DurationVar(&options.ProgressTimeout, "progress-timeout", faults.DefaultProgressTimeout, "time limit of each recovery")
 	cobra.CheckErr(cmp.Or(command.MarkFlagRequired("twin"), command.MarkFlagRequired("out")))
