@@ -98,12 +98,13 @@ type RolloutSummary struct {
 	WaitingFor string `json:"waiting_for,omitempty"`
 	Rehearsal  string `json:"rehearsal"`
 	// Change is a content digest. Snapshot is the one whose verdicts open the gate.
-	Change     string    `json:"change"`
-	ChangeName string    `json:"change_name"`
-	Snapshot   string    `json:"snapshot"`
-	StartedBy  string    `json:"started_by"`
-	StartedAt  time.Time `json:"started_at,omitzero"`
-	EndedAt    time.Time `json:"ended_at,omitzero"`
+	Change     string `json:"change"`
+	ChangeName string `json:"change_name"`
+	Snapshot   string `json:"snapshot"`
+	StartedBy  string `json:"started_by"`
+	// StartedAt is the time of the request while the start is queued.
+	StartedAt time.Time `json:"started_at,omitzero"`
+	EndedAt   time.Time `json:"ended_at,omitzero"`
 	// IsCatchingUp is true while hosts that missed an ended rollout get its stages.
 	IsCatchingUp bool `json:"catching_up,omitempty"`
 	// StageCount counts the started stages of both directions.

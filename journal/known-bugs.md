@@ -85,7 +85,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K69 | A ledger or backup reveals all secrets, and a replay runs a snapshot's executable | Not reached | |
 | K70 | Restarting one of three servers while another is down stops the ledger (`known-23-restart-with-one-down`) | Failed attempt | XF |
 | K71 | With an fsync above 1.5 s every request fails (`slow-fsync-no-leader`) | Fixed | `TestTimeoutGrowsAfterACallThatTheSameLeaderWasTooSlowFor` |
-| K72 | A worker exceeds its memory limit (`worker-memory-limit-is-not-a-hard-bound`) | Failed attempt | XF. Two leaks are fixed: `full-runs-leak-worker-memory`, `old-controller-tables-exhaust-worker`. |
+| K72 | A worker exceeds its memory limit (`worker-memory-limit-is-not-a-hard-bound`) | Partly fixed | The limit counts the executable and the derived snapshots: `TestCollectorLeavesRoomForTheExecutable`. XF for limits below about 250 MiB. |
 | K73 | At 470,000 instances, latencies miss their targets and the queue grows | Partly fixed | [The measurements, and what remains](large-size.md) |
 | K74 | Bursts under a failure, and fleet-wide changes, miss their latency targets | Partly fixed | [The measurements, and what remains](where-time-goes.md) |
 | K75 | `gate.Step` takes up to 1.7 s at 40,000 hosts, and delays rollbacks | Partly fixed | [A step repeats less](push-costs.md), but a start or a revert still plans all hosts under the store's mutex. A service's summary is rebuilt whole, and a judge visits all hosts of its services. |
@@ -123,7 +123,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K107 | Leads: an oversized decision is retried for ever; a caller loses its evidence; records are never deleted | Fixed | `TestOversizedStagesAndRollbacksAreDivided`, `TestCallerKeepsItsReportsForMoreRolloutsThanFitIntoAPresence`, `TestOnlyTheLatestPermitsOfRemainingHostsAreKept`, `TestExpiredStagesKeepOnlyTheirHosts`. The names of a stage's hosts stay as history. |
 | K108 | Leads: a slow peer holds chunks; a large task fails on small workers; a preloading worker blocks a group; scans starve | Partly fixed | `TestPeerThatHoldsItsRequestsIsReplaced`, `TestTaskThatFitsOnlyALargeWorkerReachesIt`, `TestRetryDoesNotWaitForAWorkerThatStillLoads`, `TestStepOfAScanEndsUnderSustainedLoad`, `TestGroupDoesNotWaitForAMemberThatStillLoads`. A divided fleet without a further worker still waits for one that loads. |
 | K109 | Leads: workers idled beside queued tasks; seven rehearsals timed out under load | Partly fixed | [The idle cores are fixed, and the repeated runs explained](repeated-controls.md#on-three-workers-of-two-cores). The timeouts are not diagnosed. |
-| K110 | Leads: the inert push excuses restarts; bundles clear a load ramp; a return ignores `startup_time`; a pair stays bound to a pruned snapshot | Partly fixed | The first: `TestTheInertPushRestartsOnlyTheHostsThatTheChangeRestarts`. Parts address the second, but those bundles were not rerun. The third: `TestAReturnHasItsStartupTimeAfterAPushOfAShorterOne`. The fourth holds by reading `newRunTask`, and was not reproduced. |
+| K110 | Leads: the inert push excuses restarts; bundles clear a load ramp; a return ignores `startup_time`; a pair stays bound to a pruned snapshot | Partly fixed | The first: `TestTheInertPushRestartsOnlyTheHostsThatTheChangeRestarts`. Parts address the second, but those bundles were not rerun. The third: `TestAReturnHasItsStartupTimeAfterAPushOfAShorterOne`. The fourth: `TestSharedPairOutlivesTheSnapshotOfItsFirstRequester`. |
 | K111 | Leads: a failover timeout never resets; decisions on stale recordings; halts without an author; retried approvals; a late approval or `fit_rehearsal` | Partly fixed | `TestFailoverTimeoutStartsAgainAfterALongAttempt`, `TestADecisionOnAReplacedRecordingIsMadeAgain`, `TestAHaltKeepsItsAuthorIfARelaysReportCommitsFirst`, `TestEveryMutatingRouteBindsItsKeyAndActsOnce`. An approval without `expected_state` covers the risks at its arrival. The late fit is untested. |
 | K112 | Leads: a moved host keeps an unreported write; the sweep forgets an absent host; no judge watches hosts after a halt; a host that joins under a halt keeps its image | Partly fixed | The first: `TestRulesOfMoves`. The second, unless the ledger was ever restored: `TestHostCatchesUpAfterItsRecordWasRemoved`. The last is promise 4: no host writes under a halt. The third remains. |
 | K113 | Leads: the previous version is no return after seven days; an owner cannot follow the incident guide; one unhealthy host stalls a small service | Partly fixed | `TestThePreviousVersionIsAReturnAfterAFortnightAndALaterFlag`, `TestAnOwnerFollowsTheIncidentGuideOverAManualFix`, `TestOneUnhealthyHostOfSixStallsNoRollout`. Fewer than six hosts still wait. |
@@ -179,15 +179,13 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Stages | With a recording rule that the store does not list, a harmless stage takes 6 minutes, as does the fix of an outage that twin cannot see. | Developer |
 | Stages | The failure of a zone that has over half of the earlier stages' hosts and no comparison host reverses a harmless rollout, as in 0.5.0. | Developer |
 | Stages | On VictoriaMetrics, `errors default 0` leaves a host whose series ends with the apply without a sample while another host has that series. | Developer |
-| Tests | The fault checker's further live mix has no age bound, and no proof of an unconfirmed write. The harness has no ageing load. | Developer |
+| Tests | The fault checker's further live mix has no age bound, and no proof of an unconfirmed write. The ageing load replaces no host by one of another name. | Developer |
 | Tests | `faultcheck planted agent-writes-another-value` reports a miss, because the check of progress fires instead of that of the files. | Developer |
 | Tests | One rule that a [pinned seed](pinned-seeds.md) found has no test that fails without it. | Developer |
-| Tests | No search or fault plan has a storm of connections, and no test shows that the dispatcher speculates in a fit. One comparison of the [pools' trace](pool-trace.md) is neither tested nor shown redundant. | Developer |
+| Tests | No search or fault plan has a storm of connections. One comparison of the [pools' trace](pool-trace.md) is neither tested nor shown redundant. | Developer |
 | Tests | `TestAnAutoscalerNeedsTheTelemetryOfItsInputs` failed once at a load average above 200, when its controller passed the timeout of 10 s. | Developer |
 | Upgrade | The repair of 0.5.0's conversion leaves the wrong default for images that lack the key. | Developer |
 | Upgrade | Seen twice: with new servers and old workers, the revert of an ended rollout blocked for over two minutes, and took effect after the workers' upgrade. | Tester |
 | Verdicts | [After about 1,000 pushes](old-cluster.md#harmless-changes), 2 of 150 harmless changes fail on two seeds, against none on a fresh fleet. Those of the new seed add hosts, and have no label. | Developer |
 | Verdicts | Three edits, or two services of one edit, are no part, so further edits may hide their joint harm. | Developer |
 | Verdicts | `twin bench accuracy` was not rerun after the fixes for removed calls, inherited harm and added hosts. | Developer |
-| Workers | A worker's 32 derived snapshots are not counted in its memory. One has 2 MB at 40,000 hosts. | Tester, developer |
-| Workers | `DigestModel` may starve a step. | Tester |

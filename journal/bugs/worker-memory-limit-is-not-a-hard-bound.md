@@ -6,4 +6,17 @@
 - Failed attempt: With `RLIMIT_DATA` at the limit of 300 MiB, the worker crashed in the rehearsal that otherwise peaks at 285. That limit counts address space, of which an idle worker
   has 150 MiB, and Go cannot survive a refused allocation.
 - Rejected: Linux ignores `RLIMIT_RSS`. A cgroup needs privileges, and enforces its limit by killing the worker. Refusing small limits would stop workers that run today.
-- Test: TestResidentMemoryStaysWithinASmallLimit, an expected failure.
+- Second attempt, partly successful: The executable has grown to 67 MiB of resident pages, so limits of 200 and 300 MiB were exceeded too. The worker now measures those pages, and takes the shares for eviction,
+  shedding and the collector from the rest, of at least 128 MiB. Derived snapshots have a share of their own. Single runs of a narrow and a fleet-wide change, on 16,000 hosts with 4 cores:
+
+  | Limit in MiB | Peak before | Peak after | Core-seconds before and after, on a machine with varying load |
+  |---|---|---|---|
+  | 300 | 329 | 286 | 106, 134 |
+  | 200 | 247 | 203 | 136, 167 |
+  | 150 | 213 | 200 | 157, 180 |
+
+  With a least budget of 80 MiB, the limit of 150 aborted 2,059 tasks and still peaked at 198.
+- Failed attempt: `MADV_DONTNEED` on the executable's pages. The kernel maps them in large units, so 58 of 67 MiB were resident again after 5 s.
+- What remains: an idle worker has 73 MiB before it has read its flags, and the runs need the rest. No smaller limit can hold.
+- Cost: a worker of under 1 GiB collects more often. The default of 2 GiB a core leaves its heap 3% less.
+- Test: TestCollectorLeavesRoomForTheExecutable, TestDerivedSnapshotsStayWithinTheirShareOfTheMemory, and TestResidentMemoryStaysWithinASmallLimit, an expected failure.

@@ -76,6 +76,24 @@ func newRunTask(parent *task, request *twinv1.RunRequest) *task {
 	}
 }
 
+// hasLostItsSnapshot reports whether t is a run whose snapshot is that of none of its remaining requesters, and so may be deleted.
+func (t *task) hasLostItsSnapshot() bool {
+	usesSnapshot := func(waiting requester) bool { return waiting.attempt.task.input.SnapshotID == t.input.SnapshotID }
+	return t.run != nil && !slices.ContainsFunc(t.requesters, usesSnapshot)
+}
+
+// resubmitRun removes t. A repeated assignment makes each requester send its own form of the run.
+func (s *Scheduler) resubmitRun(t *task) {
+	s.stopTask(t, &twinv1.TaskResult{})
+	s.removeTask(t)
+	for _, waiting := range t.requesters {
+		a := waiting.attempt
+		if a.requestedRuns = removeElement(a.requestedRuns, t); a.task.findAttempt(a.worker) == a {
+			s.sendAssignment(a)
+		}
+	}
+}
+
 // deliverRunResult answers the requesters of t. Only the first gets the statistics, so that the work is counted once.
 func (s *Scheduler) deliverRunResult(t *task) {
 	result := t.result

@@ -109,3 +109,25 @@ func TestAWorkerOfAnotherModelVersionGetsNoVerdictOrPair(t *testing.T) {
 	s.drainQueue()
 	testsupport.AssertEqual(t, "verdict attempts", s.countAssignments(twinv1.TaskKind_TASK_KIND_EVALUATE), 1)
 }
+
+func TestSharedPairOutlivesTheSnapshotOfItsFirstRequester(t *testing.T) {
+	s := newSimulation(t, 1, 4)
+	s.getFailure = func(_ *simulatedWorker, identity *twinv1.TaskIdentity) *twinv1.TaskFailure {
+		if identity.GetSnapshotId() == testSnapshotID {
+			return &twinv1.TaskFailure{Kind: twinv1.FailureKind_FAILURE_KIND_RETRYABLE, Message: "the snapshot is deleted"}
+		}
+		return nil
+	}
+	s.pairPlans["shared"] = taskPlan{candidate: 2}
+	s.mustSubmit("canceled", "alice", 1)
+	s.mustSubmit("remaining", "bob", 1, withNextSnapshot)
+	s.advance(100 * time.Millisecond)
+	for _, verdict := range s.workers[0].tasks {
+		verdict.requests = []*twinv1.RunRequest{{Id: "pair", Kind: twinv1.TaskKind_TASK_KIND_PAIR, Run: []byte("shared"), Reuse: &twinv1.Reuse{ControlKey: 1}, Probability: 1}}
+		s.sendTaskMessage(s.workers[0], verdict)
+	}
+	testsupport.AssertEqual(t, "snapshot of the pair", s.scheduler.tasks["pair"].input.SnapshotID, testSnapshotID)
+	s.removeRehearsal("canceled")
+	s.drainQueue()
+	s.requireWaitBelow("remaining", 10*time.Second)
+}

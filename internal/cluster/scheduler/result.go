@@ -71,6 +71,8 @@ func (s *Scheduler) ReceiveResult(now time.Time, session SessionID, result *twin
 		t.displacementCount++
 		s.delayRetry(now, t, w)
 		s.updateTask(t)
+	case a != nil && t.hasLostItsSnapshot():
+		s.resubmitRun(t)
 	case a != nil:
 		s.retryTask(now, t, w, result.GetFailure())
 	}

@@ -23,6 +23,9 @@ import (
 // maxFleetCount bounds the recordings in memory, and the derived snapshots of each.
 const maxFleetCount = 32
 
+// The stages that are rehearsed together need at least minDerivedFleetCount snapshots. Each takes derivedBytesPerHost beyond its recording.
+const minDerivedFleetCount, derivedBytesPerHost = 4, 50
+
 // fleetCache holds decoded snapshots, by the ID of their recording. It always keeps the most recently used one.
 type fleetCache struct {
 	// ctx bounds loads, which outlive a canceled caller because they are shared.
@@ -30,6 +33,7 @@ type fleetCache struct {
 	chunks *chunkFetcher
 	// The cache holds any number of recordings within limitBytes, and two within twoFleetsLimitBytes.
 	limitBytes, twoFleetsLimitBytes int64
+	derivedLimitBytes               int64
 	logger                          *slog.Logger
 	loads                           sharedCalls[*rehearsal.Fleet]
 	// These limits and the directory determine a snapshot's model.Storage.
@@ -60,7 +64,7 @@ func newFleetCache(ctx context.Context, chunks *chunkFetcher, config Config) *fl
 		ctx: ctx, chunks: chunks, logger: config.Logger, limitBytes: config.ComputeMemoryShare(fleetCachePercent),
 		maxUnmappedBytes: config.ComputeMemoryShare(mappedFleetPercent), maxUndividedBytes: config.ComputeMemoryShare(dividedFleetPercent),
 		spillDirectory: config.DataDirectory, twoFleetsLimitBytes: config.ComputeMemoryShare(twoFleetsPercent),
-		loaded: map[string]weak.Pointer[rehearsal.Fleet]{},
+		loaded: map[string]weak.Pointer[rehearsal.Fleet]{}, derivedLimitBytes: config.ComputeMemoryShare(derivedFleetPercent),
 	}
 	chunks.spillsSamples = cache.spillsSamples
 	// NewLRU fails only for a size below 1.
@@ -133,7 +137,8 @@ func (c *fleetCache) loadFleet(ctx context.Context, snapshotID string, sources *
 		unpinChunks()
 		return nil, err
 	}
-	derived, _ := lru.New[string, *rehearsal.Fleet](maxFleetCount) // Fails only for a size below 1.
+	derivedCount := int(c.derivedLimitBytes / int64(max(1, manifest.HostCount)*derivedBytesPerHost))
+	derived, _ := lru.New[string, *rehearsal.Fleet](min(max(derivedCount, minDerivedFleetCount), maxFleetCount)) // Fails only for a size below 1.
 	sizeBytes := estimateSnapshotBytes(manifest) + fleet.Prepared.EstimateSizeBytes()
 	c.mutex.Lock()
 	c.fleets.Remove(fleet.GetRecordingID())

@@ -1,11 +1,13 @@
 package worker
 
 import (
+	"fmt"
 	"maps"
 	"runtime"
 	"testing"
 	"time"
 
+	"github.com/kobaltline/twin/api/spec"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/fleet/generator"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -124,5 +126,25 @@ func TestEvictedSnapshotIsNotDecodedAgainWhileATaskUsesIt(t *testing.T) {
 		runtime.GC()
 		loaded := testsupport.RequireValue(worker.fleets.getFleet(t.Context(), base.ID, nil))
 		testsupport.AssertEqual(t, "shares the memory", &loaded.Prepared.GetRecordedSpans(0)[0] == &used.Prepared.GetRecordedSpans(0)[0], !isDamaged)
+	}
+}
+
+func TestDerivedSnapshotsStayWithinTheirShareOfTheMemory(t *testing.T) {
+	t.Parallel()
+	leader := startLeader(t)
+	base, worker := leader.input.snapshot, leader.startWorker()
+	worker.fleets.derivedLimitBytes = 0
+	var ids []string
+	for index := range minDerivedFleetCount + 1 {
+		change := testsupport.RequireValue(spec.ParseChange("", fmt.Appendf(nil, "{services: [catalog], set: {startup_time: %ds}}", 10+index)))
+		derived := snapshottest.CommitChange(t, base, &change)
+		maps.Copy(base.Chunks(), derived.Chunks())
+		ids = append(ids, derived.ID)
+	}
+	for _, id := range ids {
+		testsupport.RequireValue(worker.fleets.getFleet(t.Context(), id, nil))
+	}
+	for index, id := range ids {
+		testsupport.AssertEqual(t, "is loaded", worker.fleets.findFleet(id) != nil, index > 0)
 	}
 }

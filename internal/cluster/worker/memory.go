@@ -2,6 +2,7 @@ package worker
 
 import (
 	"fmt"
+	"os"
 	"runtime"
 	runtimemetrics "runtime/metrics"
 	"time"
@@ -19,8 +20,14 @@ const (
 	mappedFleetPercent = twoFleetsPercent / 2
 	// If it would still take more than dividedFleetPercent, its runs are divided among workers.
 	dividedFleetPercent = 50
+	// The derived snapshots of one recording take up to derivedFleetPercent, or minDerivedFleetCount of them.
+	derivedFleetPercent = 5
 	// Chunks that await their write to disk mostly belong to a loaded snapshot, and then cost nothing more.
 	unwrittenChunkPercent = 25
+)
+
+// Percentages of the result of computeHeapBudget.
+const (
 	// Live memory above evictionPercent is taken from the caches.
 	evictionPercent = 65
 	// Above abortPercent, with the caches empty, the worker sheds work.
@@ -30,8 +37,14 @@ const (
 	garbageCollectorPercent = 90
 )
 
-// executableBytes is at least the resident part of the executable, with room for the heap to overshoot its limit.
-const executableBytes = 80 << 20
+const (
+	// minHeapBudgetBytes is what a small fleet needs. A limit that has no room for it beside the executable is exceeded by that.
+	minHeapBudgetBytes = 128 << 20
+	// overshootBytes is at least what the heap grows by before a collection ends.
+	overshootBytes = 48 << 20
+	// A verdict and one of its runs are the least work that can end.
+	minExecutionCount = 2
+)
 
 const memoryCheckInterval = 50 * time.Millisecond
 
@@ -64,34 +77,66 @@ func readMemoryUsage() memoryUsage {
 // ComputeMemoryShare returns a percentage of the memory limit, in bytes.
 func (c Config) ComputeMemoryShare(percent int64) int64 { return c.MemoryLimitBytes / 100 * percent }
 
+// readMappedBytes returns the resident memory that files back, which is mostly the executable. It is 0 without procfs.
+func readMappedBytes() int64 {
+	sizes, _ := os.ReadFile("/proc/self/statm")
+	var virtualPages, residentPages, mappedPages int64
+	_, _ = fmt.Sscan(string(sizes), &virtualPages, &residentPages, &mappedPages)
+	return mappedPages * int64(os.Getpagesize())
+}
+
+// computeHeapBudget returns the part of limitBytes that mappedBytes leave to the Go runtime.
+func computeHeapBudget(limitBytes, mappedBytes int64) int64 {
+	return max(limitBytes-mappedBytes, min(limitBytes, minHeapBudgetBytes))
+}
+
+// computeRuntimeLimit returns the garbage collector's limit for budgetBytes.
+func computeRuntimeLimit(budgetBytes int64) int64 {
+	return min(budgetBytes/100*garbageCollectorPercent, budgetBytes-min(overshootBytes, budgetBytes/4))
+}
+
 // enforceMemoryLimit keeps the live heap far enough below the limit for the garbage
 // collector to keep the process within it.
 func (w *Worker) enforceMemoryLimit() {
 	var handledCollection uint64
-	limitBytes := w.config.MemoryLimitBytes
-	w.config.SetRuntimeLimit(min(w.config.ComputeMemoryShare(garbageCollectorPercent), limitBytes-min(executableBytes, limitBytes/6)))
-	for {
-		select {
-		case <-w.ctx.Done():
-			return
-		case <-time.After(memoryCheckInterval):
+	var runtimeLimitBytes int64
+	for limitBytes := w.config.MemoryLimitBytes; ; {
+		usage, budgetBytes := readMemoryUsage(), computeHeapBudget(limitBytes, readMappedBytes())
+		// Work that cannot be shed may exceed the budget, and the collector would then run without a pause.
+		neededBytes := min(usage.liveBytes*100/abortPercent, limitBytes-limitBytes/6)
+		if next := max(computeRuntimeLimit(budgetBytes), neededBytes); next != runtimeLimitBytes {
+			runtimeLimitBytes = next
+			w.config.SetRuntimeLimit(next)
 		}
-		usage := readMemoryUsage()
 		if usage.collectionCount != handledCollection {
 			handledCollection = usage.collectionCount
-			w.resizeCaches(w.config.ComputeMemoryShare(evictionPercent) - usage.liveBytes)
+			w.resizeCaches(budgetBytes/100*evictionPercent - usage.liveBytes)
 		}
-		isExhausted := usage.liveBytes > w.config.ComputeMemoryShare(abortPercent) && len(w.client.ListExecutions())+w.node.PartitionCount() > 0
+		isExhausted := w.exceedsBudget(usage.liveBytes, budgetBytes)
 		if isExhausted {
 			runtime.GC() // The evictions, or the work that was shed last, may have been enough.
-			usage = readMemoryUsage()
-			isExhausted = usage.liveBytes > w.config.ComputeMemoryShare(abortPercent)
+			isExhausted = w.exceedsBudget(readMemoryUsage().liveBytes, budgetBytes)
 		}
 		w.isMemoryExhausted.Store(isExhausted)
 		if isExhausted {
 			w.shedWork()
 		}
+		select {
+		case <-w.ctx.Done():
+			return
+		case <-time.After(memoryCheckInterval):
+		}
 	}
+}
+
+// exceedsBudget reports whether the worker must shed work. A divided fleet and the least work that can end may also use the executable's part of the limit.
+func (w *Worker) exceedsBudget(liveBytes, budgetBytes int64) bool {
+	if liveBytes <= budgetBytes/100*abortPercent {
+		return false
+	}
+	executionCount, partitionCount := len(w.client.ListExecutions()), w.node.PartitionCount()
+	isDivisible := executionCount > minExecutionCount && len(w.fleets.listDividedIDs()) == 0
+	return isDivisible || liveBytes > w.config.ComputeMemoryShare(abortPercent) && executionCount+partitionCount > 0
 }
 
 // resizeCaches lets the control cache grow by headroomBytes, which may be negative.

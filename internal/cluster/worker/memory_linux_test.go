@@ -3,7 +3,9 @@ package worker
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
@@ -29,4 +31,19 @@ func TestResidentMemoryStaysWithinASmallLimit(t *testing.T) {
 	var peakKiB int
 	testsupport.RequireValue(fmt.Sscan(peakField, &peakKiB))
 	knownbug.Expect(t, "worker-memory-limit-is-not-a-hard-bound", peakKiB > limitMiB<<10, fmt.Sprintf("%d MiB were resident under a limit of %d", peakKiB>>10, limitMiB))
+}
+
+// The test is not parallel, because the heap of other tests would raise the collector's limit.
+func TestCollectorLeavesRoomForTheExecutable(t *testing.T) {
+	const limitBytes = 400 << 20
+	var runtimeLimitBytes atomic.Int64
+	runtime.GC()
+	mappedBytes := readMappedBytes()
+	startLeader(t).startWorker(func(config *Config) {
+		config.MemoryLimitBytes, config.SetRuntimeLimit = limitBytes, runtimeLimitBytes.Swap
+	})
+	testsupport.WaitUntil(t, "the collector has a limit", func() bool { return runtimeLimitBytes.Load() > 0 })
+	if mappedBytes == 0 || runtimeLimitBytes.Load() > limitBytes-mappedBytes-overshootBytes {
+		t.Errorf("the collector's limit is %d bytes, beside %d mapped ones", runtimeLimitBytes.Load(), mappedBytes)
+	}
 }

@@ -200,7 +200,12 @@ func (c *checker) addRehearsalOperations(objects ledgerObjects) {
 func (c *checker) addStageOperations(objects ledgerObjects) {
 	for _, read := range c.rolloutReads {
 		document := read.document
-		objects.addOperation("rollout "+document.ID, operationObserve, document.StartedAt.UTC().String(), read.Exchange)
+		startTime := document.StartedAt.UTC().String()
+		if document.Phase == api.PhaseQueued && document.Direction == api.DirectionForward {
+			objects.addOperation("request of rollout "+document.ID, operationObserve, startTime, read.Exchange)
+			startTime = ""
+		}
+		objects.addOperation("rollout "+document.ID, operationObserve, startTime, read.Exchange)
 		for index := range len(document.Stages) + 1 {
 			var value string
 			if index < len(document.Stages) {

@@ -49,9 +49,6 @@ func (s *session) drawRolloutRequest(services ...string) api.RehearsalRequest {
 	existing := s.latestSnapshot.Load().ServiceNames()
 	services = slices.DeleteFunc(slices.Clone(services), func(name string) bool { return !slices.Contains(existing, name) })
 	request.Change = s.newHarmlessChange(spec.ServiceSet{Names: services})
-	if s.options.HasAgeingLoad {
-		s.addAgedKeys(request.Change)
-	}
 	// The default snapshot has the committed config. On the bare recording, the gate would refuse every start
 	// after the first complete rollout.
 	request.Change.Rollout, request.Snapshot = rolloutStages, ""
@@ -96,6 +93,9 @@ func (s *session) pushChange(ctx context.Context) error {
 		}
 	}
 	request := s.drawRolloutRequest(rolloutServices[s.index]...)
+	if s.options.HasAgeingLoad {
+		s.addAgedKeys(request.Change)
+	}
 	if s.random.IntN(6) == 0 {
 		request.Change.Edits[0].Set[unhealthyKey] = unhealthyValue
 	}
