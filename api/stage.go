@@ -39,11 +39,10 @@ type HostProblemKind string
 
 // Host problem kinds. After a rollout's end, all but HostUnhealthy mean that the host lacks its final values.
 const (
-	HostDisconnected  HostProblemKind = "disconnected"
-	HostOutdatedAgent HostProblemKind = "outdated_agent"
-	HostConfigError   HostProblemKind = "config_error"
-	HostBehind        HostProblemKind = "behind"
-	HostUnhealthy     HostProblemKind = "unhealthy"
+	HostDisconnected HostProblemKind = "disconnected"
+	HostConfigError  HostProblemKind = "config_error"
+	HostBehind       HostProblemKind = "behind"
+	HostUnhealthy    HostProblemKind = "unhealthy"
 	// HostStarting and HostStartBlocked occur only before a rollout's end.
 	HostStarting     HostProblemKind = "starting"
 	HostStartBlocked HostProblemKind = "start_blocked"

@@ -177,10 +177,6 @@ func newBenchStormCommand() *cobra.Command {
 	flags.IntVar(&storm.HostCount, "lps", 40_000, "number of hosts")
 	flags.Float64Var(&storm.Factor, "factor", 100, "starts of each host in the first partition; 1 is the quiet run")
 	flags.Float64Var(&storm.Minutes, "end", 64, "minutes that the storm lasts")
-	for _, name := range []string{"remote", "lookahead"} {
-		flags.Float64(name, 0, "")
-		_ = flags.MarkDeprecated(name, "it has no effect on the fleet model")
-	}
 	return command
 }
 

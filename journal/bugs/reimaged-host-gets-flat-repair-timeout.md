@@ -5,4 +5,4 @@
 - Cause: The name is now built in. `Document.resolvePath` writes a built-in key as one member if the file lacks its section, and does not know the controller's declaration.
 - Fix: A permit names the keys to nest. The first rollout of the key decides: it nests if a controller declared the key at its start, or if it precedes ledger version 3.
 - Rejected: Deciding by the current declaration gives the opposite fault to a key that 5bbaea3b pushed flat.
-- Test: `TestNewImageGetsTheRepairTimeoutOfAControllerNested` in `test/gate` replaces the expected failure. `TestNewImageGetsARepairTimeoutFromBeforeTheUpgradeNested` runs a6dcb8e.
+- Test: `TestNewImageGetsTheRepairTimeoutOfAControllerNested` in `test/gate` replaces the expected failure. `TestNewImageGetsAnEarlierRepairTimeoutNestedAfterAnUpgrade` runs a6dcb8e.

@@ -4,4 +4,4 @@
 - Symptom: The retry of a rehearsed revert undid an abort.
 - Cause: The rehearsed revert stored its outcome under the request ID plus the mix, and the retry looked under the plain ID.
 - Fix: See [retry-acts-twice](retry-acts-twice.md).
-- Test: `TestRetriedRevertDoesNotUndoAnAbort`, `TestRequestKeepsItsFinalOutcomeAcrossAttemptsAndReleases`.
+- Test: `TestRetriedRevertDoesNotUndoAnAbort`, `TestRequestKeepsItsFinalOutcomeAcrossAttempts`.

@@ -9,4 +9,4 @@
 - Refusing for a while after the upgrade is no fix either. The promise covers a retry for as long as keys are kept, and no new snapshot could be stored for that long.
   Comparing the request with the history fails too: a second adoption of one service by one operator is ordinary, and is equal to a retry in everything but the key.
 - So this is a limit of the promise. It ends with the upgrade from a6dcb8e, because 5bbaea3b stores all keys.
-- Test: `TestKeyOfAnAdoptionCountsFromTheUpgradeOn` replaces the expected failure. It also requires that no further retry acts.
+- Test: `TestKeyOfAnAdoptionCountsOnlyAfterAnUpgrade` replaces the expected failure. It also requires that no further retry acts.

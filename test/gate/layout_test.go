@@ -85,7 +85,7 @@ func TestNewImageGetsTheRepairTimeoutOfAControllerNested(t *testing.T) {
 	}
 }
 
-func TestNewImageGetsARepairTimeoutFromBeforeTheUpgradeNested(t *testing.T) {
+func TestNewImageGetsAnEarlierRepairTimeoutNestedAfterAnUpgrade(t *testing.T) {
 	u := startVersion2Cluster(t)
 	executable := testsupport.RequireValue(filepath.Abs(*releasedExecutable))
 	u.writeFile("fleet/fleet.yaml", "defaults: {threads: 16}\ncontrollers: {repair: {executable: "+executable+", args: [controller, serve, repair], settings: {repair.startup_timeout: 5m}}}")

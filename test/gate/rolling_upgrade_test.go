@@ -86,10 +86,29 @@ func TestPromisesHoldDuringARollingUpgrade(t *testing.T) {
 	}
 }
 
-// Servers of a6dcb8e would rewrite a host without end if they read this release's record of an unsorted value.
+// Releases before 0.4.0 have no rolling upgrade.
+func TestPromisesHoldAfterAnUpgradeWithAllProcessesStopped(t *testing.T) {
+	if *releasedExecutable == "" {
+		t.Skip("needs -released; scripts/check-upgrade passes it")
+	}
+	u := startReleasedCluster(t, *firstSeed)
+	stopLoad := u.startLoad()
+	defer stopLoad()
+	u.waitForCompletions()
+	u.upgradeAll()
+	u.runCommand("snapshot", "create", u.Directory.Join("fleet"))
+	u.applyPolicy("")
+	u.haltAndResume()
+	u.waitForCompletions()
+	stopLoad()
+	u.checkLedger()
+	u.checkHosts()
+}
+
+// Servers of an earlier release must not rewrite a host when they read this release's record of an unsorted value.
 func TestNoHostIsReloadedWhileServersDifferInARollingUpgrade(t *testing.T) {
 	if *releasedExecutable == "" || !hasReleasedLedgerVersion2() {
-		t.Skip("needs -released with a binary of a6dcb8e")
+		t.Skip("needs -released; scripts/check-upgrade passes it")
 	}
 	const routes = `"routes": [{"path": "/", "backend": "web"}]`
 	u := startReleasedCluster(t, 0)

@@ -57,14 +57,17 @@ func TestRevertAfterAnUpgradeLosesNoAdoptedHostValue(t *testing.T) {
 	u.assertRefusal("the ledger lacks the old values of mode", "rollout", "revert", id)
 }
 
+// The idempotency keys of a6dcb8e do not outlast the upgrade.
 func TestReusedKeySkipsNoRequestAfterAnUpgrade(t *testing.T) {
 	u := startVersion2Cluster(t)
 	var requests [2][][3]string
+	var rolloutIDs []string
 	for index, name := range []string{"mode", "threads"} {
 		u.runCommand("token", "create", "--name", name, "--role", "viewer")
 		rehearsalID := u.rehearseChange("services: [web]", "set: {"+name+": 2}", "accept: [{service: web, check: cost, up_to: 100}]").ID
 		id := u.pushToWeb("set: {"+name+": 1}", canaryPlan)
 		u.runCommand("halt", id, "--id", name)
+		rolloutIDs = append(rolloutIDs, id)
 		requests[index] = [][3]string{
 			{http.MethodDelete, "/v1/tokens/" + name, ""},
 			{http.MethodPost, "/v1/rehearsals/" + rehearsalID + "/approve", `{"reason": "test"}`},
@@ -83,9 +86,16 @@ func TestReusedKeySkipsNoRequestAfterAnUpgrade(t *testing.T) {
 	}
 	sendRequests(0, http.StatusOK)
 	u.upgradeAll()
-	sendRequests(1, http.StatusConflict)
-	requests[0] = slices.Delete(requests[0], 1, 2) // The gate refuses any approval of a rehearsal of an older model version.
-	sendRequests(0, http.StatusOK)
+	for index := range requests {
+		requests[index] = slices.Delete(requests[index], 1, 2) // The gate refuses any approval of a rehearsal of an older model version.
+	}
+	sendRequests(1, http.StatusOK)
+	for _, id := range rolloutIDs {
+		u.waitForStatus(id, api.RolloutReverted)
+	}
+	testsupport.AssertEqual(t, "revocations", strings.Count(u.runCommand("history"), "token_revoked"), 2)
+	testsupport.AssertEqual(t, "the second policy is in force", strings.Contains(u.runCommand("policy", "show"), "max_stage_hosts: 101"), true)
+	sendRequests(0, http.StatusConflict)
 }
 
 func TestStatusMarksAnOldWorkerAfterAnUpgrade(t *testing.T) {

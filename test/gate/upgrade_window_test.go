@@ -3,6 +3,7 @@ package gate
 import (
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
 )
 
 func TestControllerStaysInForceAfterAnUpgradeOfSomeServers(t *testing.T) {
@@ -26,10 +28,13 @@ func TestControllerStaysInForceAfterAnUpgradeOfSomeServers(t *testing.T) {
 	testsupport.AssertEqual(t, "the executable is in force under a6dcb8e", hasExecutable(), true)
 
 	servers := u.ListProcesses(pki.RoleServer)
-	for _, server := range servers[:2] {
-		u.upgradeServer(server)
+	for _, process := range slices.Backward(u.Processes) {
+		process.Stop()
 	}
-	servers[2].Stop()
+	for _, server := range servers[:2] {
+		server.Argv[0] = clustertest.BuildExecutable(t)
+		testsupport.RequireNoError(t, server.Start())
+	}
 	testsupport.AssertEqual(t, "the executable is in force before ledger version 3", hasExecutable(), true)
 }
 
@@ -45,8 +50,18 @@ func TestNoRecordingGetsTheNewModelVersionDuringARollingUpgrade(t *testing.T) {
 	testsupport.AssertEqual(t, "recordings", testsupport.RequireValue(client.CallServer[api.SnapshotList](t.Context(), u.Client, server.Address, http.MethodGet, "/v1/snapshots", nil)), recordings)
 }
 
+func TestServerNamesTheRemedyAfterAnUpgradeOfOnlyThatServer(t *testing.T) {
+	u := startVersion2Cluster(t)
+	server := u.ListProcesses(pki.RoleServer)[0]
+	u.upgradeServer(server)
+	_, err := client.CallServer[api.Token](t.Context(), u.Client, server.Address, http.MethodPost, "/v1/tokens", api.TokenRequest{Name: "new", Role: api.RoleViewer})
+	if !api.HasCode(err, api.CodeConflict) || !strings.Contains(err.Error(), "stop all processes") {
+		t.Errorf("error = %v; expected a conflict that names the remedy", err)
+	}
+}
+
 // a6dcb8e stored no key of an adoption, so the first request with that key after the upgrade is a new one.
-func TestKeyOfAnAdoptionCountsFromTheUpgradeOn(t *testing.T) {
+func TestKeyOfAnAdoptionCountsOnlyAfterAnUpgrade(t *testing.T) {
 	u := startVersion2Cluster(t)
 	u.waitForStatus(u.pushToWeb("set: {threads: 9}", "rollout: [{budget: 50%, bake: 0s}]"), api.RolloutComplete)
 	adoptEdit := func(content string) {

@@ -220,7 +220,7 @@ func (f *testFleet) requestPermits() {
 			report.Error = ""
 		}
 		request := requestKey{report.Identity, report.DiskID, report.Values[pushedKey], report.Error, report.IsUnavailable}
-		if agent.GetInstance() == "" || f.lastRequests[name] == request {
+		if f.lastRequests[name] == request {
 			continue
 		}
 		f.lastRequests[name] = request

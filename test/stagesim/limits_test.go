@@ -28,20 +28,6 @@ func TestLastStageNeedsItsOwnEvidence(t *testing.T) {
 	}
 }
 
-func TestStageWaitsForTheUpgradeOfItsAgents(t *testing.T) {
-	f := newTestFleet(t, 1)
-	f.runFor(5)
-	for _, agent := range f.agents {
-		agent.Instance = ""
-	}
-	f.expectRun(600, "", "an upgrade of the agent")
-	for _, agent := range f.agents {
-		agent.Instance = "i"
-	}
-	f.runFor(20)
-	testsupport.AssertEqual(t, "forward stages and IsRepeat", []any{f.forwardStageCount, f.Rollout.Findings.IsRepeat}, []any{2, false})
-}
-
 func TestZoneRolloutCountsUnavailableHostsOfOtherZones(t *testing.T) {
 	for downCount, expected := range map[int]string{2: "0s stage 1", 3: ""} {
 		f := newTestFleet(t, 1)

@@ -252,7 +252,6 @@ func TestFailingPusherDelaysOnlyTheNextStage(t *testing.T) {
 
 func TestRolloutNamesTheHostsThatItCannotUse(t *testing.T) {
 	for cause, edit := range map[string]func(f *testFleet, agent *twinv1.HostPresence){
-		`the agent on 24 hosts, such as "api0"`: func(_ *testFleet, agent *twinv1.HostPresence) { agent.Instance = "" },
 		`such as "api0": disk full`: func(f *testFleet, agent *twinv1.HostPresence) {
 			report := f.getReport(rollout.Member{Name: agent.GetHost()})
 			report.Values, report.Error, f.isUnwritable[agent.GetHost()] = nil, "disk full", true

@@ -103,17 +103,15 @@ func (s *Server) bindKey(r *http.Request) (stored json.RawMessage, err error) {
 	}
 	requestID, bindingID := getRequestID(r), getKeyDigest(r)+" "+r.Pattern
 	var firstIDs []string
-	isOldKey := false
 	// The request's authentication has made a linearizable read.
-	err = s.ledger.ReadLocal(func(view *ledger.View) (err error) {
+	err = s.ledger.ReadLocal(func(view *ledger.View) error {
 		if responses := view.FindTargets(formatResponseID(r)); len(responses) > 0 {
 			stored = json.RawMessage(responses[0])
 		}
 		firstIDs = view.FindTargets(bindingID)
-		isOldKey, err = checkVersion2Key(r, view)
-		return err
+		return nil
 	})
-	if err != nil || isOldKey {
+	if err != nil {
 		return stored, err
 	}
 	if firstIDs == nil {

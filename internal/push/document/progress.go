@@ -221,8 +221,6 @@ func classifyHost(agent *twinv1.HostPresence, mayLackValues, hasEnded bool) api.
 	switch {
 	case mayLackValues && agent == nil:
 		return api.HostDisconnected
-	case mayLackValues && agent.GetInstance() == "":
-		return api.HostOutdatedAgent
 	case mayLackValues && agent.GetError() != "":
 		return api.HostConfigError
 	case mayLackValues && hasEnded:

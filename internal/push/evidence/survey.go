@@ -45,7 +45,7 @@ func (s *surveyor) collectAnswers(o *Observation, watched []*watchedService) {
 	oldestMillis := int64(math.MaxInt64)
 	for _, service := range watched {
 		for index := range service.hosts {
-			if host := &service.hosts[index]; host.agent.GetInstance() != "" {
+			if host := &service.hosts[index]; host.agent != nil {
 				oldestMillis = min(oldestMillis, host.report.GetClockMillis())
 			}
 		}
@@ -82,7 +82,7 @@ func (s *surveyor) planSurvey(o *Observation, watched []*watchedService) *twinv1
 	survey.Rollout, survey.Stage = GetSurveySubject(o.Stage)
 	for _, service := range watched {
 		for index := range service.hosts {
-			if host := &service.hosts[index]; host.agent.GetInstance() != "" {
+			if host := &service.hosts[index]; host.agent != nil {
 				survey.Hosts = append(survey.Hosts, host.name)
 			}
 		}

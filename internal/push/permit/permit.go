@@ -39,7 +39,7 @@ func AnswerRequest(mirror *records.Mirror, view *ledger.View, request Request, w
 	reply := &twinv1.PermitReply{RequestId: request.GetId(), Generation: request.GetGeneration()}
 	grant.Reply = reply
 	halts := grant.resolveHalts(mirror, view, request)
-	// An agent of an older release has no instance. It obeys halts, and gets no permit.
+	// Of a request without an instance, only the halts count.
 	if request.GetInstance() == "" {
 		return grant, nil
 	}

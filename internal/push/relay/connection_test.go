@@ -14,7 +14,7 @@ import (
 )
 
 func TestHostWithManyHaltsConnects(t *testing.T) {
-	presence := &twinv1.HostPresence{Host: "own"}
+	presence := &twinv1.HostPresence{Host: "own", Instance: "a"}
 	for index := range 3000 {
 		presence.Halts = append(presence.Halts, fmt.Sprintf("%064d", index))
 	}
@@ -50,7 +50,7 @@ func TestHostIsInvitedOnlyIfItConfirmsAnUnknownHalt(t *testing.T) {
 		c := addConnection(r)
 		r.applyNotice(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "held"}})
 		r.applyNotice(rollout.NewClearedNotice("cleared"))
-		testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: "own", Halts: []string{"held", id}}}))
+		testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: "own", Instance: "a", Halts: []string{"held", id}}}))
 		invitations := slices.DeleteFunc(takeSent(c), func(message *twinv1.RelayMessage) bool { return message.GetInvitation() == nil })
 		testsupport.AssertEqual(t, "invitations after the confirmation of "+id, len(invitations), expectedCount)
 	}

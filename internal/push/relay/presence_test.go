@@ -13,7 +13,7 @@ func TestHeartbeatIsAnsweredWhileThePresenceTableIsLocked(t *testing.T) {
 	r := New(Config{})
 	c := addConnection(r)
 	unlock := r.presence.lockUpdated()
-	for _, message := range []*twinv1.AgentMessage{{Presence: &twinv1.HostPresence{Host: "own"}, Request: &twinv1.PermitRequest{}}, {}} {
+	for _, message := range []*twinv1.AgentMessage{{Presence: &twinv1.HostPresence{Host: "own", Instance: "a"}, Request: &twinv1.PermitRequest{}}, {}} {
 		testsupport.RequireNoError(t, c.handleMessage(message))
 	}
 	unlock()

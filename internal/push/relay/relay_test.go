@@ -45,21 +45,28 @@ func TestAgentNamesOnlyTheServicesOfItsCertificate(t *testing.T) {
 	for service, isAdmitted := range map[string]bool{"web": true, "": true, "api": false} {
 		c := addConnection(New(Config{}))
 		c.peer.Services = []string{"web"}
-		if err := c.handleMessage(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: "own", Service: service}}); (err == nil) != isAdmitted {
+		if err := c.handleMessage(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: "own", Instance: "a", Service: service}}); (err == nil) != isAdmitted {
 			t.Errorf("service %q: error %v; expected admission: %t", service, err, isAdmitted)
 		}
 	}
 }
 
+func TestAgentWithoutAnInstanceIsRefusedWithTheRemedy(t *testing.T) {
+	err := addConnection(New(Config{})).handleMessage(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: "own"}})
+	if err == nil || !strings.Contains(err.Error(), "restart it with this release") {
+		t.Errorf("error = %v; expected a refusal that names the remedy", err)
+	}
+}
+
 func TestAgentCannotStateItsCertificateScope(t *testing.T) {
 	c, request := addConnection(New(Config{})), &twinv1.PermitRequest{CertificateScope: twinv1.CertificateScope_CERTIFICATE_SCOPE_SERVICE}
-	testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: "own", Service: "api"}, Request: request}))
+	testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: "own", Instance: "a", Service: "api"}, Request: request}))
 	testsupport.AssertEqual(t, "scope", c.streams[0].queued.Load().request.GetCertificateScope(), twinv1.CertificateScope_CERTIFICATE_SCOPE_HOST)
 }
 
 func FuzzAgentSpeaksOnlyForItsHosts(f *testing.F) {
 	for _, host := range []string{"own", "own/second", "other", "other/own"} {
-		seed, _ := proto.Marshal(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: host}, Request: &twinv1.PermitRequest{Host: "other"}})
+		seed, _ := proto.Marshal(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: host, Instance: "a"}, Request: &twinv1.PermitRequest{Host: "other"}})
 		f.Add(seed, []byte("\x12\x07\x0a\x05other"))
 	}
 	isOwn := func(host string) bool { return strings.HasPrefix(host+"/", "own/") }
@@ -100,7 +107,7 @@ func (s permissiveServer) CallMessage(_ context.Context, _, response proto.Messa
 func TestRelayWithholdsAPermitThatAHaltOvertook(t *testing.T) {
 	r := New(Config{})
 	c := addConnection(r)
-	testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: "own"}, Request: &twinv1.PermitRequest{}}))
+	testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: "own", Instance: "a"}, Request: &twinv1.PermitRequest{}}))
 	server := permissiveServer{onBatch: func() { r.applyNotice(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "h", Rollout: "a"}}) }}
 	if err := r.forwardBatch(t.Context(), server, []*pendingRequest{c.streams[0].queued.Load()}); err != nil {
 		t.Fatal(err)
@@ -114,7 +121,7 @@ func TestHaltIsSentAtOnceAndItsResumeWithTheNextHeartbeat(t *testing.T) {
 	for _, isSecondary := range []bool{false, true} {
 		r := New(Config{})
 		c := addConnection(r)
-		testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: "own"}, Secondary: isSecondary}))
+		testsupport.RequireNoError(t, c.handleMessage(&twinv1.AgentMessage{Presence: &twinv1.HostPresence{Host: "own", Instance: "a"}, Secondary: isSecondary}))
 		r.applyNotice(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "h"}})
 		testsupport.AssertEqual(t, "message count after the halt", len(takeSent(c)), 1)
 		r.applyNotice(rollout.NewClearedNotice("h"))

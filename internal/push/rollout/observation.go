@@ -110,3 +110,11 @@ func ValidatePresence(presence *twinv1.HostPresence) error {
 	}
 	return ValidateMember(Member{Name: presence.GetHost(), Service: presence.GetService()})
 }
+
+// CheckAgentRelease refuses an agent of release 0.2.0, which has no instance.
+func CheckAgentRelease(presence *twinv1.HostPresence) error {
+	if presence.GetInstance() == "" {
+		return fmt.Errorf("the agent of host %q runs release 0.2.0, which has no rolling upgrade: restart it with this release", presence.GetHost())
+	}
+	return nil
+}

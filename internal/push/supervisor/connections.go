@@ -93,8 +93,6 @@ func (t *ConnectionTracker) updateConnections(agents *rollout.Agents, controller
 		case isController:
 			service, connection = controller.Service, plan.PresenceHealthy
 		case agent == nil:
-		case agent.GetInstance() == "": // An agent of an older release gets no permit, and the rollouts wait for its upgrade.
-			service, connection = agent.GetService(), plan.PresenceReconnecting
 		case agent.GetUnavailable():
 			service, connection = agent.GetService(), plan.PresenceUnhealthy
 		default:

@@ -2,9 +2,13 @@ package supervisor
 
 import (
 	"crypto/tls"
+	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/internal/rpc/pushlink"
 )
@@ -28,12 +32,21 @@ func (h *Hub) ServeWatch(conn *link.Conn) {
 		status := h.ledger.GetStatus()
 		conn.SendMessage(&twinv1.WatchResponse{Leader: status.IsLeader(), HasLeader: status.Leader != "", Probe: max(1, int64(time.Since(h.Presence.probeOrigin)))})
 	})
+	warnings := rate.Sometimes{Interval: time.Minute}
 	for {
 		var request twinv1.WatchRequest
 		if conn.ReceiveMessage(&request) != nil {
 			return
 		}
 		h.holdReportedHalts(request.GetHalts())
+		// A relay of an earlier release still accepts such agents.
+		request.Hosts = slices.DeleteFunc(request.GetHosts(), func(presence *twinv1.HostPresence) bool {
+			err := rollout.CheckAgentRelease(presence)
+			if err != nil {
+				warnings.Do(func() { h.logger.Warn("agent refused", "error", err) })
+			}
+			return err != nil
+		})
 		h.Presence.updateSession(session, &request)
 	}
 }

@@ -24,8 +24,7 @@ var replanRefusals = map[string][]error{
 	"revert_rollout":  {legacy.ErrRevertNeedsVerdicts},
 }
 
-// FormatRequestID returns the ID of a request that is identified by requestDigest. Before version3,
-// servers identify it by keyDigest alone, which ignores its content.
+// FormatRequestID returns the ID of a request that is identified by requestDigest. keyDigest ignores its content, and identifies a created token.
 func FormatRequestID(requestDigest, keyDigest string) string {
 	return requestDigest + requestIDSeparator + keyDigest
 }
@@ -41,15 +40,7 @@ func FormatStepID(requestID, step string) string {
 // findAttempt returns the ID under which a request's command is stored or is to be proposed, and the stored outcome
 // or nil. Each attempt that ended with one of replanRefusals is skipped, so concurrent retries select the same next ID.
 func (v *View) findAttempt(kind, requestID string) (attemptID string, encoded []byte) {
-	if requestDigest, keyDigest, found := strings.Cut(requestID, requestIDSeparator); found {
-		// A retry may reach an older release, or follow an attempt that did. Those ignored the key for these two kinds.
-		if kind != "add_snapshot" && kind != "adopt_config" {
-			if attemptID, encoded = v.findAttempt(kind, keyDigest); encoded != nil || !v.HasVersion3() {
-				return attemptID, encoded
-			}
-		}
-		requestID = requestDigest
-	}
+	requestID, _, _ = strings.Cut(requestID, requestIDSeparator)
 	attemptID = requestID
 	for attempt := 1; ; attempt++ {
 		encoded, _ = v.reader.Get(tableRequestOutcomes, kind+keySeparator+attemptID)
@@ -85,24 +76,10 @@ func (c command[Input, Output]) findOutcome(view *View, requestID string) (outpu
 	return output, false, nil
 }
 
-// FindVersion2Outcome returns the outcome that a command of the given kind stored under keyDigest before version3.
-func (v *View) FindVersion2Outcome(kind, keyDigest string) (output json.RawMessage, found bool, err error) {
-	return command[struct{}, json.RawMessage]{kind: kind}.findOutcome(v, keyDigest)
-}
-
 var saveTargetsCommand = defineCommand("save_targets", version3, func(_ *transaction, targets []string) ([]string, error) { return targets, nil })
 
 // SaveTargets stores the IDs on which a request is about to act, or other texts of it, and returns those of its first attempt.
-// Before version3 it stores nothing.
 func (l *Ledger) SaveTargets(ctx context.Context, requestID string, targets []string) ([]string, error) {
-	isSupported := false
-	err := l.ReadUnrecovered(func(view *View) error {
-		isSupported = view.HasVersion3()
-		return nil
-	})
-	if err != nil || !isSupported {
-		return targets, err
-	}
 	return saveTargetsCommand.execute(ctx, l, requestID, targets)
 }
 

@@ -64,7 +64,7 @@ func TestCopyOfARecordingTakesItsPosition(t *testing.T) {
 	testsupport.AssertEqual(t, "recordings after two deletions", readState(m, listRecordingIDs), []string{"newer", "copy"})
 }
 
-func TestRequestKeepsItsFinalOutcomeAcrossAttemptsAndReleases(t *testing.T) {
+func TestRequestKeepsItsFinalOutcomeAcrossAttempts(t *testing.T) {
 	m := newStateMachine(t, "{}")
 	requestID := FormatRequestID("request", "key")
 	storeOutcome := func(id string, refusal *RefusalError) {
@@ -86,6 +86,4 @@ func TestRequestKeepsItsFinalOutcomeAcrossAttemptsAndReleases(t *testing.T) {
 	assertAttempt("request/1", false)
 	storeOutcome("request/1", nil)
 	assertAttempt("request/1", true)
-	storeOutcome("key", nil) // as an older release stored it
-	assertAttempt("key", true)
 }

@@ -213,15 +213,9 @@ func (tx *transaction) deleteExpiredTokens() {
 // ErrNotFound if there is none, and with ErrConflict if no operator token without an expiry would remain.
 func (l *Ledger) RevokeTokens(ctx context.Context, requestID, idOrName, revokedBy string) (revoked []Token, err error) {
 	if l.hasVersion(version4) {
-		revoked, err = recordRevocationCommand.execute(ctx, l, requestID, revocation{idOrName, revokedBy})
-	} else {
-		revoked, err = revokeTokensCommand.execute(ctx, l, requestID, idOrName)
+		return recordRevocationCommand.execute(ctx, l, requestID, revocation{idOrName, revokedBy})
 	}
-	// An outcome from before version3 is stored under its key alone, and may be that of another revocation.
-	if slices.ContainsFunc(revoked, func(token Token) bool { return token.ID != idOrName && token.Name != idOrName }) {
-		return nil, newRefusal(ErrConflict, "the request's key was already used to revoke another token than %q", idOrName)
-	}
-	return revoked, err
+	return revokeTokensCommand.execute(ctx, l, requestID, idOrName)
 }
 
 func applyRevocation(tx *transaction, input revocation) ([]Token, error) {

@@ -174,12 +174,13 @@ func checkVersionSupport(replicas []ReplicaStatus, version int) error {
 		if replica.SupportedVersion >= version {
 			continue
 		}
-		cause := "runs an older release"
+		problem := "runs an older release: upgrade and start it"
 		if replica.State == replication.StateUnreachable {
-			cause = "is unreachable"
+			problem = "is unreachable: upgrade and start it"
+		} else if replica.SupportedVersion < version3 {
+			problem = "runs an older release, 0.3.0 or earlier, which has no rolling upgrade: stop all processes, and start them with this release"
 		}
-		return newRefusal(ErrUpgradePending, "this needs ledger version %d on every server, and server %s %s: upgrade and start it",
-			version, replica.Address, cause)
+		return newRefusal(ErrUpgradePending, "this needs ledger version %d on every server, and server %s %s", version, replica.Address, problem)
 	}
 	return nil
 }
