@@ -239,10 +239,14 @@ func (c *testCluster) waitForStatus(id string, expected api.RolloutStatus) api.R
 
 // restoreBackup replaces the server's ledger.
 func (c *testCluster) restoreBackup(path string) {
+	c.restoreServer(path)
+	c.waitForAgents()
+}
+
+func (c *testCluster) restoreServer(path string, arguments ...string) {
 	server := c.ListProcesses(pki.RoleServer)[0]
 	server.Kill()
 	testsupport.RequireNoError(c, os.RemoveAll(server.DataDirectory))
-	c.runCommand("backup", "restore", path, "--data-dir", server.DataDirectory)
+	c.runCommand(append([]string{"backup", "restore", path, "--data-dir", server.DataDirectory}, arguments...)...)
 	testsupport.RequireNoError(c, server.Start())
-	c.waitForAgents()
 }

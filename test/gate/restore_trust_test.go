@@ -2,15 +2,17 @@ package gate
 
 import (
 	"encoding/json"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
+	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/internal/rpc/pki"
-	"github.com/kobaltline/twin/internal/rpc/trustlink"
+	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
 )
@@ -19,6 +21,12 @@ func (c *testCluster) restartRelays() {
 	for _, relay := range c.ListProcesses(pki.RoleRelay) {
 		relay.Stop()
 		testsupport.RequireNoError(c, relay.Start())
+	}
+}
+
+func (c *testCluster) stopRelays() {
+	for _, relay := range c.ListProcesses(pki.RoleRelay) {
+		relay.Stop()
 	}
 }
 
@@ -34,7 +42,6 @@ func TestAgentThatEnrolledAfterTheBackupConnectsAndRenews(t *testing.T) {
 	c.restoreBackup(backup)
 	c.agents["host"].Kill()
 	c.restartRelays()
-	time.Sleep(time.Until(first.IssuedAt.Add(trustlink.EnrollmentTimeout)))
 	c.startAgent("host", "api", machine...)
 	c.waitUntil("the agent has renewed its certificate", func() bool { return testsupport.RequireValue(pki.ReadSubject(machine[1])).Serial != first.Serial })
 	c.waitForAgentCount(1)
@@ -42,7 +49,7 @@ func TestAgentThatEnrolledAfterTheBackupConnectsAndRenews(t *testing.T) {
 	c.waitForAgentCount(0)
 }
 
-func TestAgentEnrollsAgainIfTheBackupLacksItsIssuer(t *testing.T) {
+func TestAgentEnrollsAgainIfTheBackupAndTheRelaysLackItsIssuer(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
 	backup, server := c.Directory.Join("backup.zip"), c.ListProcesses(pki.RoleServer)[0]
 	server.Stop()
@@ -52,9 +59,13 @@ func TestAgentEnrollsAgainIfTheBackupLacksItsIssuer(t *testing.T) {
 	c.startAgent("host", "api", machine...)
 	c.waitForAgentCount(1)
 	first := testsupport.RequireValue(pki.ReadSubject(machine[1]))
-	c.restoreBackup(backup)
-	testsupport.RequireNoError(t, os.WriteFile(machine[3], []byte(c.runCommand("certificate", "token", "--service", "api")), 0o600))
+	c.stopRelays()
+	for _, relay := range c.ListProcesses(pki.RoleRelay) {
+		testsupport.RequireNoError(t, os.RemoveAll(relay.DataDirectory))
+	}
+	c.restoreServer(backup)
 	c.restartRelays()
+	testsupport.RequireNoError(t, os.WriteFile(machine[3], []byte(c.runCommand("certificate", "token", "--service", "api")), 0o600))
 	c.waitUntil("the agent has another certificate", func() bool { return testsupport.RequireValue(pki.ReadSubject(machine[1])).Serial != first.Serial })
 	c.waitForAgentCount(1)
 }
@@ -67,7 +78,7 @@ func TestRevocationsAfterTheBackupOutlastItsRestore(t *testing.T) {
 	c.runCommand("backup", "create", backup)
 	c.runCommand("token", "revoke", "ann")
 	c.runCommand("certificate", "revoke", "--host", "leaked")
-	c.waitUntil("a relay has stored both revocations", func() bool { return c.hasStoredRevocation("leaked") })
+	c.waitUntil("a relay has stored both revocations", func() bool { return len(c.readArchive().Certificates) > 0 })
 	server := c.ListProcesses(pki.RoleServer)[0]
 	server.Kill()
 	c.restartRelays()
@@ -82,8 +93,101 @@ func TestRevocationsAfterTheBackupOutlastItsRestore(t *testing.T) {
 	c.assertAgentExit(4, "needs a new token", "leaked", "api", c.prepareMachine(token)...)
 }
 
-func (c *testCluster) hasStoredRevocation(host string) bool {
+func TestTokenThatWasRevokedAfterTheBackupIsRefusedBeforeARelayConnects(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	backup, revoked := c.Directory.Join("backup.zip"), c.Client
+	c.waitForArchive()
+	c.runCommand("backup", "create", backup)
+	successor := c.Client.WithToken(strings.TrimSpace(c.runCommand("token", "create", "--name", "successor", "--role", "operator")))
+	c.runCommand("token", "revoke", "bootstrap")
+	c.waitUntil("a relay has stored the revocation", func() bool { return len(c.readArchive().TokenIDs) > 0 })
+	c.stopRelays()
+	c.restoreServer(backup)
+	address := c.ListProcesses(pki.RoleServer)[0].Address
+	readHistory := func(caller *client.Client) error {
+		_, err := client.CallServer[any](t.Context(), caller, address, http.MethodGet, "/v1/history", nil)
+		return err
+	}
+	c.waitUntil("the server names what it waits for", func() bool {
+		err := readHistory(revoked)
+		if err == nil {
+			t.Fatal("the revoked token reads the history")
+		}
+		return strings.Contains(err.Error(), "start a relay")
+	})
+	c.restartRelays()
+	c.waitUntil("the successor of the backup's last operator token works", func() bool { return readHistory(successor) == nil })
+	testsupport.AssertEqual(t, "the revoked token is refused", api.HasCode(readHistory(revoked), api.CodeUnauthenticated), true)
+}
+
+func TestNewOperatorTokenOfARestoreNeedsNoRelay(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	backup, secret := c.Directory.Join("backup.zip"), ledger.NewTokenSecret()
+	c.waitForArchive()
+	c.runCommand("backup", "create", backup)
+	c.stopRelays()
+	c.restoreServer(backup, "--operator-token-file", c.writeFile("token", secret))
+	operator := c.Client.WithToken(secret)
+	c.waitUntil("the backup's token works after a resume", func() bool {
+		status := testsupport.RequireValue(operator.GetStatus(t.Context()))
+		var request api.ResumeRequest
+		for _, halt := range status.Halts {
+			request.Halts = append(request.Halts, halt.ID)
+		}
+		if len(request.Halts) > 0 {
+			testsupport.RequireValue(client.Call[api.HaltList](t.Context(), operator, http.MethodPost, "/v1/rollouts/resume", request))
+		}
+		_, err := client.CallServer[any](t.Context(), c.Client, c.ListProcesses(pki.RoleServer)[0].Address, http.MethodGet, "/v1/history", nil)
+		return err == nil
+	})
+}
+
+func TestAgentOfAnIssuerThatWasRotatedAfterTheBackupNeedsNoToken(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	backup := c.Directory.Join("backup.zip")
+	c.runCommand("backup", "create", backup)
+	c.runCommand("certificate", "revoke", "--name", pki.IssuerName)
+	machine := c.prepareMachine(c.runCommand("certificate", "token", "--service", "api"))
+	c.startAgent("host", "api", machine...)
+	c.waitForAgentCount(1)
+	c.waitUntil("a relay has stored both issuers", func() bool { return len(c.readArchive().Issuers) == 2 })
+	first := testsupport.RequireValue(pki.ReadSubject(machine[1]))
+	c.stopRelays()
+	c.restoreServer(backup)
+	c.restartRelays()
+	c.waitForAgentCount(1)
+	c.agents["host"].Kill()
+	c.startAgent("host", "api", machine...)
+	c.waitUntil("the agent has renewed its certificate", func() bool { return testsupport.RequireValue(pki.ReadSubject(machine[1])).Serial != first.Serial })
+}
+
+func TestAgentThatRestartsRightAfterItsRevocationEnrollsAgain(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	machine := c.prepareMachine(c.runCommand("certificate", "token", "--service", "api"))
+	c.startAgent("host", "api", machine...)
+	c.waitForAgentCount(1)
+	c.agents["host"].Kill()
+	c.runCommand("certificate", "revoke", "--host", "host")
+	testsupport.RequireNoError(t, os.WriteFile(machine[3], []byte(c.runCommand("certificate", "token", "--service", "api")), 0o600))
+	c.waitForAgentCount(0)
+	first := testsupport.RequireValue(pki.ReadSubject(machine[1]))
+	c.startAgent("host", "api", machine...)
+	c.waitUntil("the agent has another certificate", func() bool { return testsupport.RequireValue(pki.ReadSubject(machine[1])).Serial != first.Serial })
+	c.waitForAgentCount(1)
+}
+
+// waitForArchive returns once the ledger knows that a relay keeps an archive.
+func (c *testCluster) waitForArchive() {
+	c.runCommand("certificate", "token", "--service", "api")
+	c.waitUntil("a relay has stored the issuer", func() bool { return len(c.readArchive().Issuers) > 0 })
+}
+
+// readArchive returns that of the first relay, or the zero value.
+func (c *testCluster) readArchive() (archive ledger.CredentialArchive) {
 	content, _ := os.ReadFile(filepath.Join(c.ListProcesses(pki.RoleRelay)[0].DataDirectory, "signed-revocations.json"))
 	var signed struct{ Payload []byte }
-	return json.Unmarshal(content, &signed) == nil && strings.Contains(string(signed.Payload), host)
+	if json.Unmarshal(content, &signed) == nil {
+		testsupport.RequireNoError(c, json.Unmarshal(signed.Payload, &archive))
+	}
+	return archive
 }

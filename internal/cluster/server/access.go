@@ -24,6 +24,9 @@ const (
 	requestBurst      = 50000
 )
 
+// A request waits this long for the revocations that a relay returns after a restore.
+const revocationWaitTimeout, revocationPollInterval = 4 * time.Second, 100 * time.Millisecond
+
 // getCaller returns the token of a request on a token route.
 func getCaller(r *http.Request) ledger.Token {
 	return access.GetToken(r.Context())
@@ -92,6 +95,8 @@ type credentialState struct {
 	// token is zero for an identity token, and for one that is unknown or revoked.
 	token  ledger.Token
 	policy *replica.Policy
+	// mayBeRevoked is true for a token of a restored backup, until a relay has returned the later revocations.
+	mayBeRevoked bool
 }
 
 // authenticateSecret returns the caller that a bearer token stands for, with the role and the teams that the policy gives it now, if checkCaller
@@ -105,6 +110,7 @@ func (s *Server) authenticateSecret(ctx context.Context, secret string, required
 		// A policy that this release cannot decode has no teams and no provider, and must not prevent a halt.
 		state.policy, _ = s.ledger.ReadPolicy(view)
 		state.token, _ = view.AuthenticateToken(secret)
+		state.mayBeRevoked = view.MayBeRevoked(state.token)
 		return nil
 	}
 	resolveCaller := func() (ledger.Token, error) {
@@ -129,6 +135,14 @@ func (s *Server) authenticateSecret(ctx context.Context, secret string, required
 	stale := state
 	if err := s.ledger.ReadWithTimeout(ctx, readState); err != nil {
 		return token, err
+	}
+	for deadline := time.Now().Add(revocationWaitTimeout); state.mayBeRevoked; time.Sleep(revocationPollInterval) {
+		if time.Now().After(deadline) {
+			return token, ledger.ErrAwaitingRevocations
+		}
+		if err := s.ledger.ReadWithTimeout(ctx, readState); err != nil {
+			return token, err
+		}
 	}
 	// The same policy would give the same answer, after another request to the provider.
 	if err == nil || !signin.IsIdentityToken(secret) || stale.policy.Revision != state.policy.Revision {

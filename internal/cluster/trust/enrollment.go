@@ -17,7 +17,7 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
-// EnsureIssuer returns the newest issuer, and first adds one if there is none or it is revoked.
+// EnsureIssuer returns the newest issuer, and first adds one if there is none, it is revoked, or a restore has lost its key.
 func (s *Service) EnsureIssuer(ctx context.Context) (issuer pki.Issuer, index int, err error) {
 	for {
 		isUsable := false
@@ -25,7 +25,7 @@ func (s *Service) EnsureIssuer(ctx context.Context) (issuer pki.Issuer, index in
 			issuers := view.ListIssuers()
 			if index = len(issuers) - 1; index >= 0 {
 				issuer, err = pki.ParseIssuer(issuers[index])
-				isUsable = err == nil && !issuer.Subject().IsRevoked(readRevocations(view)...)
+				isUsable = err == nil && issuer.HasKey() && !issuer.Subject().IsRevoked(readRevocations(view)...)
 			}
 			return err
 		})
@@ -78,6 +78,9 @@ func (s *Service) enrollAgent(ctx context.Context, request trustlink.EnrollmentR
 	var isReserved bool
 	var renewedSerial string
 	err = s.ledger.Read(ctx, func(view *ledger.View) error {
+		if view.AwaitsRevocations() {
+			return ledger.ErrAwaitingRevocations
+		}
 		previous, _ = view.GetEnrollment(signing.Host)
 		recording, _ = view.GetLatestRecording()
 		revocationCount, isReserved = view.CountRevocations(), isEnrollmentValid(view, previous)

@@ -20,6 +20,8 @@ const (
 	// leaderlessTrustTimeout is how long a server without a leader keeps a link that could miss a revocation.
 	leaderlessTrustTimeout = 2 * time.Second
 	signerCheckInterval    = time.Second
+	// archiveGracePeriod lets the other running relays return their archives, because that of the first may be empty or old.
+	archiveGracePeriod = 2 * time.Second
 )
 
 // trustFeed holds what this server's replica says about certificates.
@@ -41,23 +43,38 @@ func (s *Service) FollowTrust(ctx context.Context) {
 	changed, unsubscribe := s.ledger.Subscribe(ledger.TableTrust, ledger.TableTokens)
 	defer unsubscribe()
 	for published := ""; ctx.Err() == nil; {
-		update, tokenIDs, err := s.readTrust()
-		signerSerial := s.identity.Subject().Serial
-		if state := document.ComputeState(update.Trust) + document.ComputeState(tokenIDs) + signerSerial; err == nil && state != published {
-			if err = s.publishTrust(update, tokenIDs); err == nil {
+		polled := s.readPolledState()
+		update, archive, err := s.readTrust()
+		if state := document.ComputeState(update) + document.ComputeState(archive) + polled.signerSerial; err == nil && state != published {
+			if err = s.publishTrust(update, archive); err == nil {
 				published = state
 			}
 		}
 		if err != nil && ctx.Err() == nil {
 			s.logger.Error("cannot apply the revoked certificates", "error", err)
 		}
-		s.waitForTrustChange(ctx, changed, signerSerial)
+		s.waitForTrustChange(ctx, changed, polled)
 	}
 }
 
-// waitForTrustChange returns once changed has a value, the server's certificate no longer has signerSerial, or ctx ends.
-func (s *Service) waitForTrustChange(ctx context.Context, changed <-chan struct{}, signerSerial string) {
-	for s.identity.Subject().Serial == signerSerial {
+// polledState holds the inputs of an update whose changes no subscription reports.
+type polledState struct {
+	signerSerial string
+	needsArchive bool
+}
+
+func (s *Service) readPolledState() polledState {
+	state := polledState{signerSerial: s.identity.Subject().Serial}
+	_ = s.ledger.ReadUnrecovered(func(view *ledger.View) error { // readTrust gets the error too.
+		state.needsArchive = view.NeedsArchive()
+		return nil
+	})
+	return state
+}
+
+// waitForTrustChange returns once changed has a value, polled is outdated, or ctx ends.
+func (s *Service) waitForTrustChange(ctx context.Context, changed <-chan struct{}, polled polledState) {
+	for s.readPolledState() == polled {
 		select {
 		case <-changed:
 			return
@@ -68,28 +85,31 @@ func (s *Service) waitForTrustChange(ctx context.Context, changed <-chan struct{
 	}
 }
 
-// readTrust also returns the revoked tokens that have not expired.
-func (s *Service) readTrust() (update trustlink.Update, tokenIDs []string, err error) {
+// readTrust omits the revoked tokens that have expired from archive.
+func (s *Service) readTrust() (update trustlink.Update, archive ledger.CredentialArchive, err error) {
 	err = s.ledger.ReadUnrecovered(func(view *ledger.View) error {
-		update.Revocations = readRevocations(view)
+		update.Revocations, update.NeedsArchive, archive.Certificates = readRevocations(view), view.NeedsArchive(), view.ListRevocations()
 		for _, token := range view.ListTokens() {
 			if token.Revoked && !token.IsExpired(time.Now()) {
-				tokenIDs = append(tokenIDs, token.ID)
+				archive.TokenIDs = append(archive.TokenIDs, token.ID)
 			}
+		}
+		if len(archive.TokenIDs) > 0 {
+			archive.Operators = view.ListPermanentOperators()
 		}
 		for _, content := range view.ListIssuers() {
 			issuer, err := pki.ParseIssuer(content)
 			if err != nil {
 				return err
 			}
-			update.Issuers = append(update.Issuers, issuer.GetCertificate())
+			update.Issuers, archive.Issuers = append(update.Issuers, issuer.GetCertificate()), append(archive.Issuers, issuer.EncodeCertificate())
 		}
 		return nil
 	})
-	return update, tokenIDs, err
+	return update, archive, err
 }
 
-func (s *Service) publishTrust(update trustlink.Update, tokenIDs []string) (err error) {
+func (s *Service) publishTrust(update trustlink.Update, archive ledger.CredentialArchive) (err error) {
 	// No agent connects to a server, so a server trusts no issuer.
 	if err := s.identity.AddTrust(pki.Trust{Revocations: update.Revocations}); err != nil {
 		return err
@@ -97,35 +117,51 @@ func (s *Service) publishTrust(update trustlink.Update, tokenIDs []string) (err 
 	if ofRelays := slices.DeleteFunc(slices.Clone(update.Revocations), func(r pki.Revocation) bool { return r.Host != "" }); len(ofRelays) > 0 {
 		update.ForAgents, err = s.identity.SignRevocations(ofRelays)
 	}
-	if err == nil && len(update.Revocations)+len(tokenIDs) > 0 {
-		update.ForRestore, err = s.identity.SignRevocations(trustlink.RevokedCredentials{Certificates: update.Revocations, TokenIDs: tokenIDs})
+	if err == nil && len(archive.Certificates)+len(archive.TokenIDs)+len(archive.Issuers) > 0 {
+		update.ForRestore, err = s.identity.SignRevocations(archive)
 	}
 	s.feed.latest.Store(&update)
 	s.feed.changes.NotifyAll()
 	return err
 }
 
-// RepeatRevocations commits what the ledger lacks of the signed list that a relay returns on conn.
+// RepeatRevocations commits what the ledger lacks of the signed archive that a relay returns on conn. That of a new relay is empty.
 func (s *Service) RepeatRevocations(conn *link.Conn) {
 	defer time.AfterFunc(trustlink.EnrollmentTimeout, conn.Close).Stop()
 	signed, err := trustlink.ReceiveDocument[[]byte](conn)
 	if err != nil {
 		return
 	}
-	var revoked trustlink.RevokedCredentials
-	if err := s.identity.VerifyRevocations(signed, &revoked); err != nil {
-		trustlink.SendDocument(conn, api.Errorf(api.CodeInvalidInput, "%v", err))
-		return
-	}
-	var certificates []ledger.CertificateRevocation
-	for _, revocation := range revoked.Certificates {
-		certificates = append(certificates, ledger.CertificateRevocation(revocation))
-	}
+	var archive ledger.CredentialArchive
 	var refusal *api.Error
-	if err := s.ledger.RepeatRevocations(conn.Context(), certificates, revoked.TokenIDs); err != nil {
+	if len(signed) > 0 {
+		if err := s.identity.VerifyRevocations(signed, &archive); err != nil {
+			archive, refusal = ledger.CredentialArchive{}, api.Errorf(api.CodeInvalidInput, "%v", err)
+		}
+	}
+	if err := s.mergeArchive(conn.Context(), archive); err != nil {
 		refusal = api.Errorf(api.CodeUnavailable, "%v", err)
 	}
 	trustlink.SendDocument(conn, refusal)
+}
+
+func (s *Service) mergeArchive(ctx context.Context, archive ledger.CredentialArchive) error {
+	if err := s.ledger.RepeatRevocations(ctx, archive); err != nil {
+		return err
+	}
+	var needsArchive, isRestored bool
+	err := s.ledger.ReadLocal(func(view *ledger.View) error {
+		needsArchive, isRestored = view.NeedsArchive(), view.AwaitsRevocations()
+		return nil
+	})
+	if err != nil || !needsArchive {
+		return err
+	}
+	if isRestored {
+		time.Sleep(archiveGracePeriod)
+	}
+	// The relay may have given up on a slow disk, and each of its retries would wait again.
+	return s.ledger.CallWithTimeout(context.WithoutCancel(ctx), s.ledger.ConfirmArchive)
 }
 
 // SendTrust sends each update on conn, until the link fails, the server drains or it has no leader.

@@ -45,11 +45,21 @@ func GenerateIssuer() ([]byte, error) {
 	return append(encodeCertificate(keyPair.Leaf), key...), err
 }
 
-// ParseIssuer reads a result of GenerateIssuer.
+// ParseIssuer reads a result of GenerateIssuer or of Issuer.EncodeCertificate.
 func ParseIssuer(content []byte) (Issuer, error) {
+	if block, rest := pem.Decode(content); block != nil && len(rest) == 0 {
+		leaf, err := x509.ParseCertificate(block.Bytes)
+		return Issuer{tls.Certificate{Leaf: leaf}}, err
+	}
 	keyPair, err := tls.X509KeyPair(content, content)
 	return Issuer{keyPair}, err
 }
+
+// EncodeCertificate returns the issuer without its key, as a prefix of the result of GenerateIssuer.
+func (i Issuer) EncodeCertificate() []byte { return encodeCertificate(i.keyPair.Leaf) }
+
+// HasKey is false for an issuer that can only verify its certificates.
+func (i Issuer) HasKey() bool { return i.keyPair.PrivateKey != nil }
 
 // GetCertificate returns the issuer's entry of Trust.Issuers.
 func (i Issuer) GetCertificate() []byte { return i.keyPair.Leaf.Raw }

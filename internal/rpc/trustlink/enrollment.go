@@ -85,10 +85,12 @@ type Enrollment struct {
 	Logger        *slog.Logger
 	// IssuerRefusals is nil, or receives a value whenever a relay does not know the issuer of the certificate.
 	IssuerRefusals <-chan struct{}
+	// isFresh is true if this process has got the certificate.
+	isFresh bool
 }
 
 // requestCertificate renews the certified key without a token. If the servers refuse that, it enrolls another key with the token.
-func (e Enrollment) requestCertificate(ctx context.Context) error {
+func (e *Enrollment) requestCertificate(ctx context.Context) error {
 	enrollee := pki.Enrollee(e.CredentialsDirectory)
 	if key, err := enrollee.ReadCertifiedKey(); err == nil {
 		if err = e.certifyKey(ctx, key, ""); !api.HasCode(err, api.CodeUnauthenticated) || e.TokenPath == "" {
@@ -112,7 +114,7 @@ func (e Enrollment) requestCertificate(ctx context.Context) error {
 	return err
 }
 
-func (e Enrollment) certifyKey(ctx context.Context, key pki.EnrollmentKey, token string) error {
+func (e *Enrollment) certifyKey(ctx context.Context, key pki.EnrollmentKey, token string) error {
 	enrollee := pki.Enrollee(e.CredentialsDirectory)
 	tlsConfig, err := enrollee.NewDialerConfig()
 	if err != nil {
@@ -135,14 +137,14 @@ func (e Enrollment) certifyKey(ctx context.Context, key pki.EnrollmentKey, token
 
 // EnsureCertificate returns once the directory has an unexpired certificate, which covers e.Host in e.Service if it is an enrolled one.
 // It waits for the relays and the servers.
-func (e Enrollment) EnsureCertificate(ctx context.Context) error {
+func (e *Enrollment) EnsureCertificate(ctx context.Context) error {
 	subject, err := pki.ReadSubject(e.CredentialsDirectory)
 	if err == nil && time.Now().Before(subject.NotAfter) && (!subject.IsEnrolled || subject.CoversHost(e.Host) && subject.CoversService(e.Service)) {
 		return nil
 	}
 	for delay := minRetryDelay; ; delay = min(2*delay, maxEnrollmentDelay) {
 		err := e.requestCertificate(ctx)
-		if !isTransient(err) {
+		if e.isFresh = err == nil; !isTransient(err) {
 			return err
 		}
 		e.Logger.Warn("cannot enroll yet", "error", err)
@@ -156,28 +158,32 @@ func (e Enrollment) EnsureCertificate(ctx context.Context) error {
 
 // RenewUntilDone renews an enrolled certificate at the agent's start, after each quarter of its validity, and if the relays
 // do not know its issuer, which a restore may have lost. It leaves any other alone.
-func (e Enrollment) RenewUntilDone(ctx context.Context) {
-	refusalDelay := issuerRefusalDelay
-	for isDue := true; ctx.Err() == nil; {
+func (e *Enrollment) RenewUntilDone(ctx context.Context) {
+	refusalDelay, retryDelay := issuerRefusalDelay, EnrollmentTimeout
+	for isDue := !e.isFresh; ctx.Err() == nil; {
 		subject, err := pki.ReadSubject(e.CredentialsDirectory)
-		needsRenewal := isDue && time.Since(subject.IssuedAt) > EnrollmentTimeout || time.Until(subject.NotAfter) < pki.EnrolledValidity*3/4
+		needsRenewal := isDue || time.Until(subject.NotAfter) < pki.EnrolledValidity*3/4
 		if err == nil && subject.IsEnrolled && needsRenewal {
 			err = e.requestCertificate(ctx)
 		}
 		if err != nil && ctx.Err() == nil {
 			e.Logger.Warn("cannot renew the certificate", "error", err, "expiry", subject.NotAfter)
 		}
-		if isDue = e.waitForLastingRefusal(ctx, refusalDelay); isDue {
+		checkInterval := renewalCheckInterval
+		if isTransient(err) {
+			checkInterval, retryDelay = retryDelay, min(2*retryDelay, renewalCheckInterval)
+		}
+		if isDue = e.waitForLastingRefusal(ctx, refusalDelay, checkInterval); isDue {
 			refusalDelay = min(2*refusalDelay, maxEnrollmentDelay)
 		} else {
-			refusalDelay = issuerRefusalDelay
+			isDue, refusalDelay = isTransient(err), issuerRefusalDelay
 		}
 	}
 }
 
-// waitForLastingRefusal returns true once the relays have refused the issuer for one to two times delay, and false at the next check of the expiry.
-func (e Enrollment) waitForLastingRefusal(ctx context.Context, delay time.Duration) bool {
-	timeout, duration := time.After(renewalCheckInterval/2+rand.N(renewalCheckInterval)), delay+rand.N(delay)
+// waitForLastingRefusal returns true once the relays have refused the issuer for one to two times delay, and false after about checkInterval.
+func (e *Enrollment) waitForLastingRefusal(ctx context.Context, delay, checkInterval time.Duration) bool {
+	timeout, duration := time.After(checkInterval/2+rand.N(checkInterval)), delay+rand.N(delay)
 	for firstAt, lastAt := (time.Time{}), (time.Time{}); ; {
 		select {
 		case <-ctx.Done():

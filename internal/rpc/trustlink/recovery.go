@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/base/durable"
 	"github.com/kobaltline/twin/internal/base/wakeup"
@@ -25,12 +27,6 @@ const (
 	signedRevocationsFile = "signed-revocations.json"
 )
 
-// RevokedCredentials is the signed document of Update.ForRestore.
-type RevokedCredentials struct {
-	Certificates []pki.Revocation `json:"certificates,omitempty"`
-	TokenIDs     []string         `json:"token_ids,omitempty"`
-}
-
 // RevocationArchive keeps the servers' list of revoked credentials on a relay, so that a restored ledger gets those that its backup lacks.
 // It replaces its list only after a server has committed all entries.
 type RevocationArchive struct {
@@ -39,18 +35,22 @@ type RevocationArchive struct {
 	// directory is empty if the list is kept only in memory.
 	directory string
 	logger    *slog.Logger
-	latest    atomic.Pointer[[]byte]
+	latest    atomic.Pointer[Update]
 	updates   chan struct{}
+	warnings  rate.Sometimes
 }
 
 // NewRevocationArchive starts no goroutine.
 func NewRevocationArchive(identity *pki.Identity, servers []string, directory string, logger *slog.Logger) *RevocationArchive {
-	return &RevocationArchive{identity: identity, servers: servers, directory: directory, logger: logger, updates: make(chan struct{}, 1)}
+	return &RevocationArchive{
+		identity: identity, servers: servers, directory: directory, logger: logger,
+		updates: make(chan struct{}, 1), warnings: rate.Sometimes{Interval: maxEnrollmentDelay},
+	}
 }
 
 // ReceiveUpdate does not block.
 func (a *RevocationArchive) ReceiveUpdate(update Update) {
-	a.latest.Store(&update.ForRestore)
+	a.latest.Store(&update)
 	wakeup.Send(a.updates)
 }
 
@@ -66,18 +66,19 @@ func (a *RevocationArchive) Run(ctx context.Context) {
 			return
 		case <-a.updates:
 		}
-		latest := *a.latest.Load()
-		if bytes.Equal(latest, stored) {
-			continue
-		}
-		for delay := minRetryDelay; len(stored) > 0 && isTransient(a.returnRevocations(ctx, stored)); delay = min(2*delay, maxEnrollmentDelay) {
+		update := a.latest.Load()
+		latest := update.ForRestore
+		isNew := !bytes.Equal(latest, stored)
+		mustReturn := update.NeedsArchive || isNew && len(stored) > 0
+		for delay := minRetryDelay; mustReturn && isTransient(a.returnRevocations(ctx, stored)); delay = min(2*delay, maxRetryDelay) {
 			select {
 			case <-ctx.Done():
 				return
 			case <-time.After(delay):
 			}
 		}
-		if len(latest) == 0 {
+		// After a restore, this update lacks what the relay has just returned, and the next one has it.
+		if !isNew || len(latest) == 0 || update.NeedsArchive && len(stored) > 0 {
 			continue
 		}
 		if stored = latest; a.directory != "" {
@@ -104,6 +105,8 @@ func (a *RevocationArchive) returnRevocations(ctx context.Context, signed []byte
 	if refusal == nil {
 		return nil
 	}
-	a.logger.Warn("a server has not accepted the revoked credentials", "server", address, "error", refusal)
+	a.warnings.Do(func() {
+		a.logger.Warn("a server has not accepted the revoked credentials", "server", address, "error", refusal)
+	})
 	return refusal
 }

@@ -32,8 +32,10 @@ type Update struct {
 	pki.Trust
 	// ForAgents is the input of pki.Identity.AddSignedRevocations, without the revocations of hosts. It is empty if there is no other.
 	ForAgents []byte `json:"for_agents,omitempty"`
-	// ForRestore is the signed RevokedCredentials, or empty if there are none.
+	// ForRestore is the signed ledger.CredentialArchive, or empty if that is.
 	ForRestore []byte `json:"for_restore,omitempty"`
+	// NeedsArchive asks a relay to return its ForRestore, even if that is equal or empty.
+	NeedsArchive bool `json:"needs_archive,omitempty"`
 }
 
 // SendDocument queues one frame.

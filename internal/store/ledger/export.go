@@ -59,6 +59,7 @@ func Restore(dataDirectory string, input io.Reader, operatorSecrets ...string) e
 			}
 		}
 		tx.renewHaltIDs(clusterID)
+		tx.awaitArchive()
 		tx.putRecord(tableCounters, pendingRestoreCounter, 1)
 		_, err := applyHalt(tx, HaltRecord{ID: fmt.Sprintf("%s%x", schema.RestoreHaltPrefix, clusterID[:8]), CreatedBy: restoreActor})
 		return err
