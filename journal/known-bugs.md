@@ -19,7 +19,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K3 | Another program's edit is lost without `RENAME_EXCHANGE`, or with two edits around one exchange (`concurrent-edit-is-overwritten`) | Partly fixed | The first: `TestEditOfTheCopyIsKeptWithoutRenameExchange`. No system call prevents the second. |
 | K4 | A power loss tears a config file that is a mount point (`known-7`) | No fix | No rename can replace it. |
 | K5 | Old disks on a majority lose the last commands without an alarm (`known-34-all-disks-rolled-back`) | No fix | No process has seen the lost position. |
-| K6 | The upgrade from 0.4.0 gives a host with a just replaced disk the default (7 of 1,500 histories), refused one revert, and keeps only 1,000 rollouts revertible | Not reached | |
+| K6 | The upgrade from 0.4.0 gives a host with a just replaced disk the default, refuses a revert, and keeps only 1,000 rollouts revertible (`upgrade-loses-own-values`, `upgrade-keeps-only-1000-reverts`) | Fixed | `TestStoppedRandomHistoriesContinueAfterTheMigration`, which passed 1,499 histories once, and `TestOmittedRolloutCanBeHaltedAndReverted` |
 | K7 | Stages are rehearsed without a cut-off host's unreported write (`abort-omits-unreported-write`) | Fixed | `TestRulesOfUnconfirmedWrites`, `TestLiveMixesHaveTheValuesOfTheFiles` |
 | K8 | Harm that the screening pairs lack passes (`rare-harm-passes`) | Failed attempt | XF |
 | K9 | Cones pass a wide change's harm at unshared fault times (`wide-cones-lose-approvals`) | Fixed | `TestAWideChangeWithHarmAtOnlyTheUnsharedFaultTimesIsBlocked`. Narrow cones still clear an interval below 1. |
@@ -80,7 +80,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K64 | An unlisted machine reads the public values of the service that it names (`agent-reads-values-of-other-service`) | Not reached | XF. An honest one sends the same request. |
 | K65 | Without its recording, a server trusts any agent's service (`lost-recording-blocks-revert`) | Fixed | `TestNoNewClaimIsTrustedWhileTheRecordingIsLost` |
 | K66 | Only servers store certificate revocations (`restart-forgets-revocations`) | Partly fixed | Relays, workers and agents: `TestRevocationsOutlastARestartAndTheirSigner`. The CLI and browsers learn none. |
-| K67 | A restore revives revoked credentials (`restore-revives-revoked-credentials`) | Partly fixed | `TestRevocationsAfterTheBackupOutlastItsRestore`. They work until a relay connects: XF `revoked-token-works-after-restore`. The backup's last operator token stays valid. |
+| K67 | A restore revives revoked credentials (`restore-revives-revoked-credentials`, `revoked-token-works-after-restore`) | Fixed | `TestRevocationsAfterTheBackupOutlastItsRestore`, `TestTokenThatWasRevokedAfterTheBackupIsRefusedBeforeARelayConnects`. It needs a relay that has kept its process or its data directory. |
 | K68 | A script in an operator's console can create a token (`console-token-is-in-local-storage`) | Not reached | |
 | K69 | A ledger or backup reveals all secrets, and a replay runs a snapshot's executable | Not reached | |
 | K70 | Restarting one of three servers while another is down stops the ledger (`known-23-restart-with-one-down`) | Failed attempt | XF |
@@ -127,7 +127,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K111 | Leads: a failover timeout never resets; decisions on stale recordings; halts without an author; retried approvals; a late approval or `fit_rehearsal` | Partly fixed | `TestFailoverTimeoutStartsAgainAfterALongAttempt`, `TestADecisionOnAReplacedRecordingIsMadeAgain`, `TestAHaltKeepsItsAuthorIfARelaysReportCommitsFirst`, `TestEveryMutatingRouteBindsItsKeyAndActsOnce`. An approval without `expected_state` covers the risks at its arrival. The late fit is untested. |
 | K112 | Leads: a moved host keeps an unreported write; the sweep forgets an absent host; no judge watches hosts after a halt; a host that joins under a halt keeps its image | Partly fixed | The first: `TestRulesOfMoves`. The second, unless the ledger was ever restored: `TestHostCatchesUpAfterItsRecordWasRemoved`. The last is promise 4: no host writes under a halt. The third remains. |
 | K113 | Leads: the previous version is no return after seven days; an owner cannot follow the incident guide; one unhealthy host stalls a small service | Partly fixed | `TestThePreviousVersionIsAReturnAfterAFortnightAndALaterFlag`, `TestAnOwnerFollowsTheIncidentGuideOverAManualFix`, `TestOneUnhealthyHostOfSixStallsNoRollout`. Fewer than six hosts still wait. |
-| K114 | Leads: a resumed rollout overwrites a lost value; a revert waits silently on full disks; old rollouts cannot be halted; old importers are refused; the upgrade erases a new host's drift | Partly fixed | The first: `TestRolloutsOfABackupOverwriteNoLostValue` |
+| K114 | Leads: a resumed rollout overwrites a lost value; a revert waits silently on full disks; old rollouts cannot be halted; old importers are refused; the upgrade erases a new host's drift | Fixed | `TestRolloutsOfABackupOverwriteNoLostValue`, `TestRollbackMayUseMostOfTheReservedSpace`, `TestOmittedRolloutCanBeHaltedAndReverted`, `TestRevertIsRehearsedAndImportsContinueDuringARollingUpgrade`, `TestPushedValueOfAnImageIsNoOwnValue` |
 | K115 | Leads: viewers read XML passwords; wrong checks of `sub` and `azp`; a queued start checks no owners; `"*"` misses a slash | Fixed | `TestCredentialsAreSecretByDefault`, `TestLongSubjectsAreDistinctCallers`, `TestAnInvalidIdentityTokenChangesNothing`, `TestAQueuedStartNeedsItsOwnersAndItsRecordingAtItsTurn`, `TestAConsentCoversOnlyTheShownRisksOfItsOwner` |
 | K116 | Leads: `maxTrafficWeight` is ignored; a recording drops a running update; a restore locks a Deployment; Helm exits 0 after a reversal | Partly fixed | The first three: `TestNextStepFollowsTheController`, `TestRecordingBeforeTheFirstPodKeepsAnAdmittedEdit`, `TestStagesUnderDisturbances/restore`. XF `deployer-succeeds-after-reversal`. |
 | K117 | Leads: a found value is shown as `pushed`; outcomes count reverted rollouts as completed; `hosts.csv` takes a misspelling for a service | Fixed | `TestFleetYAMLDecidesARevertedKeyOnceItIsReleased`, `TestHarmAfterACompletionNamesItsRollout`, `TestListSimilarNamesFindsTypingErrors`. A similar service in `hosts.csv` gets a warning, because both may exist. |
@@ -140,7 +140,6 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Area | Lead | From |
 |---|---|---|
 | Access | Of the serial numbers that 0.5.0 issued, only an enrollment's latest identifies its key, for 48 hours. | Developer |
-| Access | Seen twice: a revoked agent that restarted within 5 s of its certificate's issue did not enroll again in 30 s. Agents of an issuer that was rotated after a backup may need new tokens. | Tester |
 | Access | Each token's revocation signs the list for all relays again. | Tester |
 | Config files | A `set` that is three flat names deep gave false drift. `twin rollout show` lists the removal of a pushed dotted name that stays. | Tester, developer |
 | Config files | Reproduced: the comments of a section that removals emptied can be duplicated. An edit of only quotes or a tag is no drift, and the sample of 64 hosts for a new host's quotes can miss a narrow majority. | Developer |
@@ -185,7 +184,6 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Tests | No search or fault plan has a storm of connections. One comparison of the [pools' trace](pool-trace.md) is neither tested nor shown redundant. | Developer |
 | Tests | `TestAnAutoscalerNeedsTheTelemetryOfItsInputs` failed once at a load average above 200, when its controller passed the timeout of 10 s. | Developer |
 | Upgrade | The repair of 0.5.0's conversion leaves the wrong default for images that lack the key. | Developer |
-| Upgrade | Seen twice: with new servers and old workers, the revert of an ended rollout blocked for over two minutes, and took effect after the workers' upgrade. | Tester |
 | Verdicts | [After about 1,000 pushes](old-cluster.md#harmless-changes), 2 of 150 harmless changes fail on two seeds, against none on a fresh fleet. Those of the new seed add hosts, and have no label. | Developer |
 | Verdicts | Three edits, or two services of one edit, are no part, so further edits may hide their joint harm. | Developer |
 | Verdicts | `twin bench accuracy` was not rerun after the fixes for removed calls, inherited harm and added hosts. | Developer |

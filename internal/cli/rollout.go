@@ -44,7 +44,7 @@ func newRolloutCommand() *cobra.Command {
 	return newCommandGroup("rollout", "Push rehearsed changes to the live hosts",
 		newRolloutStartCommand(), newRolloutShowCommand(), newRolloutWaitCommand(), list, newRolloutResumeCommand(),
 		newInterventionCommand("abort ID", "End a rollout and leave every host as it is", (*client.Client).AbortRollout),
-		newInterventionCommand("revert ID", "Roll a rollout back in budgeted stages, also while it is halted", (*client.Client).RevertRollout))
+		newRolloutRevertCommand())
 }
 
 func newInterventionCommand(usage, summary string, call func(*client.Client, context.Context, string) (api.Rollout, error)) *cobra.Command {

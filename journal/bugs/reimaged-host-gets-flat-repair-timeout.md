@@ -6,3 +6,4 @@
 - Fix: A permit names the keys to nest. The first rollout of the key decides: it nests if a controller declared the key at its start, or if it precedes ledger version 3.
 - Rejected: Deciding by the current declaration gives the opposite fault to a key that 5bbaea3b pushed flat.
 - Test: `TestNewImageGetsTheRepairTimeoutOfAControllerNested` in `test/gate` replaces the expected failure. `TestNewImageGetsAnEarlierRepairTimeoutNestedAfterAnUpgrade` runs a6dcb8e.
+- Regression: The conversion of 0.5.0 dropped the rule for rollouts before ledger version 3, and the pattern of `scripts/check-upgrade` missed the test. The conversion and its repair now have the rule.

@@ -5,4 +5,4 @@
 - Cause: Only the ledger had the revoked tokens, and it never learned the revocations that relays keep.
 - Fix: The servers sign the list of both. Each relay stores it, and returns it before it accepts another. The command `repeat_revocations` commits what the ledger lacks. A relay cannot forge the list.
 - Test: `TestRevocationsAfterTheBackupOutlastItsRestore` of `test/gate`.
-- Cost: One request of each relay for each revocation. The credentials work until the first relay has connected, the last operator token is spared, and a list whose signer has expired is ignored.
+- Cost: One request of each relay for each revocation. A list whose signer has expired is ignored. See also revoked-token-works-after-restore.md.

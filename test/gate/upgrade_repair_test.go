@@ -93,8 +93,8 @@ func TestReusedKeySkipsNoRequestAfterAnUpgrade(t *testing.T) {
 	for _, id := range rolloutIDs {
 		u.waitForStatus(id, api.RolloutReverted)
 	}
-	testsupport.AssertEqual(t, "revocations", strings.Count(u.runCommand("history"), "token_revoked"), 2)
-	testsupport.AssertEqual(t, "the second policy is in force", strings.Contains(u.runCommand("policy", "show"), "max_stage_hosts: 101"), true)
+	testsupport.AssertEqual(t, "revocations since the upgrade", strings.Count(u.runCommand("history"), "token_revoked"), 1)
+	testsupport.AssertEqual(t, "the second policy is in force", strings.Contains(u.getDocument("/v1/policy"), `"max_stage_hosts":101`), true)
 	sendRequests(0, http.StatusConflict)
 }
 

@@ -14,7 +14,7 @@ import (
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
 )
 
-func TestControllerStaysInForceAfterAnUpgradeOfSomeServers(t *testing.T) {
+func TestControllerStaysInForceAfterAnUpgrade(t *testing.T) {
 	u := startVersion2Cluster(t)
 	const controllers = "controllers: {autoscaler: {executable: ./scaler, args: [controller, serve, autoscaler]}}"
 	executable := testsupport.RequireValue(os.ReadFile(*releasedExecutable))
@@ -31,11 +31,11 @@ func TestControllerStaysInForceAfterAnUpgradeOfSomeServers(t *testing.T) {
 	for _, process := range slices.Backward(u.Processes) {
 		process.Stop()
 	}
-	for _, server := range servers[:2] {
+	for _, server := range servers {
 		server.Argv[0] = clustertest.BuildExecutable(t)
 		testsupport.RequireNoError(t, server.Start())
 	}
-	testsupport.AssertEqual(t, "the executable is in force before ledger version 3", hasExecutable(), true)
+	testsupport.AssertEqual(t, "the executable is in force after the upgrade", hasExecutable(), true)
 }
 
 // A server of the earlier release that leads again cannot rehearse on such a recording, and halts every rollout.
@@ -48,6 +48,26 @@ func TestNoRecordingGetsTheNewModelVersionDuringARollingUpgrade(t *testing.T) {
 	_, err := client.CallServer[api.Snapshot](t.Context(), u.Client, server.Address, http.MethodPost, "/v1/snapshots", api.SnapshotRequest{ID: recordings.Snapshots[0].ID})
 	testsupport.AssertEqual(t, "an upload is refused for the upgrade", api.HasCode(err, api.CodeConflict), true)
 	testsupport.AssertEqual(t, "recordings", testsupport.RequireValue(client.CallServer[api.SnapshotList](t.Context(), u.Client, server.Address, http.MethodGet, "/v1/snapshots", nil)), recordings)
+}
+
+// One worker precedes the servers, so that each release has one.
+func TestRevertIsRehearsedAndImportsContinueDuringARollingUpgrade(t *testing.T) {
+	u := startVersion2Cluster(t)
+	worker := u.ListProcesses(pki.RoleWorker)[0]
+	worker.Stop()
+	worker.Argv[0] = clustertest.BuildExecutable(t)
+	testsupport.RequireNoError(t, worker.Start())
+	first := u.completeOnWeb("set: {mode: first}", false)
+	u.completeOnWeb("set: {threads: 9}", false)
+	for _, server := range u.ListProcesses(pki.RoleServer) {
+		u.upgradeServer(server)
+	}
+	u.writeFile("fleet/fleet.yaml", "{defaults: {threads: 16}, keys: {threads: {inert: true}, mode: {inert: true}, other: {inert: true}}}")
+	u.waitUntil("the earlier release stores a recording", func() bool { return u.runReleased("snapshot", "create", u.Directory.Join("fleet")) == nil })
+	u.waitUntil("a command can be decided", func() bool { return clustertest.RunCommand(u, u.Cluster, "config", "adopt", "catalog").ExitCode == 0 })
+	u.revertRollout(first)
+	u.waitForValue("mode", "", u.hosts["web"]...)
+	u.completeOnWeb("set: {other: 1}", false)
 }
 
 func TestServerNamesTheRemedyAfterAnUpgradeOfOnlyThatServer(t *testing.T) {

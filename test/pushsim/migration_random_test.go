@@ -108,7 +108,12 @@ func migrateStoppedHistory(t *testing.T, stopped *stoppedHistory) fleet {
 	for id, converted := range decision.Rollouts {
 		f.statuses[id] = converted.Status
 		f.check.RecordRequest(checker.Change{ID: id, Plan: serial})
+		// The migration of a long history omits the ended rollouts, until their reverts.
+		if stopped.Seed%2 == 1 && !converted.Status.IsOpen() {
+			delete(decision.Rollouts, id)
+		}
 	}
+	f.migratedRecording = recording
 	// A new leader repeats the staged parts, and every server reads between them.
 	parts := testsupport.RequireValue(mirror.EncodeDecision(decision, builtIn)).SplitFirst(1000)
 	for _, part := range slices.Concat(parts[:len(parts)/2], parts) {

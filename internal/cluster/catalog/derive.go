@@ -100,7 +100,7 @@ func (c *Catalog) copyRecording(ctx context.Context, base *snapshot.Snapshot) (*
 // storeDerived stores a snapshot unless its source has been deleted.
 func (c *Catalog) storeDerived(ctx context.Context, derived *snapshot.Snapshot, sourceID string) error {
 	for digest, chunk := range derived.Chunks() {
-		if err := c.blobs.Put(digest, chunk); err != nil {
+		if err := c.blobs.PutContext(ctx, digest, chunk); err != nil {
 			return err
 		}
 	}

@@ -20,6 +20,8 @@ import (
 const (
 	latestSnapshotAlias     = "latest"
 	minSnapshotPrefixLength = 6
+	// oldestImportedModelVersion is that of the oldest release with a rolling upgrade.
+	oldestImportedModelVersion = 6
 	// replicationTimeout bounds the copying of one snapshot to a majority of servers.
 	replicationTimeout = time.Minute
 )
@@ -97,7 +99,9 @@ func (c *Catalog) storeSnapshot(ctx context.Context, requestID string, record le
 		ID: id, RecordingStart: manifest.SampleTime(0), RecordingEnd: manifest.EndTime(), BaseID: manifest.BaseID,
 		HostCount: manifest.HostCount, ServiceCount: manifest.ServiceCount, CallCount: manifest.CallCount, ModelVersion: manifest.ModelVersion,
 	}
-	if err := CheckModelVersion(document); err != nil {
+	// A recording of an importer that is not upgraded yet gets a copy at its first use, like a stored one.
+	isEarlierRecording := manifest.BaseID == "" && manifest.ModelVersion >= oldestImportedModelVersion && manifest.ModelVersion < snapshot.ModelVersion
+	if err := CheckModelVersion(document); err != nil && !isEarlierRecording {
 		return document, err
 	}
 	document.ReplacedControllers, err = c.listReplacedControllers(ctx, topology)

@@ -22,7 +22,9 @@ type oldHost struct {
 	// drifted and behind are those of the old rules.
 	drifted, behind revision.Paths
 	// stated holds the keys that have a state, and known those whose held value the ledger can tell.
-	stated, known            revision.Paths
+	stated, known revision.Paths
+	// copied holds the keys in which the host's image had a pushed value, and so not the host's own.
+	copied                   revision.Paths
 	held, originals, desired revision.Values
 	timeline                 plan.Timeline
 	// isUnhealthy is true if the host has failed since an unfinished rollout wrote to it.
@@ -47,6 +49,7 @@ func (s *serviceConverter) addHost(config legacy.HostConfig) {
 	if host.IsController {
 		host.Zone = ""
 	}
+	host.copied = parsePaths(slices.DeleteFunc(slices.Sorted(maps.Keys(config.Keys)), func(key string) bool { return !config.Keys[key].Image.IsPushed }))
 	drifted, behind := host.desiredConfig.CompareHost(&config)
 	host.drifted, host.behind, s.hosts = parsePaths(drifted), parsePaths(behind), append(s.hosts, host)
 }
@@ -64,12 +67,16 @@ func (s *serviceConverter) addUnreportedHosts() {
 	}
 }
 
-// markReachedHosts adds a running rollout to plan.Host.ReachedBy of the hosts that it has listed, or that have drifted in its paths.
-// A revert no longer states which hosts had its values, so it counts for all.
+// markReachedHosts adds a running rollout to plan.Host.ReachedBy of the hosts that it has listed, that have its values, or that have drifted in its paths.
 func (s *serviceConverter) markReachedHosts(running *plan.Rollout, paths revision.Paths) {
 	layer := cmp.Or(s.config.FindLayer(running.ID), &legacy.Layer{})
 	for _, host := range s.hosts {
-		if _, isListed := layer.Hosts[host.Name]; isListed || running.Status == plan.StatusReversing || slices.ContainsFunc(paths, host.drifted.Overlaps) {
+		_, isListed := layer.Hosts[host.Name]
+		if running.Status == plan.StatusReversing { // Its layer no longer states the hosts.
+			_, hasRecord := s.view.OpenLegacy().GetRolloutHost(running.ID, host.Name)
+			isListed = isListed || hasRecord || host.HasValueOf(running.ID)
+		}
+		if isListed || slices.ContainsFunc(paths, host.drifted.Overlaps) {
 			host.reachedBy = append(host.reachedBy, running.ID)
 		}
 	}
@@ -146,7 +153,10 @@ func (s *serviceConverter) convertHosts() {
 			}
 		}
 		isManaged := func(path revision.Path) bool { return managed.Covers(path) && old.known.Covers(path) }
-		for _, change := range old.held.Select(isManaged).ListChanges(old.desired.Select(isManaged)) {
+		driftedCopies := old.copied.Select(old.drifted.Has)
+		desired := old.desired.Select(func(path revision.Path) bool { return !driftedCopies.Covers(path) }).
+			SetLeaves(s.record.Committed.SelectConfig(old.getScope()).ListValues().SelectPaths(driftedCopies)...)
+		for _, change := range old.held.Select(isManaged).ListChanges(desired.Select(isManaged)) {
 			if old.drifted.Overlaps(change.Path) {
 				host.Drift = append(host.Drift, revision.Leaf{Path: change.Path, Value: change.To})
 			} else if old.HasOpenPermit {

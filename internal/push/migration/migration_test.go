@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/push/revision"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
@@ -99,6 +100,39 @@ func TestValueOfTheOnlyReachedHostIsNoDefault(t *testing.T) {
 	testsupport.AssertEqual(t, "host-specific paths", service.HostSpecific, revision.Paths{"address"})
 }
 
+func TestPushedValueOfAnImageIsNoOwnValue(t *testing.T) {
+	l := newEmptyOldLedger(t)
+	l.applyCommand("update_hosts", []object{l.newHostUpdate(0, "web"), l.newHostUpdate(1, "web")})
+	l.completeRollout("complete", []string{"web"}, "mode", "2")
+	var updates []object
+	for _, host := range l.hosts["web"] {
+		host["revision"], host["keys"].(object)["size"] = host["revision"].(int)+1, object{"original": "1", "held": "=1"}
+		updates = append(updates, object{"config": host})
+	}
+	// The image has the value of a complete rollout, and that of a reverted one.
+	copied := l.newHostUpdate(2, "web")
+	copied["config"].(object)["keys"] = object{
+		"mode": object{"original": "2", "held": "=2", "rollout": "complete", "image": object{"pushed": true}},
+		"size": object{"original": "3", "held": "=3", "image": object{"pushed": true}},
+	}
+	l.applyCommand("update_hosts", append(updates, copied))
+	decision := l.convert(t)
+	host := decision.Hosts["host-2"]
+	testsupport.AssertEqual(t, "value after a revert", decision.Targets["complete"][0].Before.SelectConfig(host.GetScope()).GetValue("mode"), "1")
+	testsupport.AssertEqual(t, "drift", host.Drift, []revision.Leaf{{Path: "size", Value: "1"}})
+}
+
+func TestRevertThatRunsAtTheMigrationHasReachedOnlyItsHosts(t *testing.T) {
+	l := newEmptyOldLedger(t)
+	l.applyCommand("update_hosts", []object{l.newHostUpdate(0, "web"), l.newHostUpdate(1, "web")})
+	l.hosts["web"] = l.hosts["web"][:1]
+	l.deliverRollout("canary", []string{"web"}, "mode", "2")
+	l.applyCommand("revert_rollout", object{"rollout": "canary"})
+	decision := l.convert(t)
+	testsupport.AssertEqual(t, "status", decision.Rollouts["canary"].Status, plan.StatusReversing)
+	testsupport.AssertEqual(t, "rollouts of the hosts", [][]string{decision.Hosts["host-0"].ReachedBy, decision.Hosts["host-1"].ReachedBy}, [][]string{{"canary"}, nil})
+}
+
 func TestRolloutThatEndedLastIsConverted(t *testing.T) {
 	l := newEmptyOldLedger(t)
 	l.applyCommand("update_hosts", []object{l.newHostUpdate(0, "web"), l.newHostUpdate(1, "api")})
@@ -109,6 +143,34 @@ func TestRolloutThatEndedLastIsConverted(t *testing.T) {
 	l.advanceRollout("slow", object{"action": "finish"})
 	converted := l.convert(t).Rollouts
 	testsupport.AssertEqual(t, "converted", []bool{converted["slow"] != nil, converted["rollout-1"] != nil, converted["rollout-0"] != nil}, []bool{true, true, false})
+}
+
+func TestOmittedRolloutCanBeHaltedAndReverted(t *testing.T) {
+	l := newEmptyOldLedger(t)
+	l.applyCommand("update_hosts", []object{l.newHostUpdate(0, "web"), l.newHostUpdate(1, "api")})
+	l.completeRollout("oldest", []string{"web", "api"}, "threads", "2")
+	for index := range maxEndedRolloutCount {
+		l.completeRollout(fmt.Sprint("rollout-", index), []string{"api"}, "mode", fmt.Sprint(index+2))
+	}
+	mirror := records.NewMirror(records.DefaultMaxReverseBake)
+	command := testsupport.RequireValue(mirror.EncodeDecision(l.convert(t), ledger.BuiltInScenarios{}))
+	testsupport.RequireValue(ledger.ApplyCommand(l.store, "upgrade_version4", l.now, struct{}{}))
+	testsupport.RequireValue(ledger.ApplyCommand(l.store, "upgrade_version5", l.now, struct{}{}))
+	testsupport.RequireValue(ledger.ApplyCommand(l.store, "commit_decision", l.now, command))
+	testsupport.RequireValue(ledger.ApplyCommand(l.store, "halt", l.now, ledger.HaltRecord{ID: "halt", Rollout: "oldest", CreatedBy: "operator"}))
+	l.readLedger(func(view *ledger.View) {
+		testsupport.AssertEqual(t, "halts in force", len(view.ListHalts()), 1)
+		testsupport.AssertEqual(t, "omitted", []bool{records.IsOmittedByMigration(view, "oldest"), records.IsOmittedByMigration(view, "rollout-0")}, []bool{true, false})
+		testsupport.RequireNoError(t, mirror.Sync(view))
+		record, targets, err := ConvertEndedRollout(view, l.recording, "oldest")
+		testsupport.RequireNoError(t, err)
+		testsupport.RequireNoError(t, mirror.State.BeginDecision(l.now).RevertRollout(record, targets, "operator", nil))
+		for _, target := range targets {
+			host := mirror.State.ListHosts(target.Service)[0]
+			testsupport.AssertEqual(t, "old value in "+target.Service, target.Before.SelectConfig(host.GetScope()).GetValue("threads"), "1")
+		}
+		testsupport.AssertEqual(t, "targets", len(targets), 2)
+	})
 }
 
 func TestCatchUpThatFailedOnAHealthyHostNeedsAResume(t *testing.T) {

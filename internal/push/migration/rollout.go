@@ -15,6 +15,9 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 )
 
+// formerApplicationPath is built in since release 0.4.0. Earlier ones nested it in the files, like any application key.
+const formerApplicationPath revision.Path = "repair.startup_timeout"
+
 type oldRollout struct {
 	legacy.Rollout
 	edits []legacy.RolloutEdit
@@ -40,6 +43,7 @@ func (c *converter) getRollout(id string) *oldRollout {
 		return old
 	}
 	old.Rollout, old.edits, old.stages = r, c.view.OpenLegacy().ListRolloutEdits(id), c.view.OpenLegacy().ListStages(id)
+	old.edits = slices.DeleteFunc(old.edits, func(edit legacy.RolloutEdit) bool { return c.omitsService(edit.Service) })
 	old.listDiscardedAdoptions = sync.OnceValue(func() []legacy.PastAdoption { return c.view.OpenLegacy().ListDiscardedAdoptions(&r) })
 	old.getFixedSet = sync.OnceValue(func() *verdict.FixedSet {
 		var fixed verdict.FixedSet
@@ -77,6 +81,9 @@ func (c *converter) convertRollout(old *oldRollout) {
 		service.addFix(old, edit)
 		target, change := service.convertTarget(old, edit)
 		service.addPast(old, &target, change)
+		if old.ContextDigest == "" && target.Paths.Has(formerApplicationPath) { // It precedes ledger version 3.
+			converted.Layout.NestedPaths = converted.Layout.NestedPaths.Add(formerApplicationPath)
+		}
 		if !old.HasEnded() {
 			service.markReachedHosts(converted, target.Paths)
 		}

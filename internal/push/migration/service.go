@@ -63,7 +63,7 @@ func (s *serviceConverter) addRolloutPaths(old *oldRollout, edit legacy.RolloutE
 	}
 }
 
-// listManagedPaths returns the keys of the settings in force, and those in which a host has missed a revert.
+// listManagedPaths returns the keys of the settings in force, and those in which a host has missed a revert, or has a reverted value from its image.
 func (s *serviceConverter) listManagedPaths() (paths revision.Paths) {
 	effective := s.selectEffective(s.config)
 	settings := effective.Committed
@@ -76,7 +76,7 @@ func (s *serviceConverter) listManagedPaths() (paths revision.Paths) {
 		}
 	}
 	for _, host := range s.hosts {
-		paths = paths.Add(host.behind...)
+		paths = paths.Add(host.behind...).Add(host.copied.Select(host.drifted.Has)...)
 	}
 	// A completed rollout keeps its paths, although a later one of a parent has replaced its settings.
 	for _, key := range slices.Sorted(maps.Keys(s.pushedValues)) {
@@ -96,14 +96,17 @@ func (s *serviceConverter) convertCommitted() {
 		s.readHostValues(host)
 		leaves = leaves.Add(host.originals.SelectPaths(paths).ListPaths()...)
 	}
+	var pendingVotes []revision.Vote
 	for _, host := range s.hosts {
-		abstentions := leaves.Add(paths...).Select(func(path revision.Path) bool { return !host.stated.Covers(path) })
-		votes = append(votes, revision.Vote{Scope: host.getScope(), Values: host.originals, Abstentions: abstentions, IsCounted: !host.IsController && !host.IsServiceUnverified})
-	}
-	// The old ledger knew a key only on the hosts that a stage had reached. The others have values too, and count against every majority.
-	pendingVotes := slices.Clone(votes)
-	for index := range pendingVotes {
-		pendingVotes[index].Pending = pendingVotes[index].Abstentions
+		unstated := leaves.Add(paths...).Select(func(path revision.Path) bool { return !host.stated.Covers(path) })
+		vote := revision.Vote{
+			Scope: host.getScope(), Values: host.originals.Select(func(path revision.Path) bool { return !host.copied.Covers(path) }),
+			Abstentions: unstated.Add(leaves.Select(host.copied.Covers)...), IsCounted: !host.IsController && !host.IsServiceUnverified,
+		}
+		votes = append(votes, vote)
+		// The old ledger knew a key only on the hosts that a stage had reached. The others have values too, and count against every majority.
+		vote.Pending = unstated
+		pendingVotes = append(pendingVotes, vote)
 	}
 	s.originals = revision.Revision{Paths: paths}.Capture(leaves, pendingVotes, nil)
 	s.record.Committed = s.buildRevision(s.config, paths)

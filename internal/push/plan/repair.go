@@ -1,15 +1,21 @@
 package plan
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/kobaltline/twin/internal/push/revision"
 )
 
-// RepairHostSpecificPaths gives a service the host-specific paths of converted, which release 0.5.0 has omitted from its conversion of the same ledger.
+// RepairHostSpecificPaths gives a service the host-specific and the nested paths of converted, which release 0.5.0 has omitted from its conversion of the same ledger.
 // It changes no committed value, so every rollout stays revertible. A host that has since lost its image's value to the default gets drift.
 func (d *Decision) RepairHostSpecificPaths(converted *Service) {
 	stored := d.state.findService(converted.Name)
+	for _, path := range slices.Sorted(maps.Keys(converted.Layouts)) {
+		if layout := converted.Layouts[path]; stored.Committed.Paths.Has(path) && len(layout.NestedPaths) > len(stored.Layouts[path].NestedPaths) {
+			d.editService(converted.Name).AddLayout(revision.Paths{path}, Layout{NestedPaths: layout.NestedPaths}, layout.CommittedAt)
+		}
+	}
 	paths := converted.HostSpecific.Select(func(path revision.Path) bool {
 		return stored.Committed.Paths.Covers(path) && !stored.HostSpecific.Covers(path) && !stored.Adopted.Overlaps(path)
 	})

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kobaltline/twin/internal/store/blobstore"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -58,6 +60,14 @@ func TestReservedSpaceRefusesUploads(t *testing.T) {
 	store, err := blobstore.Open(blobstore.Config{DataDirectory: t.TempDir(), ReservedBytes: math.MaxInt64})
 	testsupport.RequireNoError(t, err)
 	testsupport.RequireError(t, store.Put(blobstore.ComputeDigest([]byte("a")), []byte("a")), blobstore.ErrDiskFull)
+}
+
+func TestRollbackMayUseMostOfTheReservedSpace(t *testing.T) {
+	directory, data := t.TempDir(), []byte("a")
+	usage := testsupport.RequireValue(vfs.Default.GetDiskUsage(directory))
+	store := testsupport.RequireValue(blobstore.Open(blobstore.Config{DataDirectory: directory, ReservedBytes: 2 * usage.AvailBytes}))
+	testsupport.RequireError(t, store.Put(blobstore.ComputeDigest(data), data), blobstore.ErrDiskFull)
+	testsupport.RequireNoError(t, store.PutContext(blobstore.WithReserve(t.Context()), blobstore.ComputeDigest(data), data))
 }
 
 func TestReplicateNeedsMajority(t *testing.T) {

@@ -42,6 +42,8 @@ type Catalog interface {
 type pin struct {
 	Epoch  uint64   `json:"epoch"`
 	Chunks []string `json:"chunks"`
+	// MayUseReserve passes WithReserve on to a peer.
+	MayUseReserve bool `json:"use_reserve,omitempty"`
 }
 
 func decodePin(reader io.Reader) (pin, error) {

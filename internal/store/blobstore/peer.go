@@ -46,7 +46,7 @@ func (s *Store) serveArrival(writer http.ResponseWriter, request *http.Request) 
 func (s *Store) serveUpload(writer http.ResponseWriter, request *http.Request) {
 	data, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, MaxChunkBytes))
 	if err == nil {
-		err = s.putLocal(request.PathValue("digest"), data)
+		err = s.putLocal(request.Context(), request.PathValue("digest"), data)
 	}
 	if err != nil {
 		writeError(writer, err)

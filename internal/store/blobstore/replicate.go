@@ -67,7 +67,7 @@ func (s *Store) copyChunk(ctx context.Context, pathPrefix, digest string) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	if err := s.putLocal(digest, data); err != nil {
+	if err := s.putLocal(ctx, digest, data); err != nil {
 		s.logger.Warn("cannot store fetched chunk", "digest", digest, "error", err)
 	}
 	return data, nil
@@ -126,12 +126,12 @@ func (s *Store) ensureChunks(ctx context.Context, digests []string, onLost func(
 			if !errors.Is(localErr, ErrNotFound) {
 				return localErr
 			}
-			if err := s.checkFreeSpace(0); err != nil {
+			if err := s.checkFreeSpace(ctx, 0); err != nil {
 				return err
 			}
 			data, err := s.downloadChunk(ctx, chunkPath, digest)
 			if err == nil {
-				return s.putLocal(digest, data)
+				return s.putLocal(ctx, digest, data)
 			}
 			if err = selectReadError(localErr, err); errors.Is(err, ErrLost) && onLost != nil {
 				onLost(digest)
@@ -148,6 +148,9 @@ func (s *Store) pinChunks(ctx context.Context, request pin) error {
 	if err := s.runWrite(func() error { return s.writePin(request) }); err != nil {
 		return err
 	}
+	if request.MayUseReserve {
+		ctx = WithReserve(ctx)
+	}
 	return s.ensureChunks(ctx, request.Chunks, nil)
 }
 
@@ -158,7 +161,7 @@ func (s *Store) Replicate(ctx context.Context, chunks []string, epoch uint64) er
 	if err := CheckDigests(chunks...); err != nil {
 		return err
 	}
-	request := pin{Epoch: epoch, Chunks: slices.Compact(slices.Sorted(slices.Values(chunks)))}
+	request := pin{Epoch: epoch, Chunks: slices.Compact(slices.Sorted(slices.Values(chunks))), MayUseReserve: mayUseReserve(ctx)}
 	serverCount := len(s.otherPeers) + 1
 	results := make(chan error, serverCount)
 	for _, peer := range s.otherPeers {

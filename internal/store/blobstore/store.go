@@ -7,6 +7,7 @@ package blobstore
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -166,7 +167,12 @@ func (s *Store) Sync() error {
 // Put verifies data against digest and stores it on this server or, if its disk is full, stalled or faulty, on a peer.
 // The chunk is durable only after Replicate or Sync. The caller must not modify data afterwards.
 func (s *Store) Put(digest string, data []byte) error {
-	err := s.putLocal(digest, data)
+	return s.PutContext(context.Background(), digest, data)
+}
+
+// PutContext is Put for a ctx that may be from WithReserve.
+func (s *Store) PutContext(ctx context.Context, digest string, data []byte) error {
+	err := s.putLocal(ctx, digest, data)
 	if err != nil && !errors.Is(err, ErrInvalidChunk) && s.putOnPeers(digest, data) {
 		s.arrivals.publish(digest, data)
 		return nil
@@ -174,25 +180,36 @@ func (s *Store) Put(digest string, data []byte) error {
 	return err
 }
 
+type reserveKey struct{}
+
+// WithReserve lets PutContext and Replicate use three quarters of the reserved space, for the few chunks that a rollback needs.
+func WithReserve(ctx context.Context) context.Context { return context.WithValue(ctx, reserveKey{}, true) }
+
+func mayUseReserve(ctx context.Context) bool { return ctx.Value(reserveKey{}) != nil }
+
 // checkFreeSpace returns ErrDiskFull unless byteCount more bytes leave the reserved space free.
-func (s *Store) checkFreeSpace(byteCount int64) error {
+func (s *Store) checkFreeSpace(ctx context.Context, byteCount int64) error {
+	reservedBytes := s.reservedBytes
+	if mayUseReserve(ctx) {
+		reservedBytes /= 4
+	}
 	usage, err := vfs.Default.GetDiskUsage(s.chunkDirectory)
 	if err != nil {
 		return fmt.Errorf("get free space of %s: %w", s.chunkDirectory, err)
 	}
-	if usage.AvailBytes < s.reservedBytes+uint64(byteCount) {
-		return fmt.Errorf("%w: %d bytes are free and %d are reserved for the ledger", ErrDiskFull, usage.AvailBytes, s.reservedBytes)
+	if usage.AvailBytes < reservedBytes+uint64(byteCount) {
+		return fmt.Errorf("%w: %d bytes are free and %d are reserved for the ledger", ErrDiskFull, usage.AvailBytes, reservedBytes)
 	}
 	return nil
 }
 
-func (s *Store) putLocal(digest string, data []byte) error {
+func (s *Store) putLocal(ctx context.Context, digest string, data []byte) error {
 	if err := VerifyChunk(digest, data); err != nil {
 		return err
 	}
 	pendingBytes := s.pendingBytes.Add(int64(len(data)))
 	defer s.pendingBytes.Add(-int64(len(data)))
-	if err := s.checkFreeSpace(pendingBytes); err != nil {
+	if err := s.checkFreeSpace(ctx, pendingBytes); err != nil {
 		return err
 	}
 	if err := s.runWrite(func() error { return s.writeFile(s.getChunkPath(digest), data) }); err != nil {

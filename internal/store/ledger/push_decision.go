@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 )
 
 // tableHaltableRollouts holds the IDs of the rollouts whose values a permit may deliver or withdraw.
@@ -204,7 +206,12 @@ func (v *View) checkEvidence(decision *Decision) error {
 
 func (v *View) isHaltable(rolloutID string) bool {
 	_, found := v.reader.Get(tableHaltableRollouts, rolloutID)
-	return found || !v.HasPushRecords() && v.OpenLegacy().IsHaltable(rolloutID)
+	if found || !v.HasPushRecords() {
+		return found || v.OpenLegacy().IsHaltable(rolloutID)
+	}
+	// Hosts also catch up with the complete rollouts that the migration has omitted.
+	old, _ := v.OpenLegacy().GetRollout(rolloutID)
+	return v.HasVersion5() && old.Outcome == legacy.OutcomeComplete
 }
 
 func (tx *transaction) updateHalts(decision *Decision) error {
