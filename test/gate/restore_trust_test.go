@@ -120,6 +120,25 @@ func TestTokenThatWasRevokedAfterTheBackupIsRefusedBeforeARelayConnects(t *testi
 	testsupport.AssertEqual(t, "the revoked token is refused", api.HasCode(readHistory(revoked), api.CodeUnauthenticated), true)
 }
 
+func TestRevocationOutlastsTheRestoreOfABackupThatLacksItsToken(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	older, newer := c.Directory.Join("older.zip"), c.Directory.Join("newer.zip")
+	c.waitForArchive()
+	c.newMember("ann", "--role", "viewer")
+	c.runCommand("backup", "create", older)
+	leaked := c.newMember("bob", "--role", "operator")
+	c.runCommand("backup", "create", newer)
+	c.runCommand("token", "revoke", "ann")
+	c.runCommand("token", "revoke", "bob")
+	c.waitUntil("a relay has stored both revocations", func() bool { return len(c.readArchive().TokenIDs) == 2 })
+	c.restoreBackup(older)
+	c.runCommand("certificate", "revoke", "--host", "marker")
+	c.waitUntil("a relay has stored the archive of the restored ledger", func() bool { return len(c.readArchive().Certificates) > 0 })
+	c.restoreBackup(newer)
+	c.runCommand("history")
+	leaked.expectExit(4, "history")
+}
+
 func TestNewOperatorTokenOfARestoreNeedsNoRelay(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
 	backup, secret := c.Directory.Join("backup.zip"), ledger.NewTokenSecret()

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// leaderlessTrustTimeout is how long a server without a leader keeps a link that could miss a revocation.
+	// leaderlessTrustTimeout is how often a server checks that its links miss no revocation.
 	leaderlessTrustTimeout = 2 * time.Second
 	signerCheckInterval    = time.Second
 	// archiveGracePeriod lets the other running relays return their archives, because that of the first may be empty or old.
@@ -89,6 +89,7 @@ func (s *Service) waitForTrustChange(ctx context.Context, changed <-chan struct{
 func (s *Service) readTrust() (update trustlink.Update, archive ledger.CredentialArchive, err error) {
 	err = s.ledger.ReadUnrecovered(func(view *ledger.View) error {
 		update.Revocations, update.NeedsArchive, archive.Certificates = readRevocations(view), view.NeedsArchive(), view.ListRevocations()
+		archive.TokenIDs = view.ListUnknownRevokedTokens()
 		for _, token := range view.ListTokens() {
 			if token.Revoked && !token.IsExpired(time.Now()) {
 				archive.TokenIDs = append(archive.TokenIDs, token.ID)
@@ -164,7 +165,7 @@ func (s *Service) mergeArchive(ctx context.Context, archive ledger.CredentialArc
 	return s.ledger.CallWithTimeout(context.WithoutCancel(ctx), s.ledger.ConfirmArchive)
 }
 
-// SendTrust sends each update on conn, until the link fails, the server drains or it has no leader.
+// SendTrust sends each update on conn, until the link fails, the server drains, or its replica may lack a revocation.
 func (s *Service) SendTrust(conn *link.Conn) {
 	go func() {
 		_, err := trustlink.ReceiveDocument[struct{}](conn) // The peer sends only heartbeats.
@@ -181,7 +182,8 @@ func (s *Service) SendTrust(conn *link.Conn) {
 		select {
 		case <-changed:
 		case <-ticker.C:
-			if s.ledger.GetStatus().Leader == "" {
+			// A follower that the leader reaches, but that cannot answer, gets heartbeats and no entries.
+			if s.ledger.GetStatus().Leader == "" || s.ledger.ReadWithTimeout(conn.Context(), func(*ledger.View) error { return nil }) != nil {
 				return
 			}
 		case <-conn.Context().Done():

@@ -54,15 +54,41 @@ func (v *hostView) isRevertedSinceRestore(change revision.Change) bool {
 	})
 }
 
-// listCopiedLostValues returns the drift of a new file: its values that another host has from a lost rollout. Its agent may have lost
-// the record of that write, or its image may be a copy of such a host.
-func (s *State) listCopiedLostValues(view *hostView) (drift []revision.Leaf) {
+// reconcileLostFirstWrites completes the first report after a restore in the managed paths that the backup's record lacks, and that the agent has written since.
+// The host's own values are those from before that write, and what the backup does not give it is drift.
+func (s *State) reconcileLostFirstWrites(host, previous *Host, originals revision.Values, written revision.Paths) {
+	service := s.findService(host.Service)
+	paths := service.Committed.Paths.Select(func(path revision.Path) bool {
+		return s.predatesRestore(previous) && !host.ReconciledPaths.Has(path) && written.Overlaps(path) && !previous.Released.Overlaps(path)
+	})
+	if len(paths) == 0 {
+		return
+	}
+	unwritten := *host
+	unwritten.Observed = host.Observed.Select(func(path revision.Path) bool { return !written.Covers(path) || !paths.Covers(path) }).SetLeaves(originals.SelectPaths(paths)...)
+	view := s.resolveHost(&unwritten, service)
+	host.Own, host.CapturedMembers, host.ReconciledPaths = view.own, view.listCapturedMembers(), service.Committed.Paths.ListRoots()
+	view = s.resolveHost(host, service)
+	for _, change := range view.observed.ListChanges(view.desired.ListValues()) {
+		if paths.Covers(change.Path) && written.Covers(change.Path) && change.From != originals.GetValue(change.Path) {
+			host.Drift = sortLeaves(append(host.Drift, revision.Leaf{Path: change.Path, Value: change.To}))
+		}
+	}
+}
+
+// listCopiedLostValues returns the further drift of a host that seems behind: its values that another host has from a lost rollout or revert.
+// Its agent may have lost the record of that write, its image may be a copy of such a host, or it may have caught up and been reverted since the backup.
+// A file without a write may simply lack a key.
+func (s *State) listCopiedLostValues(view *hostView, hasWritten bool) (drift []revision.Leaf) {
+	if s.restoreCount == 0 || view.isCurrent {
+		return nil
+	}
 	for _, change := range view.observed.ListChanges(view.desired.ListValues()) {
 		isLost := func(lost revision.Change) bool { return lost.Path == change.Path && lost.From == change.From }
 		hasLostValue := func(other *hostState) bool {
 			return other.Name != view.Name && s.IsInFleet(other.Name) && slices.ContainsFunc(s.listLostValues(other), isLost)
 		}
-		if change.From != "" && slices.ContainsFunc(view.service.hosts, hasLostValue) {
+		if (change.From != "" || hasWritten) && slices.ContainsFunc(view.service.hosts, hasLostValue) {
 			drift = append(drift, revision.Leaf{Path: change.Path, Value: change.To})
 		}
 	}

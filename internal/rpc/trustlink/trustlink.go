@@ -61,7 +61,7 @@ func ReceiveDocument[Document any](conn *link.Conn) (document Document, err erro
 }
 
 // FollowServers keeps a relay's or a worker's identity up to date until ctx ends, and passes each update to onUpdate.
-// One link suffices, because a server without a leader closes it.
+// One link suffices, because a server closes it unless it is current.
 func FollowServers(ctx context.Context, identity *pki.Identity, servers []string, logger *slog.Logger, onUpdate func(Update)) {
 	path := RelayPath
 	if identity.Subject().Role == pki.RoleWorker {

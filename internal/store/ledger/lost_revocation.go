@@ -10,6 +10,9 @@ import (
 // archiveStateKey holds an archiveState in TableTrust. It is absent until a relay keeps a CredentialArchive.
 const archiveStateKey = "archive"
 
+// unknownTokenPrefix precedes, in TableTrust, the ID of a revoked token that the ledger lacks. A later backup may have it.
+const unknownTokenPrefix = "token/"
+
 type archiveState string
 
 const (
@@ -77,6 +80,11 @@ func (v *View) MayBeRevoked(token Token) bool {
 	return v.getCounter(pendingRestoreCounter) != 0 || slices.ContainsFunc(v.listBackupTimes(), token.CreatedAt.Before)
 }
 
+// ListUnknownRevokedTokens returns the IDs of the revoked tokens that a restore has lost, which belong in CredentialArchive.TokenIDs.
+func (v *View) ListUnknownRevokedTokens() []string {
+	return slices.Collect(scanRecords[string](v, TableTrust, unknownTokenPrefix))
+}
+
 // ListPermanentOperators returns CredentialArchive.Operators.
 func (v *View) ListPermanentOperators() (operators []Token) {
 	for hash, encoded := range v.reader.Scan(tableTokenHashes, "") {
@@ -107,13 +115,15 @@ func (v *View) selectLostEntries(all CredentialArchive) (lost CredentialArchive)
 		}
 	}
 	for _, id := range all.TokenIDs {
-		if token, found := getRecord[Token](v, TableTokens, id); found && !token.Revoked {
+		_, isKept := v.reader.Get(TableTrust, unknownTokenPrefix+id)
+		if token, _ := getRecord[Token](v, TableTokens, id); !token.Revoked && !isKept {
 			lost.TokenIDs = append(lost.TokenIDs, id)
 		}
 	}
 	for _, operator := range all.Operators {
 		_, hasID := getRecord[Token](v, TableTokens, operator.ID)
-		if _, hasHash := getRecord[string](v, tableTokenHashes, operator.Hash); !hasID && !hasHash {
+		_, isRevoked := v.reader.Get(TableTrust, unknownTokenPrefix+operator.ID)
+		if _, hasHash := getRecord[string](v, tableTokenHashes, operator.Hash); !hasID && !hasHash && !isRevoked {
 			lost.Operators = append(lost.Operators, operator)
 		}
 	}
@@ -146,8 +156,10 @@ func applyRepeatRevocations(tx *transaction, input CredentialArchive) (none stru
 		}
 	}
 	for _, id := range lost.TokenIDs {
-		token, _ := getRecord[Token](tx.View, TableTokens, id)
-		if slices.ContainsFunc(tx.ListTokens(), func(other Token) bool { return other.ID != id && other.isPermanentOperator() }) {
+		token, found := getRecord[Token](tx.View, TableTokens, id)
+		if !found {
+			tx.putRecord(TableTrust, unknownTokenPrefix+id, id)
+		} else if slices.ContainsFunc(tx.ListTokens(), func(other Token) bool { return other.ID != id && other.isPermanentOperator() }) {
 			token.Revoked = true
 			tx.putRecord(TableTokens, id, token)
 			tx.recordEvent(Event{Kind: EventTokenRevoked, Actor: restoreActor, Detail: token.describe()})
