@@ -58,7 +58,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K42 | A moved host that lost its agent's data keeps its previous service's values (`moved-host-with-erased-data-keeps-values`) | Fixed | The values show as drift, except secret ones: `TestHostThatMovesAndLosesItsAgentsDataShowsDrift` |
 | K43 | A placeholder stays unquoted on a host that skipped two pushes (`catch-up-removes-quotes-of-placeholder`) | Fixed | `TestPlaceholderHasTheSameQuotesOnAHostWithAnOlderImage`. [A limit](bugs/catch-up-removes-quotes-of-placeholder.md) remains for a host that was away. |
 | K44 | A revert appends a name that a host's image lacked, and order is no drift (`push-changes-order-of-mapping`) | Not reached | XF for the first |
-| K45 | After a restore, an erased agent's lost write passes for an image's value (`lost-write-forgotten-with-agent-data`); a revert that ran at the migration counts for all hosts | Partly fixed | The first, once another host has reported that value: `TestLostWriteOutlastsAnErasureBeforeTheFirstReportAfterARestore` |
+| K45 | After a restore, an erased agent's lost write passes for an image's value (`lost-write-forgotten-with-agent-data`); a revert that ran at the migration counts for all hosts | Fixed | `TestErasedAgentThatReportsFirstAfterARestoreKeepsItsLostWrite`, `TestRevertThatRunsAtTheMigrationHasReachedOnlyItsHosts`. One host with that value must have kept its agent's data; otherwise nothing knows the write. |
 | K46 | A revert misses a new host after a pure unset (`revert-leaves-new-host-without-unset-key`), and an empty mapping beside a dotted member | Partly fixed | The mapping: `TestRemovalOfTheLastMemberKeepsASectionThatWasEmpty`. The unset shows only for a key without a default: XF. |
 | K47 | After a restore, a host that misses a revert keeps the value, as drift (`host-misses-revert-after-restore`) | Fixed | `TestHostThatMissesARevertAfterARestoreRollsBack` |
 | K48 | A rollback also withdraws other running rollouts' values, unrehearsed (`rollback-withdraws-other-rollout`) | Partly fixed | One rollout that was rehearsed alone stays: `TestRollbackKeepsARunningRolloutThatWasRehearsedAlone`. Keeping all gave unrehearsed configs. XF |
@@ -112,7 +112,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K96 | A service that can spare no host waits without a deadline (`known-25`); a rollout whose key becomes opaque stops | Not reached | |
 | K97 | Lead: a catch-up's event named no rollout in seed 6 of `scripts/check-faults` | Not reached | |
 | K98 | Leads: a revert restored a drifted value; a start made another zone's drift an override | Fixed | `TestStartKeepsTheDriftOfOtherZones`. A revert restores the drift that an approved start has saved, which the history now shows: `TestHistoryHasTheEditsThatAStartSaves`. |
-| K99 | Leads: after two restores, a key stayed unset, and a lost removal was no drift | Not reached | |
+| K99 | Leads: after two restores, a key stayed unset (`revert-unsets-adopted-member`), and a lost removal was no drift | Fixed | `TestRepeatedRestoresOfARandomHistoryLoseNoValue`. It showed the second only on hosts that were behind at the backup. |
 | K100 | Lead: rehearsals on the conservative engine stayed unfinished | Not reached | |
 | K101 | Two golden digests changed without a traced cause (11539bba) | Fixed | No fault: 523d7ad4 reordered the interactions of a verdict on purpose. Its parent gives both old digests, and it gives both new ones. |
 | K102 | Lead: other services' harmless edits hide harm near the margin; the benchmark has no bundles | Partly fixed | `TestAHarmfulChangeStaysBlockedBesideOtherEdits`, and the benchmark has bundles. An edit of over 64 services is still sampled. The four weakened protections were not rerun. |

@@ -17,5 +17,5 @@ Request IDs keep their two parts: servers of 0.4.0 and 0.5.0 compare them whole,
 | `scripts/check-upgrade a6dcb8e` | It runs `TestPromisesHoldAfterAnUpgradeWithAllProcessesStopped`, with the load and the checks of the rolling upgrade. Two tests that its pattern had missed now run. |
 | `TestControllerStaysInForceAfterAnUpgrade` | It stops all processes first, so it reads the config after the ledger's upgrade instead of before it. |
 | `TestReusedKeySkipsNoRequestAfterAnUpgrade` | Another request with an old key acts, instead of being refused. |
-| `TestRequestKeepsItsFinalOutcomeAcrossAttempts` | It no longer finds an outcome of ledger version 2. |
+| `TestRequestKeepsItsFinalOutcomeAcrossAttempts`, `TestTokenLifecycle` | They no longer find an outcome of ledger version 2. |
 | `TestStageWaitsForTheUpgradeOfItsAgents`, and one case of `TestRolloutNamesTheHostsThatItCannotUse` | `TestAgentWithoutAnInstanceIsRefusedWithTheRemedy` replaces them. |

@@ -7,4 +7,5 @@
 - Test: `TestLostWriteOutlastsTheAgentsDiskButNoEdit`
 - Remainder: If the agent lost its disk before its first report, the value passed for an image's.
 - Fix: A new file's value is drift if another host of the service has it from a lost rollout. `TestLostWriteOutlastsAnErasureBeforeTheFirstReportAfterARestore` of `test/pushsim` shows it.
-- Limit: That host must have reported first. Until then nothing in the cluster knows the value.
+  Each later report repeats that check, so the order of the reports does not matter: `TestErasedAgentThatReportsFirstAfterARestoreKeepsItsLostWrite`.
+- Limit: If no such host has reported before the resume, nothing in the cluster knows the value.

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/kobaltline/twin/test/pushsim/checker"
@@ -82,7 +83,11 @@ func (f fleet) changeFleetWithAbsences(random *rand.Rand, changeCount int) {
 }
 
 func TestRepeatedRestoresOfARandomHistoryLoseNoValue(t *testing.T) {
+	seeds := []uint64{34, 130, 161, 169, 202, 207} // Each has shown a bug.
 	for seed := range uint64(*restoreSeedCount) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range slices.Compact(slices.Sorted(slices.Values(seeds))) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f, random := newFleet(t, "mode=image size=image db.port=image db.user=image", 4), rand.New(rand.NewPCG(seed, 2))

@@ -56,10 +56,10 @@ func (v *hostView) isRevertedSinceRestore(change revision.Change) bool {
 
 // reconcileLostFirstWrites completes the first report after a restore in the managed paths that the backup's record lacks, and that the agent has written since.
 // The host's own values are those from before that write, and what the backup does not give it is drift.
-func (s *State) reconcileLostFirstWrites(host, previous *Host, originals revision.Values, written revision.Paths) {
+func (s *State) reconcileLostFirstWrites(host, previous *Host, originals revision.Values, written, edited revision.Paths) {
 	service := s.findService(host.Service)
 	paths := service.Committed.Paths.Select(func(path revision.Path) bool {
-		return s.predatesRestore(previous) && !host.ReconciledPaths.Has(path) && written.Overlaps(path) && !previous.Released.Overlaps(path)
+		return s.predatesRestore(previous) && !host.ReconciledPaths.Has(path) && (written.Overlaps(path) || edited.Overlaps(path)) && !previous.Released.Overlaps(path)
 	})
 	if len(paths) == 0 {
 		return
@@ -70,7 +70,7 @@ func (s *State) reconcileLostFirstWrites(host, previous *Host, originals revisio
 	host.Own, host.CapturedMembers, host.ReconciledPaths = view.own, view.listCapturedMembers(), service.Committed.Paths.ListRoots()
 	view = s.resolveHost(host, service)
 	for _, change := range view.observed.ListChanges(view.desired.ListValues()) {
-		if paths.Covers(change.Path) && written.Covers(change.Path) && change.From != originals.GetValue(change.Path) {
+		if paths.Covers(change.Path) {
 			host.Drift = sortLeaves(append(host.Drift, revision.Leaf{Path: change.Path, Value: change.To}))
 		}
 	}

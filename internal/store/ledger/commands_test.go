@@ -221,11 +221,7 @@ func TestTokenLifecycle(t *testing.T) {
 	for _, revokedSecret := range []string{secret, retriedSecret, createToken()} {
 		requireRole(revokedSecret, "")
 	}
-	// A request ID of ledger version 2 does not cover the name.
-	testsupport.RequireValue(f.RevokeTokens(ctx, "reused", "ci", "operator"))
-	_, err := f.RevokeTokens(ctx, "reused", "other", "operator")
-	testsupport.RequireError(t, err, ledger.ErrConflict)
-	_, err = f.RevokeTokens(ctx, "", "operator", "operator")
+	_, err := f.RevokeTokens(ctx, "", "operator", "operator")
 	testsupport.RequireError(t, err, ledger.ErrConflict)
 	requireRole(ledgertest.OperatorSecret, ledger.RoleOperator) // The refusal discarded its writes.
 
