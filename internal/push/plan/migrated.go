@@ -9,11 +9,14 @@ import (
 // This file holds the rules for a host whose record has no disk ID, as in release 0.4.0. A restart of its agent may be a reimage,
 // and only the values tell.
 
-// hasMigratedFile reports whether observed is the file of previous, perhaps with its drift corrected.
-func hasMigratedFile(previous *Host, observed revision.Values, managed revision.Paths) bool {
+// isReimagedHost reports whether observed is of another file than that of previous. Without a disk ID, a correction of the drift is no sign of that.
+func isReimagedHost(report *Report, previous *Host, observed revision.Values, managed revision.Paths) bool {
+	if previous.DiskID != "" {
+		return hasNewDisk(report, previous) && hasUnknownValues(previous, observed, managed)
+	}
 	corrected := *previous
 	corrected.Observed = previous.Observed.ReplaceLeaves(previous.Drift...)
-	return !hasUnknownValues(previous, observed, managed) || !hasUnknownValues(&corrected, observed, managed)
+	return mayHaveNewDisk(report, previous) && hasUnknownValues(previous, observed, managed) && hasUnknownValues(&corrected, observed, managed)
 }
 
 // listMigratedOwnValues returns the values of a new image that the previous file had before the first write, and that are not the service's default.

@@ -76,6 +76,17 @@ func (s *State) reconcileLostFirstWrites(host, previous *Host, originals revisio
 	}
 }
 
+// resolveHostWithLostValues is resolveHost, after it has added the results of listCopiedLostValues to host.
+func (s *State) resolveHostWithLostValues(host *Host, service *serviceState, hasWritten bool) *hostView {
+	view := s.resolveHost(host, service)
+	copied := s.listCopiedLostValues(view, hasWritten)
+	if len(copied) == 0 {
+		return view
+	}
+	host.Drift, host.Unexplained = sortLeaves(append(host.Drift, copied...)), sortLeaves(append(host.Unexplained, copied...))
+	return s.resolveHost(host, service)
+}
+
 // listCopiedLostValues returns the further drift of a host that seems behind: its values that another host has from a lost rollout or revert.
 // Its agent may have lost the record of that write, its image may be a copy of such a host, or it may have caught up and been reverted since the backup.
 // A file without a write may simply lack a key.

@@ -183,7 +183,9 @@ func (s *Store) PutContext(ctx context.Context, digest string, data []byte) erro
 type reserveKey struct{}
 
 // WithReserve lets PutContext and Replicate use three quarters of the reserved space, for the few chunks that a rollback needs.
-func WithReserve(ctx context.Context) context.Context { return context.WithValue(ctx, reserveKey{}, true) }
+func WithReserve(ctx context.Context) context.Context {
+	return context.WithValue(ctx, reserveKey{}, true)
+}
 
 func mayUseReserve(ctx context.Context) bool { return ctx.Value(reserveKey{}) != nil }
 

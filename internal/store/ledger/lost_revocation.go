@@ -147,7 +147,9 @@ func applyRepeatRevocations(tx *transaction, input CredentialArchive) (none stru
 			return none, err
 		}
 	}
-	if !slices.ContainsFunc(tx.ListTokens(), func(token Token) bool { return token.isPermanentOperator() && !slices.Contains(lost.TokenIDs, token.ID) }) {
+	if !slices.ContainsFunc(tx.ListTokens(), func(token Token) bool {
+		return token.isPermanentOperator() && !slices.Contains(lost.TokenIDs, token.ID)
+	}) {
 		for _, operator := range lost.Operators {
 			input := createTokenInput{ID: operator.ID, Name: operator.Name, Role: RoleOperator, Hash: operator.Hash, TokenOrigin: TokenOrigin{CreatedBy: restoreActor}}
 			if _, err := applyCreateToken(tx, input); err != nil {
