@@ -25,7 +25,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K9 | Cones pass a wide change's harm at unshared fault times (`wide-cones-lose-approvals`) | Fixed | `TestAWideChangeWithHarmAtOnlyTheUnsharedFaultTimesIsBlocked`. Narrow cones still clear an interval below 1. |
 | K10 | A harmful change passed the benchmark as ten steps (`accuracy-steps-round-twice`) | Fixed | `TestStepsOfAWholeNumberIncludeEveryTransition` |
 | K11 | Small steps are charged with lasting harm only, not with that of their pushes | Not reproduced | Rising `startup_time`, `warmup_cpu_cost` and `reload_cpu_cost` on services of one to four hosts failed a deployed scenario no later than a staged one. Staged scenarios still have no references. |
-| K12 | Without a measured CPU, the costs of versions do not add up (`unmeasured-opaque-steps-add-up`) | Failed attempt | XF |
+| K12 | Without a measured CPU, the costs of versions do not add up (`unmeasured-opaque-steps-add-up`) | Partly fixed | For the pushes that a recording has: `TestUnmeasuredStepsAddUpOnceARecordingHasThem`. XF for later ones. |
 | K13 | The model underestimates collapses by bursts (`model-misses-collapse-by-burst`) | Failed attempt | XF |
 | K14 | Other starts ignore an aborted rollout's measured CPU cost (`superseding-fix-is-stuck-by-measured-cost`) | Not reproduced | The abort records the cost, and the next start's mix has it: `TestAStageLacksTheCostOfTheAbortedRolloutThatItReplaces`. |
 | K15 | An aborted rollout's revert can give a host that is behind an unrehearsed config (`catch-up-creates-unrehearsed-configs`) | Not reproduced | Only by reading: the push core seems to exclude it. |

@@ -1,4 +1,4 @@
-# unmeasured-opaque-steps-add-up (open)
+# unmeasured-opaque-steps-add-up (partly fixed)
 
 - Found by: a reviewer (a model), as the remainder of [opaque-steps-add-up](opaque-steps-add-up.md).
 - Symptom: two opaque pushes without a measured CPU cost still give a third one a plain pass. For startup times, see [opaque-startup-times-add-up](opaque-startup-times-add-up.md).
@@ -18,4 +18,16 @@
 
   Demand moves as much as an envelope within an hour, so a later recording cannot supply the reading. A reading at once would work on large services, but is a
   further minute of bake with the whole machine's CPU, which the rejected option above already is.
-- Expected failure: `TestUnmeasuredStepsOfAnOpaqueKeyAddUp`.
+- Fix, for the pushes that a recording has: A rehearsal's faults fall on samples that are hours old, so six hours of versions were missing there. The mix now has the time of each unmeasured rollout,
+  and the step of the recorded CPU across it counts as its cost: ten minutes on each side of a gap of ten, from a factor of 1.1 on, without what the request rate explains.
+  On every window of 240 generated services, whose request metrics are too coarse to explain a step:
+
+  | Profile | No cost, read as one | A cost of 17%, missed |
+  |---|---|---|
+  | `calm` | 0 | 0 |
+  | `busy` | 11.5% | 19% |
+
+  So such a cost can require an approval, but fails no stage or revert. A window with another push of the service counts for nothing.
+- Tests: `TestUnmeasuredStepsAddUpOnceARecordingHasThem`, `TestAMixMarksTheUnmeasuredRolloutsThatItsRecordingHas`.
+- Cost: For a service with such a step, the second test that measured costs have, and an approval if it lacks that headroom.
+- Open: Pushes since the recording's last minutes. The expected failure is `TestUnmeasuredStepsOfAnOpaqueKeyAddUp`.

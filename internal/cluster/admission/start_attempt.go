@@ -179,6 +179,7 @@ func (a *startAttempt) resolveStart(ctx context.Context) error {
 		return err
 	}
 	a.queued.AcceptedServices = mix.ListAcceptedServices(&pinned.Fleet, a.change.Accept, a.targets)
+	a.queued.AcceptedCallFactors = mix.ListAcceptedCallFactors(&pinned.Fleet, a.change.Accept, a.queued.AcceptedServices)
 	a.details.UnmonitoredServices = a.hub.ListUnmonitoredServices(ctx, &policy.Policy, a.listServices())
 	return nil
 }

@@ -38,12 +38,16 @@ type Push struct {
 	Baseline spec.Edit `json:"baseline,omitzero"`
 	// LatestFix holds the Zones and the Edit of the pushes that the service had after its latest fix, on top of its baseline.
 	LatestFix []Push `json:"latest_fix,omitempty"`
+	// AcceptedCallFactors has, by direct or indirect caller, the raised call_factor with which the service's baseline was accepted.
+	AcceptedCallFactors map[string]spec.Ratio `json:"accepted_call_factors,omitempty"`
 	// IsConcurrent marks, in the mix of a stage, a push of another rollout that the start of the stage's rollout was not rehearsed with.
 	IsConcurrent bool `json:"concurrent,omitempty"`
 	// IsAccepted marks a push of an unfinished or aborted rollout whose approved `accept` covers the service.
 	IsAccepted bool `json:"accepted,omitempty"`
 	// MeasuredCPUCost, unless it is 0, is the factor that opaque keys have had on the service's CPU since AppliedUnixMilli. Such a push has no edit.
 	MeasuredCPUCost spec.Ratio `json:"measured_cpu_cost,omitempty"`
+	// IsUnmeasured marks a push of opaque keys whose stages had no CPU readings. Such a push has no edit either.
+	IsUnmeasured bool `json:"unmeasured,omitempty"`
 	// MeasuredStartupTime, unless it is 0, is what the stages of the service's last rollout measured. Such a push has no edit.
 	MeasuredStartupTime spec.Duration `json:"measured_startup_time,omitempty"`
 	// StatedStartupTime is the service's startup_time at the start of that rollout, or 0 if that was a default.
@@ -143,6 +147,16 @@ func (f *Fleet) GetLatestFix(service string) (fix []Push) {
 		fix = append(fix, push.LatestFix...)
 	}
 	return fix
+}
+
+// GetAcceptedCallFactors returns the AcceptedCallFactors of a service's pushes, or nil.
+func (f *Fleet) GetAcceptedCallFactors(service string) map[string]spec.Ratio {
+	for _, push := range f.pushIndex.listPushes(service) {
+		if len(push.AcceptedCallFactors) > 0 {
+			return push.AcceptedCallFactors
+		}
+	}
+	return nil
 }
 
 // SelectEdits returns the held edits of those pushes that cover zone. The empty zone selects the pushes of all zones.

@@ -13,19 +13,40 @@ type UnrecordedCost struct {
 	Factor     spec.Ratio
 }
 
-// ListUnrecordedCosts returns the periods for which the product of the later pushes' MeasuredCPUCost is above 1, the latest first.
-func (f *Fleet) ListUnrecordedCosts(service string) (costs []UnrecordedCost) {
-	const maxFactor = 100 * spec.One
-	factorsBySample := map[int][]spec.Ratio{0: nil}
+const maxCostFactor = 100 * spec.One
+
+// ListUnrecordedCosts is AccumulateCosts for the MeasuredCPUCost of a service's pushes.
+func (f *Fleet) ListUnrecordedCosts(service string) []UnrecordedCost {
+	factorsBySample := map[int][]spec.Ratio{}
 	for _, push := range f.pushIndex.listPushes(service) {
 		if sample := f.findSampleFrom(push.AppliedUnixMilli); push.MeasuredCPUCost > 0 {
-			factorsBySample[sample] = append(factorsBySample[sample], min(push.MeasuredCPUCost, maxFactor))
+			factorsBySample[sample] = append(factorsBySample[sample], push.MeasuredCPUCost)
 		}
 	}
+	return f.AccumulateCosts(factorsBySample)
+}
+
+// ListUnmeasuredSamples returns the sorted first samples of a service's pushes with IsUnmeasured, and those at which its other pushes begin or end.
+func (f *Fleet) ListUnmeasuredSamples(service string) (unmeasured, others []int) {
+	for _, push := range f.recordedIndex.listPushes(service) {
+		if sample := f.findSampleFrom(push.AppliedUnixMilli); push.IsUnmeasured {
+			unmeasured = append(unmeasured, sample)
+		} else {
+			others = append(others, sample, f.findSampleFrom(push.RemovedUnixMilli))
+		}
+	}
+	slices.Sort(unmeasured)
+	slices.Sort(others)
+	return unmeasured, others
+}
+
+// AccumulateCosts returns the periods for which the product of the later samples' factors is above 1, the latest first. It modifies factorsBySample.
+func (f *Fleet) AccumulateCosts(factorsBySample map[int][]spec.Ratio) (costs []UnrecordedCost) {
+	factorsBySample[0] = nil
 	samples, product := slices.Sorted(maps.Keys(factorsBySample)), spec.One
 	for index := len(samples) - 1; index > 0; index-- {
 		for _, factor := range factorsBySample[samples[index]] {
-			product = min(product*factor/spec.One, maxFactor)
+			product = min(product*min(factor, maxCostFactor)/spec.One, maxCostFactor)
 		}
 		if product > spec.One {
 			costs = append(costs, UnrecordedCost{spec.Duration(samples[index-1]) * f.Interval, spec.Duration(samples[index]) * f.Interval, product})

@@ -22,6 +22,9 @@ func (s *service) addReferences(pushes []snapshot.Push) []snapshot.Push {
 	if len(pushes) > 0 {
 		pushes[0].Baseline, pushes[0].LatestFix = baseline.toEdit(), fix
 	}
+	if len(pushes) > 0 && len(baseline) > 0 && references.Baseline != nil {
+		pushes[0].AcceptedCallFactors = references.Baseline.CallFactors
+	}
 	return pushes
 }
 
@@ -147,14 +150,11 @@ func ListAcceptedServices(fleet *snapshot.Fleet, accept []spec.Acceptance, targe
 	if len(accept) == 0 {
 		return nil
 	}
-	isNamed, callers, callees := map[string]bool{}, map[string][]string{}, map[string][]string{}
+	isNamed := map[string]bool{}
 	for _, acceptance := range accept {
 		isNamed[acceptance.Service] = true
 	}
-	for _, call := range fleet.Calls {
-		caller, callee := fleet.Services[call.Caller].Name, fleet.Services[call.Callee].Name
-		callers[callee], callees[caller] = append(callers[callee], caller), append(callees[caller], callee)
-	}
+	callers, callees := indexCalls(fleet)
 	var modelled []string
 	b := newBuilder(fleet)
 	for _, target := range targets {
@@ -173,6 +173,46 @@ func ListAcceptedServices(fleet *snapshot.Fleet, accept []spec.Acceptance, targe
 	}
 	slices.Sort(services)
 	return slices.Compact(services)
+}
+
+// ListAcceptedCallFactors returns plan.Request.AcceptedCallFactors, for those of acceptedServices that accept names.
+func ListAcceptedCallFactors(pinned *snapshot.Fleet, accept []spec.Acceptance, acceptedServices []string) (factors map[string]map[string]spec.Ratio) {
+	if len(accept) == 0 {
+		return nil
+	}
+	resolveFactor := func(service string, edits []spec.Edit) spec.Ratio {
+		config, _ := pinned.Config.Resolve(service, spec.Inferred{}, edits...) // A run reports the error.
+		return config.CallFactor
+	}
+	raised := map[string]spec.Ratio{}
+	for _, service := range pinned.ServiceNames() {
+		if edits := pinned.ListCurrentEdits(service, nil); len(edits) > 0 && resolveFactor(service, edits) > resolveFactor(service, pinned.ListBaselineEdits(service)) {
+			raised[service] = resolveFactor(service, edits)
+		}
+	}
+	callers, _ := indexCalls(pinned)
+	for _, service := range acceptedServices {
+		if len(raised) == 0 || !slices.ContainsFunc(accept, func(acceptance spec.Acceptance) bool { return acceptance.Service == service }) {
+			continue
+		}
+		isCaller, own := findReachable(map[string]bool{service: true}, callers), maps.Clone(raised)
+		if maps.DeleteFunc(own, func(caller string, _ spec.Ratio) bool { return caller == service || !isCaller[caller] }); len(own) > 0 {
+			if factors == nil {
+				factors = map[string]map[string]spec.Ratio{}
+			}
+			factors[service] = own
+		}
+	}
+	return factors
+}
+
+func indexCalls(fleet *snapshot.Fleet) (callers, callees map[string][]string) {
+	callers, callees = map[string][]string{}, map[string][]string{}
+	for _, call := range fleet.Calls {
+		caller, callee := fleet.Services[call.Caller].Name, fleet.Services[call.Callee].Name
+		callers[callee], callees[caller] = append(callers[callee], caller), append(callees[caller], callee)
+	}
+	return callers, callees
 }
 
 func findReachable(isSource map[string]bool, successors map[string][]string) map[string]bool {

@@ -127,3 +127,18 @@ func TestAnAcceptMovesTheBaselineOfAPlatformKey(t *testing.T) {
 	}
 	testsupport.AssertEqual(t, "baseline after the reverts", getBaselineValue(), original)
 }
+
+func TestAnAcceptStoresTheCallsOfEarlierPushes(t *testing.T) {
+	f := newTestFleet(t, snapshottest.Fleet{
+		Services: []snapshottest.Service{{Name: "api", HostCount: 3, CPU: 0.4}, {Name: "batch", HostCount: 3, CPU: 0.4}, {Name: "db", HostCount: 3, CPU: 0.4}, {Name: "web", HostCount: 3, CPU: 0.4}},
+		Calls:    []snapshottest.Call{{Caller: "web", Callee: "api", Share: 1}, {Caller: "api", Callee: "db", Share: 1}},
+	})
+	f.commitChange("services: [batch, web], set: {call_factor: 2}")
+	request := plan.Request{AcceptedServices: []string{"db"}}
+	request.AcceptedCallFactors = ListAcceptedCallFactors(&f.pinCommitted().Fleet, []spec.Acceptance{{Service: "db"}}, request.AcceptedServices)
+	accepted := f.commitRollout(f.startChange(parseChange("services: [db], set: {cpu_cost: 2}"), request))
+	f.commitChange("services: [web], set: {call_factor: 3}")
+	testsupport.AssertEqual(t, "factors", f.pinCommitted().GetAcceptedCallFactors("db"), map[string]spec.Ratio{"web": 2 * spec.One})
+	f.revertRollout(accepted)
+	testsupport.AssertEqual(t, "factors after the revert", f.pinCommitted().GetAcceptedCallFactors("db"), nil)
+}

@@ -1,7 +1,9 @@
 package verdict_test
 
 import (
+	"math"
 	"testing"
+	"time"
 
 	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
@@ -97,6 +99,47 @@ func TestStepsOfAnOpaqueKeyAddUp(t *testing.T) {
 		result := rehearseChange(t, pushed, parseChange(pushed, "services: "+test.change), "steady-state", "no-fault", "surge-fleet")
 		if len(result.failed) > 0 || result.isPlainPass() != test.isPlainPass {
 			t.Errorf("%+v: failures %v and unverified keys %v", test, result.failed, result.Unverified)
+		}
+	}
+}
+
+func TestUnmeasuredStepsAddUpOnceARecordingHasThem(t *testing.T) {
+	const firstSample, secondSample = 620, 680
+	for name, test := range map[string]struct {
+		// The CPU and the request rate rise by these factors at each of the two samples.
+		cpuFactor, requestFactor float64
+		otherPush                snapshot.Push
+		lacksApproval, isCharged bool
+	}{
+		"costly versions":         {cpuFactor: 1.19, requestFactor: 1, isCharged: true},
+		"no request metrics":      {cpuFactor: 1.19, isCharged: true},
+		"versions without a cost": {cpuFactor: 1, requestFactor: 1},
+		"idle work":               {cpuFactor: 1, requestFactor: 0.7},
+		"more requests":           {cpuFactor: 1.19, requestFactor: 1.19},
+		"simultaneous pushes":     {cpuFactor: 1.19, requestFactor: 1, otherPush: snapshot.Push{Service: "db", MeasuredCPUCost: spec.One}},
+		"a stage":                 {cpuFactor: 1.19, requestFactor: 1, lacksApproval: true},
+	} {
+		db := snapshottest.Service{HostCount: 12, GetCPU: func(_ int, at time.Duration) float64 {
+			return 0.45 * math.Pow(test.cpuFactor, float64(min(at/(firstSample*30*time.Second), 1)+at/(secondSample*30*time.Second)))
+		}}
+		for index, sample := range []int{0, firstSample, secondSample} {
+			if test.requestFactor > 0 {
+				rate := snapshot.RoundToRatio(20_000 * math.Pow(test.requestFactor, float64(index)))
+				db.Metrics = append(db.Metrics, snapshot.MetricsPoint{FirstSample: sample, RequestsPerSecond: rate})
+			}
+		}
+		fleet, mix := newCallerFleet(t, idleService, db, ""), snapshot.Mix{LacksApproval: test.lacksApproval}
+		for _, sample := range []int{firstSample, secondSample} {
+			test.otherPush.AppliedUnixMilli = fleet.Snapshot.SampleTime(sample).UnixMilli()
+			mix.Pushes = append(mix.Pushes, snapshot.Push{Service: "db", AppliedUnixMilli: test.otherPush.AppliedUnixMilli, IsUnmeasured: true})
+			if test.otherPush.Service != "" {
+				mix.Pushes = append(mix.Pushes, test.otherPush)
+			}
+		}
+		pushed := deriveFleet(fleet, mix)
+		result := rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {image: v3}"), "surge-fleet")
+		if len(result.failed) > 0 || result.isPlainPass() == test.isCharged {
+			t.Errorf("%s: failures %v and unverified keys %v", name, result.failed, result.Unverified)
 		}
 	}
 }

@@ -267,3 +267,30 @@ func TestStepsOfAPlatformKeyAddUpBesideOtherPushes(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAcceptCoversTheLoadOfACallersEarlierPush(t *testing.T) {
+	recorded := newStatedFleet(t, snapshottest.Fleet{
+		Services: []snapshottest.Service{{Name: "cache", HostCount: 12, CPU: 0.66}, {Name: "db", HostCount: 12, CPU: 0.6}, {Name: "web", HostCount: 12, CPU: 0.1}},
+		Calls:    []snapshottest.Call{{Caller: "web", Callee: "db", Share: 1}, {Caller: "web", Callee: "cache", Share: 1, Kind: snapshot.CallSoft}},
+	})
+	for name, test := range map[string]struct {
+		acceptedFactor      spec.Ratio
+		factor, cost, edits string
+		isBlocked           bool
+	}{
+		"no stored calls":            {0, "1.1", "1.15", "[db], set: {cpu_cost: 1.1502}", true},
+		"a small step":               {110, "1.1", "1.15", "[db], set: {cpu_cost: 1.1502}", false},
+		"many small steps":           {110, "1.1", "1.25", "[db], set: {cpu_cost: 1.2502}", true},
+		"a later push of the caller": {110, "1.2", "1.15", "[db], set: {cpu_cost: 1.1502}", true},
+		"steps after fewer calls":    {120, "1.1", "1.23", "[db], set: {cpu_cost: 1.2302}", true},
+		"another callee":             {110, "1.1", "1.15", "[cache], set: {cpu_cost: 1.0002}", true},
+	} {
+		accepted := newPush("db", "cpu_cost", test.cost)
+		accepted.Baseline = newPush("db", "cpu_cost", "1.15").Edit
+		if test.acceptedFactor > 0 {
+			accepted.AcceptedCallFactors = map[string]spec.Ratio{"web": test.acceptedFactor * spec.One / 100}
+		}
+		fleet := derivePushes(recorded, newPush("web", "call_factor", test.factor), accepted)
+		testsupport.AssertEqual(t, "block with "+name, !passesWithoutApproval(t, fleet, "services: "+test.edits, "surge-fleet"), test.isBlocked)
+	}
+}
