@@ -115,7 +115,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K99 | Leads: after two restores, a key stayed unset (`revert-unsets-adopted-member`), and a lost removal was no drift | Fixed | `TestRepeatedRestoresOfARandomHistoryLoseNoValue`. It showed the second only on hosts that were behind at the backup. |
 | K100 | Lead: rehearsals on the conservative engine stayed unfinished | Not reached | |
 | K101 | Two golden digests changed without a traced cause (11539bba) | Fixed | No fault: 523d7ad4 reordered the interactions of a verdict on purpose. Its parent gives both old digests, and it gives both new ones. |
-| K102 | Lead: other services' harmless edits hide harm near the margin; the benchmark has no bundles | Partly fixed | `TestAHarmfulChangeStaysBlockedBesideOtherEdits`, and the benchmark has bundles. An edit of over 64 services is still sampled. The four weakened protections were not rerun. |
+| K102 | Lead: other services' harmless edits hide harm near the margin; the benchmark has no bundles | Partly fixed | `TestAHarmfulChangeStaysBlockedBesideOtherEdits`, and the benchmark has bundles. An edit of over 64 services is still sampled. On a `busy` fleet, three of the four weakened protections fail for all services, and `drain_time: 0s` still passes. |
 | K103 | The push simulator lacks dotted names and old disks, and judges no edited path or final file after a restore | Partly fixed | It judges edited paths, and `TestRestoreOfARandomHistoryChangesNoFile` final files. `TestRevertsInAnyOrderRestoreAYAMLFile` has dotted names, on one host without faults. The other random histories still lack them, and old disks. |
 | K104 | Checkers were loosened after failures | Partly fixed | Six excuses are gone from `test/faults` and `test/gate`. Six remain: `restoresLeftover`, `hasStageForWrite`, `hasFinalValues`, `isReimage`, `isAwaitingStage`, `checkAppliedValues`. |
 | K105 | Never tested: systemd, the image, a real kubelet, Argo and Flagger; secrets, clones and membership changes under faults (`weak-test-50`) | Not reached | |

@@ -194,8 +194,15 @@ func TestConesDoNotFailAddedHostsInARaceForSpares(t *testing.T) {
 	testsupport.AssertEqual(t, "result", result, verdict.Pass)
 }
 
-func TestHarmlessAddedHostsPassAfterPushesHaveTakenTheSpares(t *testing.T) {
+// The change adds under a ten-thousandth of a margin to the harm of the earlier pushes, in two of 32 pairs.
+func TestARoundingErrorIsNotChargedWithTheHarmOfEarlierPushes(t *testing.T) {
 	result, label := judgeAddedHosts(t, 28, 12, 50)
+	testsupport.AssertEqual(t, "label", label, oracle.Harmless)
+	testsupport.AssertEqual(t, "result", result, verdict.Pass)
+}
+
+func TestHarmlessAddedHostsPassAfterPushesHaveTakenTheSpares(t *testing.T) {
+	result, label := judgeAddedHosts(t, 36, 12, 50)
 	testsupport.AssertEqual(t, "label", label, oracle.Harmless)
 	knownbug.Expect(t, "added-hosts-fail-without-spares", result == verdict.Fail, "two more hosts fail the rack loss")
 }
