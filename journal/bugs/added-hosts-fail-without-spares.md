@@ -6,6 +6,6 @@
 - Attempts: Exact pairs [end the bias of cones](cones-fail-added-hosts.md), and not this. Inherited harm needs [no new approval](approved-harm-needs-approval-again.md), but excusing its failure too would leave steps without any bound.
 - Fix: In the first expected failure, the change added three millionths to the error rate of an unrelated service, in two of 32 pairs. Any excess counted as a step. For a bystander, one below a thousandth of a margin no longer does.
   `TestARoundingErrorIsNotChargedWithTheHarmOfEarlierPushes`. That adds no run, and steps that small can now add up in a service that the change does not load.
-- Open: Of 24 such cases on three seeds, 11 still fail: one that the oracle calls harmful, six unclear and four harmless. The oracle judges the step alone, and the sum is real: of twelve rehearsed steps on one seed, the sixth is the first to fail.
+- Open: Of 24 such cases on three seeds, 12 still fail: one that the oracle calls harmful, seven unclear and four harmless. The oracle judges the step alone, and the sum is real: of twelve rehearsed steps on one seed, the sixth is the first to fail.
   An approval instead of such a failure would move the bound on the sum from about two margins to five, so I did not build it.
 - Test: `TestHarmlessAddedHostsPassAfterPushesHaveTakenTheSpares`, an expected failure.
