@@ -71,7 +71,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K55 | A restored server counts one halt's confirmations for the next (`halt-id-ignored-after-restore`) | Fixed | `TestAConfirmationEndsOnceItsHostHasDroppedTheHalt` |
 | K56 | The console checks a rollout's state before an action's commit, not in it (`key-of-start-disables-expected-state`) | Partly fixed | `TestExpectedStateHoldsWithTheKeyOfAStart`. It remains for a resume. |
 | K57 | Outcomes take retries for demand, blame the last rollout, ignore callers, and can stay `pending` (`retries-pass-as-demand`) | Partly fixed | Retries of recorded callers: `TestRetriesOfStableCallersAreNoDemand`. Of outside clients, from the completion on: `TestRetriesOfOutsideClientsSinceTheRolloutAreNoDemand`. XF for a later onset. Harm also names the earlier rollouts that may be its cause: `TestHarmAlsoNamesThePredecessorsThatTheBaselineLacks`. Callers and `pending` remain. |
-| K58 | An explanation lacks the chain through two controllers (`explanation-lacks-joint-chain`) | Failed attempt | XF. For 0.6.0, naming a joint cause gained nothing. 54 of 55 new failures have the chain. |
+| K58 | An explanation lacks the chain through two controllers (`explanation-lacks-joint-chain`) | Failed attempt | XF. For 0.6.0, naming a joint cause gained nothing. 54 of 55 new failures have the chain. The trace has no record of an overload that only deepens. |
 | K59 | The import confuses a removed crashed host with a scale-down (`known-19`) | Not reached | |
 | K60 | The README, changelog and manual have stale figures and claims | Partly fixed | The README says which figures predate model version 8, and they await new measurements. No test. |
 | K61 | A worker can invent a verdict (`workers-are-trusted`) | Not reached | XF |
@@ -101,7 +101,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K85 | Reverse stages can exceed the budget and have no verdicts; new hosts are outside any budget (`known-29`, `known-30`, `known-31`) | Not reached | |
 | K86 | A rollout ends while a disconnected host holds the other value (`known-9`) | No fix | |
 | K87 | Chance makes harmless changes need an approval (`chance-requires-approval`) | Failed attempt | XF |
-| K88 | A few improvements and harmless changes fail (`side-effect-blocks-improvement`, `chance-blocks-harmless-change`) | Not reached | |
+| K88 | A few improvements and harmless changes fail (`side-effect-blocks-improvement`, `chance-blocks-harmless-change`) | Not reached | Measured again, and the one harmless failure traced: XF `absolute-limit-blocks-harmless-change`. The oracle calls the blocked improvement harmful. |
 | K89 | On busy fleets, 21% of versions need an approval (`fitted-envelope-fails-a-stage`) | Not reached | |
 | K90 | Other load, a caller's outage or a scale-down reverses a harmless rollout (`sustained-machine-load-reverses-rollout`, `known-16`) | Failed attempt | XF for the first |
 | K91 | After any restore, one host's drift refuses every revert (`old-disk-blocks-revert-after-any-restore`) | Fixed | `TestOldDiskBlocksNoRevertAfterAnEarlierRestore` |

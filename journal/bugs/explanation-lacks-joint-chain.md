@@ -12,3 +12,5 @@
   55 failures needed two controllers, and 54 had a chain through both. The other had no chain at all, at 1.4 margins.
 - Failed attempt: A chain also named the action of a second controller that caused the same last step. That explained none of those 55 further, and not the test's failure either.
   There the graph now has no action of the autoscaler before any overload of the violating service, and the control has nearly the same chains. I removed it.
+- Traced for 0.6.0: Freezing either controller in both runs removes over four fifths of the first pair's harm, so the test is right. A caller's new hosts start cold in minute 33, and deepen an overload that began in minute 30.
+  The trace has a record only for an overload's onset, so no rule on it can link the two. That needs a new record in the model, which was not built.

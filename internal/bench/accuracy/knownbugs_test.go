@@ -194,3 +194,11 @@ func TestTheOracleJudgesAFailureUnderTheFaultsOfItsPart(t *testing.T) {
 	}
 	t.Log(outcome.Oracle)
 }
+
+// The first pair's control fails 5.01% of the requests, and the mean of all is under the absolute limit of 5%.
+func TestAHarmlessChangeAtTheAbsoluteLimitPasses(t *testing.T) {
+	b, outcome := newBenchmark(t, 1310009, "surge-entry-points"), newOutcome("services: [review-cache], multiply: {cpu_cost: 1.061}")
+	testsupport.RequireNoError(t, b.judgeCase(t.Context(), outcome))
+	testsupport.AssertEqual(t, "label", outcome.Oracle.Label, oracle.Harmless)
+	knownbug.Expect(t, "absolute-limit-blocks-harmless-change", outcome.BlockedBy != "", "6% more CPU fails the surge")
+}
