@@ -37,8 +37,8 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K21 | After two edits, a recording counts as reflecting an undone value (`recording-assumes-replaced-aborted-value`) | Not reproduced | `TestRecordingReflectsAnAbortedValueUntilTheFirstOfTwoEdits` passes. |
 | K22 | Kubernetes stages measure neither CPU nor startup time (`envelope-of-pods-not-enforced`) | Partly fixed | CPU, with `metrics.k8s.io`: `TestStagesUnderDisturbances`. Startup time remains, and the CPU once the last old pod is gone: XF. |
 | K23 | Only a Deployment's pod template is staged and reversed, and a complete update cannot be reverted | Not reached | |
-| K24 | A harmful object passes with a compensating one that is never applied (`edit-passes-by-unapplied-object`) | Failed attempt | XF. The fix for 0.6.0 refused reviewed Helm upgrades halfway, and was undone (`helm-order-refuses-reviewed-upgrade`). Later edits no longer count on the unapplied object: `TestALaterReviewIsRehearsedOnOnlyTheAdmittedObjects`. |
-| K25 | The webhook gates no Services, routes or Secrets; Argo's and Flagger's steps check no approval or ConfigMap | Partly fixed | Flagger's blue/green, A/B and mirroring now count as steps: `TestNextStepFollowsTheController`. The rest remains. |
+| K24 | A harmful object passes with a compensating one that is never applied (`edit-passes-by-unapplied-object`) | Partly fixed | A staged template waits for it: `TestFirstStageWaitsForAnAutoscalerThatItsEditNeeds`. Later edits do not count on it: `TestALaterReviewIsRehearsedOnOnlyTheAdmittedObjects`. XF without stages, where a refusal breaks Helm upgrades (`helm-order-refuses-reviewed-upgrade`). |
+| K25 | The webhook gates no Services, routes or Secrets; Argo's and Flagger's steps check no approval or ConfigMap | Partly fixed | Flagger's blue/green, A/B and mirroring: `TestNextStepFollowsTheController`. The approval: `TestTheFirstStepNeedsTheApprovalOfItsReview`. Further kinds, and a step's ConfigMaps, would be features. |
 | K26 | An admission that commits after its timeout escapes the mutex (`late-admission-escapes-its-mutex`) | Fixed | `TestACommandIsRefusedOnceItsPremisesAreOutdated` |
 | K27 | Other rollouts see a Kubernetes change only once a recording has it (`stage-ignores-admitted-edits`) | Fixed | The tests of `test/gate/admitted_edit_test.go`: stages, incidents, reverts, and admissions beside a running rollout. |
 | K28 | A chart's unusual values file passes as an application's (`unrecognized-chart-values-pass-as-opaque`) | Partly fixed | `TestEveryChangedFileIsAccountedFor`, `TestValuesWithTheNameOfAServiceNeedAnApproval`. No fix is possible if the repository has neither the chart nor a deployer, and the fleet was not imported from Kubernetes. |

@@ -10,5 +10,7 @@
   A review derives each service's edit for every set of its objects that can be pending, in at most 15 further diffs, and the history names the object of each admission.
   Objects that the webhook does not gate count as applied, and so do a service's third and later edited ConfigMaps once its second is.
 - Rejected: attributing keys to objects, because a CPU target is a product over two.
-- Not built: holding the pods' first stage until the other objects are admitted. It would not cover a count of replicas, an autoscaler or an update without stages.
-- Tests: `TestAnEditDoesNotPassByAnotherObjectThatIsNeverApplied`, an expected failure, and `TestALaterReviewIsRehearsedOnOnlyTheAdmittedObjects`.
+- Fixed part: the first stage of a staged update waits while the modelled edit of its service fails without the pending objects. Every object is still admitted, so Helm's order passes.
+  That costs one rehearsal, and the gate's retry delay, only if an object is pending at that moment. An object that an exempt caller has applied counts as pending.
+- Open: a count of replicas, an autoscaler, an update without stages, an opaque key, and a pending object of another service.
+- Tests: `TestFirstStageWaitsForAnAutoscalerThatItsEditNeeds`, `TestAnEditDoesNotPassByAnotherObjectThatIsNeverApplied`, an expected failure, and `TestALaterReviewIsRehearsedOnOnlyTheAdmittedObjects`.

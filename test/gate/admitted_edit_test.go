@@ -1,7 +1,9 @@
 package gate
 
 import (
+	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,20 +18,52 @@ func (c *testCluster) admitCPULimit(millicores int) {
 	testsupport.AssertEqual(c, "refusal of the edit", c.requestCPULimit(millicores, false).Reason, "")
 }
 
-func (c *testCluster) requestCPULimit(millicores int, isStaged bool) (decision api.ObjectDecision) {
+// requestCPULimit has addedObjects in its review, and does not apply them.
+func (c *testCluster) requestCPULimit(millicores int, isStaged bool, addedObjects ...string) api.ObjectDecision {
 	formatDeployment := func(millicores int) string {
 		return fmt.Sprintf(`{"apiVersion": "apps/v1", "kind": "Deployment", "metadata": {"name": "api"},
 			"spec": {"template": {"spec": {"containers": [{"name": "api", "image": "api:1", "resources": {"limits": {"cpu": "%dm"}}}]}}}}`, millicores)
 	}
 	before, after := formatDeployment(1000), formatDeployment(millicores)
-	id := testsupport.RequireValue(c.Client.SubmitRehearsal(c.Context(), api.RehearsalRequest{Manifests: &api.Manifests{Base: before, Head: after}})).ID
+	manifests := &api.Manifests{Base: before, Head: after + strings.Join(addedObjects, "")}
+	if len(addedObjects) > 0 {
+		manifests.ChangeFields = map[string]json.RawMessage{"accept": []byte(`[{"service": "api", "check": "cost", "up_to": 1000}]`)}
+	}
+	id := testsupport.RequireValue(c.Client.SubmitRehearsal(c.Context(), api.RehearsalRequest{Manifests: manifests})).ID
 	testsupport.RequireValue(c.Client.WaitForRehearsal(c.Context(), id, nil))
 	c.runCommand("approve", id, "--reason", "test")
+	return c.requestAdmission(api.ObjectAdmissionRequest{OldObject: before, NewObject: after, IsStaged: isStaged})
+}
+
+func (c *testCluster) requestAdmission(request api.ObjectAdmissionRequest) (decision api.ObjectDecision) {
 	c.waitUntil("the gate has rehearsed the edit", func() bool {
-		decision = testsupport.RequireValue(c.Client.AdmitObject(c.Context(), api.ObjectAdmissionRequest{OldObject: before, NewObject: after, IsStaged: isStaged}))
+		decision = testsupport.RequireValue(c.Client.AdmitObject(c.Context(), request))
 		return decision.RetryAfterSeconds == 0
 	})
 	return decision
+}
+
+func TestFirstStageWaitsForAnAutoscalerThatItsEditNeeds(t *testing.T) {
+	const autoscaler = `{"apiVersion": "autoscaling/v2", "kind": "HorizontalPodAutoscaler", "metadata": {"name": "api"},
+		"spec": {"scaleTargetRef": {"apiVersion": "apps/v1", "kind": "Deployment", "name": "api"}, "minReplicas": 9, "maxReplicas": 9}}`
+	for millicores, isExpectedToWait := range map[int]bool{950: false, 600: true} {
+		t.Run(fmt.Sprint(millicores), func(t *testing.T) {
+			c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.55}, "")
+			decision := c.requestCPULimit(millicores, true, autoscaler)
+			if !decision.Allowed {
+				t.Fatalf("the edit is refused: %s", decision.Reason)
+			}
+			if isExpectedToWait {
+				c.waitUntil("the gate decides on the stage", func() bool {
+					r := c.getRollout(decision.Rollout.ID)
+					return len(r.Stages) > 0 || strings.Contains(r.WaitingFor, "HorizontalPodAutoscaler/api")
+				})
+				testsupport.AssertEqual(t, "stages without the autoscaler", len(c.getRollout(decision.Rollout.ID).Stages), 0)
+				testsupport.AssertEqual(t, "refusal of the autoscaler", c.requestAdmission(api.ObjectAdmissionRequest{NewObject: autoscaler}).Reason, "")
+			}
+			c.waitUntil("the first stage has started", func() bool { return len(c.getRollout(decision.Rollout.ID).Stages) > 0 })
+		})
+	}
 }
 
 func TestStageIsAlsoRehearsedWithTheAdmittedEditsThatNoRecordingHas(t *testing.T) {

@@ -63,3 +63,19 @@ func TestAStepNeedsAReviewThatStartsAtTheStableVersion(t *testing.T) {
 	testsupport.AssertEqual(t, "a step from the review's base advances", c.requestStep("web:2", "web:1", "web:3").Allowed, true)
 	testsupport.AssertEqual(t, "a step from an earlier image advances", c.requestStep("web:1", "web:1", "web:3").Allowed, false)
 }
+
+func TestTheFirstStepNeedsTheApprovalOfItsReview(t *testing.T) {
+	c := startWebhookCluster(t)
+	const image, privilegedImage = "image: web:1", "image: web:1\n          securityContext: {privileged: true}"
+	c.Write("web.yaml", reviewtest.FormatDeployment("web"))
+	c.Commit()
+	c.Replace("web.yaml", image, privilegedImage)
+	c.Commit()
+	c.Expect(1, "twin review HEAD^ HEAD", "NEEDS AN APPROVAL")
+	decision := c.requestStep("web:1", image, privilegedImage)
+	if !strings.Contains(decision.Reason, "needs an approval") {
+		t.Fatalf("the step without an approval gets %+v", decision)
+	}
+	c.Run("twin approve --reason read " + decision.Rehearsal)
+	testsupport.AssertEqual(t, "refusal of the approved step", c.requestStep("web:1", image, privilegedImage).Reason, "")
+}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/catalog"
 	"github.com/kobaltline/twin/internal/cluster/rehearsalrecord"
@@ -193,6 +194,24 @@ func (s *Service) ListConcurrentPushes(pinned *catalog.PinnedConfig, rehearsalID
 		return err
 	})
 	return reviews.ListConcurrentPushes(&pinned.Fleet, admitted, services, own, isStored), err
+}
+
+// BuildAdmittedChange returns the result of Review.BuildStoredChange for the admitted objects of the review with rehearsalID, in the fleet of snapshotID.
+func (s *Service) BuildAdmittedChange(ctx context.Context, rehearsalID, service, snapshotID string) (change *spec.Change, pendingKeys []string, err error) {
+	var found []*reviews.Review
+	err = s.ledger.ReadLocal(func(view *ledger.View) (err error) {
+		found, err = s.reviewIndex.FindRehearsals(view, rehearsalID)
+		return cmp.Or(err, s.reviewIndex.ReadAdmissions(view))
+	})
+	if err != nil || len(found) == 0 {
+		return nil, nil, err
+	}
+	topology, err := s.catalog.GetTopology(ctx, snapshotID)
+	if err != nil {
+		return nil, nil, err
+	}
+	change, pendingKeys = found[0].BuildStoredChange(&topology.Config, service, s.reviewIndex.WasAdmitted)
+	return change, pendingKeys, nil
 }
 
 // listAdmittedReviews returns the review of each admission that a recording lacks, oldest first.

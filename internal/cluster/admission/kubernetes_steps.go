@@ -17,7 +17,7 @@ import (
 )
 
 // AdmitStep admits a step of Argo Rollouts or Flagger if a passed review leads from the stable version to the workload, no fleet-wide halt is in
-// force, and the step is within the budget of the review's stages and of the policy.
+// force, and the step is within the budget of the review's stages and of the policy. The first step also needs the review's approval.
 func (s *Service) AdmitStep(ctx context.Context, request api.StepRequest) (decision api.ObjectDecision, err error) {
 	workload, err := manifest.ParseObject(request.Workload)
 	stable, stableErr := manifest.ParseObject(request.StableWorkload)
@@ -47,8 +47,16 @@ func (s *Service) AdmitStep(ctx context.Context, request api.StepRequest) (decis
 		var policyErr error
 		policy, policyErr = s.ledger.ReadPolicy(view)
 		change, err = record.DecodeChange()
-		return cmp.Or(err, policyErr)
+		return cmp.Or(err, policyErr, s.reviewIndex.ReadAdmissions(view))
 	})
+	binding := reviews[0].FindBinding(workload.GetKey(), isApplied)
+	// An admission has checked the approval, and shortens it. A later step's recording may have the new version.
+	if err == nil && decision.Reason == "" && request.FromPercent+request.FromPodCount == 0 && !s.reviewIndex.WasAdmitted(binding) {
+		var described describedAdmission
+		if described, err = s.describeAdmission(ctx, decision.Rehearsal); err == nil && described.NeedsApproval {
+			decision.Reason = fmt.Sprintf("rehearsal %s needs an approval: `twin approve %[1]s --reason TEXT`", decision.Rehearsal)
+		}
+	}
 	if err != nil || decision.Reason != "" {
 		return decision, err
 	}
@@ -57,7 +65,7 @@ func (s *Service) AdmitStep(ctx context.Context, request api.StepRequest) (decis
 		return decision, err
 	}
 	// A workload that no recording has needed an approval, and has no stages.
-	if index, isRecorded := topology.FindService(reviews[0].FindBinding(workload.GetKey(), isApplied).Service); isRecorded {
+	if index, isRecorded := topology.FindService(binding.Service); isRecorded {
 		if excess := describeStepExcess(request, change.GetStages(), &policy.Policy, countCurrentHosts(&topology.Fleet, index)); excess != "" {
 			decision.Reason = fmt.Sprintf("%s that rehearsal %s and the policy have there; use smaller steps, or review the change with a `rollout` that has these", excess, decision.Rehearsal)
 		}

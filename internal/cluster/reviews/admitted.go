@@ -1,6 +1,7 @@
 package reviews
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -71,6 +72,22 @@ func (r *Review) selectStoredEdit(config *spec.FleetConfig, service string, isSt
 		return partialEdits[pending]
 	}
 	return manifest.SelectModelledEdit(config, r.Change, service)
+}
+
+// BuildStoredChange returns the modelled edit of service without the objects for which isStored is false, and the keys of those.
+// The change is nil if that edit is empty, or the same as with them.
+func (r *Review) BuildStoredChange(config *spec.FleetConfig, service string, isStored func(*manifest.Binding) bool) (change *spec.Change, pendingKeys []string) {
+	edit, services := r.selectStoredEdit(config, service, isStored), spec.ServiceSet{Names: []string{service}}
+	complete := manifest.SelectModelledEdit(config, r.Change, service)
+	if edit.IsEmpty() || maps.Equal(edit.Set, complete.Set) && maps.Equal(edit.Multiply, complete.Multiply) && slices.Equal(edit.Unset, complete.Unset) {
+		return nil, nil
+	}
+	for index := range r.bindings {
+		if binding := &r.bindings[index]; slices.Contains(binding.Services, service) && !isStored(binding) {
+			pendingKeys = append(pendingKeys, binding.Key)
+		}
+	}
+	return &spec.Change{Name: r.Change.Name, Services: services, Edits: []spec.ScopedEdit{{Services: services, Edit: edit}}, Accept: r.Change.Accept, Rollout: r.Change.Rollout}, pendingKeys
 }
 
 // disprovesEdit reports whether the cluster can store the edit of r only while it lacks that of admitted, whose write was then refused or reversed.

@@ -62,11 +62,17 @@ func (x *Index) addAdmittedEdits(event ledger.Event) {
 	}
 }
 
-// WasAdmitted reports whether any admission, up to the last ListAdmitted, has the edit of binding.
+// WasAdmitted reports whether any admission, up to the last ListAdmitted or ReadAdmissions, has the edit of binding.
 func (x *Index) WasAdmitted(binding *manifest.Binding) bool {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	return slices.ContainsFunc(x.admittedByKey[binding.Key], func(admitted admittedEdit) bool { return admitted.binding.HasSameEdit(binding) })
+}
+
+// ReadAdmissions makes WasAdmitted reflect view.
+func (x *Index) ReadAdmissions(view *ledger.View) error {
+	_, err := x.ListAdmitted(view, time.Now())
+	return err
 }
 
 // ListAdmitted returns the review of each admission from start on, oldest first.
