@@ -72,7 +72,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K56 | The console checks a rollout's state before an action's commit, not in it (`key-of-start-disables-expected-state`) | Partly fixed | `TestExpectedStateHoldsWithTheKeyOfAStart`. It remains for a resume. |
 | K57 | Outcomes take retries for demand, blame the last rollout, ignore callers, and can stay `pending` (`retries-pass-as-demand`) | Partly fixed | Retries of recorded callers: `TestRetriesOfStableCallersAreNoDemand`. Of outside clients, from the completion on: `TestRetriesOfOutsideClientsSinceTheRolloutAreNoDemand`. XF for a later onset. Harm also names the earlier rollouts that may be its cause: `TestHarmAlsoNamesThePredecessorsThatTheBaselineLacks`. Callers and `pending` remain. |
 | K58 | An explanation lacks the chain through two controllers (`explanation-lacks-joint-chain`) | Failed attempt | XF. For 0.6.0, naming a joint cause gained nothing. 54 of 55 new failures have the chain. The trace has no record of an overload that only deepens. |
-| K59 | The import confuses a removed crashed host with a scale-down (`known-19`) | Not reached | |
+| K59 | The import confuses a removed crashed host with a scale-down (`known-19`) | No fix | Both give the same series. `--up-query` with a lifecycle metric decides exactly. |
 | K60 | The README, changelog and manual have stale figures and claims | Partly fixed | The README says which figures predate model version 8, and they await new measurements. No test. |
 | K61 | A worker can invent a verdict (`workers-are-trusted`) | Not reached | XF |
 | K62 | An agent can invent a halt, or false health (`halts-are-unsigned`) | Failed attempt | XF |
@@ -108,7 +108,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K92 | An incident's fix skips hosts that are behind, and can wait for `min_bake`; a halt withholds values; two zones cannot roll out one key (`incident-skips-hosts-that-are-behind`) | Partly fixed | The first: `TestIncidentRules` |
 | K93 | `order` is refused beside a key that was once removed (`catch-up-keeps-position-of-removed-name`) | Not reached | |
 | K94 | Two examples' fixes fail, and one gets no suggestion (`backoff-fix-fails-on-some-recordings`, `slack-2022-fix-fails-zone-loss`, `no-suggested-probe-threshold`) | Failed attempt | XF for all |
-| K95 | Only 14 of 20 ordinary pull requests pass without a person; a renamed ConfigMap fails an upgrade once (`pruned-configmap-breaks-reversal`) | Not reached | |
+| K95 | Only 14 of 20 ordinary pull requests pass without a person; a renamed ConfigMap fails an upgrade once (`pruned-configmap-breaks-reversal`) | Not reached | A webhook can only refuse the deletion or lose the ConfigMap. Helm's `resource-policy: keep` should avoid it; that was not run. |
 | K96 | A service that can spare no host waits without a deadline (`known-25`); a rollout whose key becomes opaque stops | Not reached | |
 | K97 | Lead: a catch-up's event named no rollout in seed 6 of `scripts/check-faults` | Not reached | |
 | K98 | Leads: a revert restored a drifted value; a start made another zone's drift an override | Fixed | `TestStartKeepsTheDriftOfOtherZones`. A revert restores the drift that an approved start has saved, which the history now shows: `TestHistoryHasTheEditsThatAStartSaves`. |

@@ -34,6 +34,18 @@ The first rules asked for an approval after any edit of a pipeline that runs Hel
 Podinfo's refusals are for one name in two namespaces, which the harness's fleet lacked. That of home-ops is a commit that empties a kustomization.
 Without `ignore`, the Flux example had 14 refusals for two definitions. argoproj/argoproj-deployments has remote bases, which did not render offline: 39 of its 40 commits needed an approval.
 
+After further rules for scripts and helpers, the latest commits of the first three were measured again, with new `ignore` lists, and without the diff:
+
+| Repository | Commits | Approvals before, and after, [the rules for includers and outside files](bugs/review-misses-outside-deployers-and-imports.md) |
+|---|---|---|
+| fluxcd/flux2-kustomize-helm-example | 60 | 9, 9 |
+| stefanprodan/podinfo | 120 | 12, 10 |
+| GoogleCloudPlatform/microservices-demo | 120 | 47, 23 |
+
+Those rules added none. The drop is from two corrections: a here-document with an object no longer makes each line of its pipeline count, nor does a provider's version its Terraform.
+The total is 14%, or 10% if the 12 commits are ignored that edit only components which the cluster does not use.
+Reviews of one directory, in the first two and in home-ops, needed 6 approvals for 240 commits instead of none, all for edits of the Flux object that deploys it.
+
 ## Cost
 
 A comment edit among 11,000 manifests took 3.9, 3.9 and 5.3 s before, and 6.3, 7.5 and 6.8 s after, alternately on four shared cores. A commit of inert files renders nothing.
@@ -41,6 +53,6 @@ Remote dependencies are fetched for both revisions. A chart that calls `now` wai
 
 ## Not done
 
-- Volumes' zones and separate pools: the model has one pool for each zone, and no host that is bound to one.
-- A startup deadline below the liveness failure time, and a sidecar's share: no new approach was tried.
+- Pools of nodes in the model. The import [marks the workloads](bugs/import-ignores-zone-and-pool-bounds.md) that would need them.
+- A sidecar's share: no new approach was tried.
 - `up` has no evidence that tells a crashed and removed host from a scale-down.
