@@ -43,7 +43,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K27 | Other rollouts see a Kubernetes change only once a recording has it (`stage-ignores-admitted-edits`) | Fixed | The tests of `test/gate/admitted_edit_test.go`: stages, incidents, reverts, and admissions beside a running rollout. |
 | K28 | A chart's unusual values file passes as an application's (`unrecognized-chart-values-pass-as-opaque`) | Partly fixed | `TestEveryChangedFileIsAccountedFor`, `TestValuesWithTheNameOfAServiceNeedAnApproval`. No fix is possible if the repository has neither the chart nor a deployer, and the fleet was not imported from Kubernetes. |
 | K29 | Conditional fields and `lookup` are not reviewed (`conditional-template-is-not-reviewed`) | Fixed | Same test, and `TestEditBehindAHelperOrADependencyNeedsAnApproval` |
-| K30 | The import ignores node selectors and volumes' zones, and pools share spares (`import-ignores-zone-and-pool-bounds`) | Partly fixed | `TestImportMarksAWorkloadThatIsBoundToItsZones`, `TestWorkloadsOfOnePoolShareItsRoom`. Pools that only overlap are counted separately. |
+| K30 | The import ignores node selectors and volumes' zones, and pools share spares (`import-ignores-zone-and-pool-bounds`) | Partly fixed | `TestImportMarksAWorkloadThatIsBoundToItsZones`, `TestWorkloadsOfOnePoolShareItsRoom`. XF `overlapping-pools-count-room-twice`. |
 | K31 | A short startup deadline is not simulated, and a pushed target shifts with a sidecar (`short-startup-deadline-is-not-simulated`, `pushed-target-keeps-old-capacity`) | Partly fixed | The first: `TestDiffTranslatesProbesAsTheKubeletRunsThem`. The second needs a target that agents push to a Kubernetes service. |
 | K32 | A pod escapes a stage's hold if the webhook dies (`reinstalled-chart-holds-no-pods`) | Fixed | `TestStagesUnderDisturbances` |
 | K33 | A fleet-wide stage misses harm to one service (`stage-misses-harm-to-one-of-many-services`, `known-14`) | Partly fixed | The crash of a service's only host, among up to eleven such services: `TestCrashOfTheOnlyHostOfAServiceReversesAStageOfManyHosts`. XF for more services (`other-version-clears-one-host-crash`), and for its CPU: that attempt was undone, because it held an outage's fix. |
@@ -89,7 +89,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K73 | At 470,000 instances, latencies miss their targets and the queue grows | Partly fixed | [The measurements, and what remains](large-size.md) |
 | K74 | Bursts under a failure, and fleet-wide changes, miss their latency targets | Partly fixed | [The measurements, and what remains](where-time-goes.md) |
 | K75 | `gate.Step` takes up to 1.7 s at 40,000 hosts, and delays rollbacks | Partly fixed | [A step repeats less](push-costs.md), but a start or a revert still plans all hosts under the store's mutex. A service's summary is rebuilt whole, and a judge visits all hosts of its services. |
-| K76 | Steady Kubernetes edits outdate a review for longer than kubectl retries (`steady-edits-outdate-review`) | Fixed | `TestOutdatedEditPrecedesLaterRelatedOnes`, for rehearsals of up to 20 s. The webhook's p99 was not measured again. |
+| K76 | Steady Kubernetes edits outdate a review for longer than kubectl retries (`steady-edits-outdate-review`) | Fixed | `TestOutdatedEditPrecedesLaterRelatedOnes` tests the queue, for rehearsals of up to 20 s. No steady stream has run against a cluster. The webhook's p99 was not measured again. |
 | K77 | A rollout without pods refuses other edits (`orphaned-rollout-refuses-edits`) | Fixed | `TestAnotherEditAbortsAnOrphanedRollout` |
 | K78 | A frozen worker delays short tasks, and contention multiplies replicates (`frozen-worker-delays-short-tasks`, `contention-multiplies-replicates`) | Failed attempt | XF for both |
 | K79 | Higher priorities nearly starve a rehearsal, and a group has no checkpoint (`starved-verdict-blocks-urgent-rehearsal`) | Partly fixed | A starved rehearsal gets a tenth of a core: `TestStarvedRehearsalGetsAShareOfACore`. A predicted group still has no checkpoint, but is never a task's only attempt. A divided fleet's group never pauses a run. |

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func formatClass(name, fields string) string {
@@ -154,6 +155,27 @@ func TestWorkloadsOfOnePoolShareItsRoom(t *testing.T) {
 	}, func(fleet *snapshot.Snapshot) string {
 		return string(fleet.Config.Imported["web"][spec.UnmodelledHostLimitKey])
 	})
+}
+
+func TestWorkloadsOfOverlappingPoolsShareTheirRoom(t *testing.T) {
+	// web can use the node a, which has room for four pods. db can also use the full node b. Each may need four more pods.
+	scrape := func(s clusterScrape) {
+		for name, cores := range map[string]float64{"a": 11, "b": 1, "c": 41} {
+			s.addNode(name, map[string]float64{"cpu": cores})
+		}
+		s.addPod(newSteadyPod("api-0", "StatefulSet/api", "c", 1))
+		for index, node := range []string{"a", "a", "a", "b"} {
+			s.addPod(newSteadyPod(fmt.Sprint("web-", index), "StatefulSet/web", "a", 1))
+			s.addPod(newSteadyPod(fmt.Sprint("db-", index), "StatefulSet/db", node, 1))
+		}
+	}
+	var limits string
+	selectors := formatStatefulSet("web", "nodeSelector: {pool: a}") + formatStatefulSet("db", "nodeSelector: {disk: ssd}")
+	checkSituations(t, map[string]importCase{"overlap": {scrape, selectors, ""}}, func(fleet *snapshot.Snapshot) string {
+		limits = fmt.Sprintf("%s %s", fleet.Config.Imported["web"][spec.UnmodelledHostLimitKey], fleet.Config.Imported["db"][spec.UnmodelledHostLimitKey])
+		return ""
+	})
+	knownbug.Expect(t, "overlapping-pools-count-room-twice", limits == "8 8", "each workload gets all four pods")
 }
 
 func TestImportMarksAWorkloadThatIsBoundToItsZones(t *testing.T) {
