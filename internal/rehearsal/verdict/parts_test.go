@@ -190,7 +190,7 @@ func TestTwoEditsGetTheirOwnFaultsBesideOthers(t *testing.T) {
 			source := &testsupport.RequireValue(spec.SelectScenarios(scenario.ListBuiltIn(), []string{"changed-surge"}))[0]
 			return testsupport.RequireValue(verdict.NewEvaluation(fleet.Prepared, scenario.NewResolver(&fleet.Snapshot.Fleet), parseChange(fleet, "edits: ["+edits+"]"), source))
 		}
-		edits := "{services: [db], multiply: {cpu_cost: 1.15}}, {services: [front], set: {max_retries: 5}}"
+		edits := "{services: [db], multiply: {cpu_cost: 1.15}}, {services: [front], multiply: {cpu_cost: 1.3}}"
 		expected := newEvaluation(edits).NewRequest(verdict.PairKey{}).Run.Faults
 		for index, service := range services {
 			edits += fmt.Sprintf(", {services: [%s], set: {queue_limit: %d}}", service.Name, 1000+index)
