@@ -78,10 +78,10 @@ func findMissingValue(expected, actual any) string {
 }
 
 func TestStoredDataOfEachReleaseOpensWhole(t *testing.T) {
-	for _, commit := range []string{"57d3dfd", "bc927a7", "a6dcb8e"} {
+	for _, commit := range []string{"57d3dfd", "bc927a7", "a6dcb8e", "5bbaea3b", "60fe4f96"} {
 		for _, isBackup := range []bool{false, true} {
 			t.Run(fmt.Sprint(commit, "/backup=", isBackup), func(t *testing.T) {
-				if _, err := os.Stat("/usr/bin/python3"); err != nil && commit == "a6dcb8e" {
+				if _, err := os.Stat("/usr/bin/python3"); err != nil && commit != "57d3dfd" && commit != "bc927a7" {
 					t.Skip("the stored pusher needs Python:", err)
 				}
 				c := startCluster(t, localcluster.Options{})
@@ -91,6 +91,16 @@ func TestStoredDataOfEachReleaseOpensWhole(t *testing.T) {
 					delete(expected, "unchecked_host_count")
 					if halts, _ := expected["halts"].([]any); isBackup && len(halts) > 0 {
 						delete(halts[0].(map[string]any), "id")
+					}
+					if isBackup { // It covers the halts.
+						delete(expected, "state")
+					}
+					// This release also shows the hosts' own old value, where 0.5.0 has shown none.
+					edits, _ := expected["edits"].([]any)
+					for _, edit := range edits {
+						if edit := edit.(map[string]any); commit == "60fe4f96" && edit["old"] == nil {
+							delete(edit, "old")
+						}
 					}
 					actual := testsupport.RequireValue(client.Call[map[string]any](t.Context(), c.Client, http.MethodGet, path, nil))
 					// The server soon measures an unfinished rollout's health again, and then finds no agent.

@@ -117,3 +117,20 @@ func TestRepeatedRestoresOfARandomHistoryLoseNoValue(t *testing.T) {
 		})
 	}
 }
+
+func TestHostThatMissesAnAdoptionAfterARestoreGetsItsValue(t *testing.T) {
+	for _, hasLostValue := range []bool{false, true} {
+		f := newFleet(t, "mode=old", 4)
+		f.pushValues("A", "mode=first", atOnce)
+		f.createBackup()
+		f.setHostsConnected(hasLostValue, "h0")
+		f.pushValues("L", "mode=lost", atOnce)
+		f.setHostsConnected(false, "h0")
+		f.restoreAndWait()
+		f.adoptAndResume()
+		f.setHostsConnected(true, "h0")
+		f.waitUntilIdle()
+		f.requireFiles("mode=lost")
+		f.requireDriftedHosts("")
+	}
+}

@@ -182,8 +182,7 @@ func (s *Service) SendTrust(conn *link.Conn) {
 		select {
 		case <-changed:
 		case <-ticker.C:
-			// A follower that the leader reaches, but that cannot answer, gets heartbeats and no entries.
-			if s.ledger.GetStatus().Leader == "" || s.ledger.ReadWithTimeout(conn.Context(), func(*ledger.View) error { return nil }) != nil {
+			if !s.ledger.HasLeaderContact() {
 				return
 			}
 		case <-conn.Context().Done():

@@ -30,7 +30,7 @@ func (h *Hub) ServeWatch(conn *link.Conn) {
 	defer h.removeSession(session)
 	go repeatWhileOpen(conn, func() {
 		status := h.ledger.GetStatus()
-		conn.SendMessage(&twinv1.WatchResponse{Leader: status.IsLeader(), HasLeader: status.Leader != "", Probe: max(1, int64(time.Since(h.Presence.probeOrigin)))})
+		conn.SendMessage(&twinv1.WatchResponse{Leader: status.IsLeader(), HasLeader: h.ledger.HasLeaderContact(), Probe: max(1, int64(time.Since(h.Presence.probeOrigin)))})
 	})
 	warnings := rate.Sometimes{Interval: time.Minute}
 	for {

@@ -57,6 +57,7 @@ type Config struct {
 
 // Ledger is one running replica. It is safe for concurrent use.
 type Ledger struct {
+	contact      leaderContact
 	node         *replication.Node
 	logger       *slog.Logger
 	listServices func(ctx context.Context, snapshotID string) ([]string, error)

@@ -2,7 +2,7 @@
 """Usage: record.py RELEASED_BINARY OUTPUT.zip [--rollouts | --drain-time | --verdicts]
 
 Archives what a released binary stores: initial/ (the output of `twin init`), server-0/ after a kill, backup.zip, and
-recorded.json with the token and the API's answers. --rollouts, which needs a6dcb8e, adds hosts/ and these rollouts:
+recorded.json with the token and the API's answers. --rollouts, which needs a6dcb8e or later, adds hosts/ and these rollouts:
 complete (a mapping and a secret), reverted, aborted, halted, and an adoption. Its fleet pins a pusher executable.
 --drain-time, which needs bc927a7, adds a rollout of that key without a stage.
 --verdicts adds a failed rehearsal and a passed one under all built-in scenarios, and verdicts.json with the bytes of their answers.
