@@ -154,7 +154,7 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Push | `TestEveryForwardStage…` failed once from seed 9111 after its excuse was deleted, and passed eight later runs. It does not read the further mix of an unconfirmed write. | Developer |
 | Push | Seed 3 of `scripts/check-faults` did not name a scaled-away host. That matches what ed2e71d0 fixed, but was not rerun. | Developer |
 | Push | A moved host that lost its agent's data shows drift until another host of its new service has reported, or for good if there is none. | Developer |
-| Restore | An agent of 0.5.0 or earlier to which the lost ledger had named no key counts as a new host. | Developer |
+| Restore | Reproduced: an agent of 0.5.0 or earlier to which the lost ledger had named no key sends the request of a new host, and gets the backup's config (XF `earlier-agent-without-keys-counts-as-new`). | Developer |
 | Restore | With an agent of 0.5.0, a new host whose file is invalid at the agent's start still gets no committed config after a restore. | Developer |
 | Review | `.Files.Get` with a computed name may need an approval for nothing. | Developer |
 | Review | It follows no import of a deploying program in another language than Python, JavaScript, Ruby or Go. | Developer |
@@ -183,7 +183,6 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Tests | One rule that a [pinned seed](pinned-seeds.md) found has no test that fails without it. | Developer |
 | Tests | No search or fault plan has a storm of connections. One comparison of the [pools' trace](pool-trace.md) is neither tested nor shown redundant. | Developer |
 | Tests | `TestAnAutoscalerNeedsTheTelemetryOfItsInputs` failed once at a load average above 200, when its controller passed the timeout of 10 s. | Developer |
-| Upgrade | The repair of 0.5.0's conversion leaves the wrong default for images that lack the key. | Developer |
 | Verdicts | [After about 1,000 pushes](old-cluster.md#harmless-changes), 2 of 150 harmless changes fail on two seeds, against none on a fresh fleet. Those of the new seed add hosts, and have no label. | Developer |
 | Verdicts | Three edits, or two services of one edit, are no part, so further edits may hide their joint harm. | Developer |
 | Verdicts | `twin bench accuracy` was not rerun after the fixes for removed calls, inherited harm and added hosts. | Developer |

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -23,8 +24,6 @@ type restoredHistory struct {
 	owner  member
 	// sequence makes each value and each name unique.
 	sequence int
-	// machines holds the flags of the enrolled hosts.
-	machines map[string][]string
 }
 
 // runOperations runs each kind of operation once, in random order. It leaves out the last omittedCount.
@@ -38,7 +37,6 @@ func (h *restoredHistory) runOperations(omittedCount int) {
 		// An opaque key gets a fitted envelope.
 		func() { pushValue("image") },
 		func() { h.admitCPULimit(1000 + h.sequence) },
-		// A later recording gives the rollouts outcomes.
 		func() { h.storeRecording(fleetConfig) },
 		h.enrollHost,
 		func() {
@@ -68,20 +66,18 @@ func (h *restoredHistory) selectHost() string {
 
 func (h *restoredHistory) enrollHost() {
 	host := fmt.Sprint("api-new-", h.sequence)
-	h.machines[host] = h.prepareMachine(h.owner.expectOutput("certificate", "token", "--service", "api"))
-	h.startAgent(host, "api", h.machines[host]...)
+	token := testsupport.RequireValue(h.owner.newCommand("certificate", "token", "--service", "api").Output())
+	h.startAgent(host, "api", h.prepareMachine(string(token))...)
 	h.waitForAgents()
 	h.waitUntil("the new host has the committed config", func() bool { return h.readValue(host, "mode") != "" })
 }
 
-func (m member) expectOutput(arguments ...string) string {
-	return string(testsupport.RequireValue(m.newCommand(arguments...).Output()))
-}
-
-func (h *restoredHistory) readFiles() map[string]string {
-	files := map[string]string{}
+func (h *restoredHistory) readFiles() map[string]any {
+	files := map[string]any{}
 	for host := range h.agents {
-		files[host] = h.readHostFile(host, "config.json")
+		var values any
+		testsupport.RequireNoError(h, json.Unmarshal([]byte(h.readHostFile(host, "config.json")), &values))
+		files[host] = values
 	}
 	return files
 }
@@ -99,7 +95,7 @@ func (h *restoredHistory) readRecords() map[string]any {
 	for _, listed := range testsupport.RequireValue(h.Client.ListRollouts(h.Context())).Rollouts {
 		if listed.Status == api.RolloutComplete {
 			outcome := testsupport.RequireValue(client.Call[map[string]any](h.Context(), h.Client, http.MethodGet, "/v1/outcomes/"+listed.ID, nil))
-			records["outcome of "+listed.ID] = outcome["rollout"]
+			records["outcome of "+listed.ID] = outcome
 		}
 		records["rollout "+listed.ID] = h.getDocumentFields("/v1/rollouts/"+listed.ID, "edits", "narrowed", "started_by", "rehearsal")
 	}
@@ -119,7 +115,7 @@ func TestRestoreOfARandomHistoryKeepsItsRecordsAndChangesNoFile(t *testing.T) {
 			c.applyPolicy(teamsPolicy)
 			// With teams, nobody approves their own change.
 			c.Client = c.Client.WithToken(strings.TrimSpace(c.runCommand("token", "create", "--name", "pipeline", "--role", "operator")))
-			h := &restoredHistory{testCluster: c, random: rand.New(rand.NewPCG(seed, 3)), owner: c.newMember("ann", "--team", "backend"), machines: map[string][]string{}}
+			h := &restoredHistory{testCluster: c, random: rand.New(rand.NewPCG(seed, 3)), owner: c.newMember("ann", "--team", "backend")}
 			stranger, leaver := c.newMember("bob", "--team", "frontend"), c.newMember("cat", "--team", "backend")
 			c.completeChange("set: {mode: first}")
 			h.runOperations(0)
@@ -150,9 +146,14 @@ func TestRestoreOfARandomHistoryKeepsItsRecordsAndChangesNoFile(t *testing.T) {
 			testsupport.AssertEqual(t, "phase of the queued start", c.getRollout(queued).Phase, api.PhaseQueued)
 			h.owner.expectExit(0, "rollout", "abort", queued)
 			h.owner.expectExit(0, "rollout", "abort", halted)
-			c.runCommand("config", "adopt", "api")
-			// This rollout needs a report and a permit of every host, so any other write has happened by its end.
-			c.revertRollout(c.waitForStatus(c.startRollout(h.rehearseApproved("set: {db_password: last}")), api.RolloutComplete).ID)
+			// A start needs a report of every host, and is refused for the drift of one that has reported after the adoption.
+			var last api.Rollout
+			c.waitUntil("a rollout starts", func() bool {
+				c.runCommand("config", "adopt", "api")
+				result := clustertest.RunCommand(c, c.Cluster, "rollout", "start", c.rehearseChange("services: [api], set: {db_password: last}", fastPlan).ID, "--json")
+				return result.ExitCode == 0 && json.Unmarshal([]byte(result.Stdout), &last) == nil
+			})
+			c.revertRollout(c.waitForStatus(last.ID, api.RolloutComplete).ID)
 			for host, content := range h.readFiles() {
 				testsupport.AssertEqual(t, "file of "+host, content, files[host])
 			}

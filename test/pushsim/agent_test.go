@@ -45,9 +45,11 @@ type agent struct {
 
 	machine *rollout.Host
 	// These are the data directory.
-	diskID    string
-	stored    *twinv1.HostState
-	spellings map[string][]byte
+	diskID string
+	// omitsWasAnswered is true for an agent of release 0.5.0.
+	omitsWasAnswered bool
+	stored           *twinv1.HostState
+	spellings        map[string][]byte
 
 	isConnected, isHealthy, isReadOnly, needsRead bool
 	// isRecorded is true once a recording has the host's zone. isTracked is true once the ledger has had a report from this data directory.
@@ -226,6 +228,7 @@ func (a *agent) step() {
 	if request.DottedNames = a.dottedNames; !a.omitsStyles {
 		request.Styles, request.ReportsStyles = a.styles, true
 	}
+	request.WasAnswered = request.WasAnswered && !a.omitsWasAnswered
 	if request.DiskId = a.diskID; a.isConnected {
 		w.sendMessage(func() { w.servers[w.random.IntN(len(w.servers))].answerRequest(a, request) })
 	}

@@ -29,6 +29,20 @@ func TestRevertRestoresThePositionOfANameThatAnImageLacks(t *testing.T) {
 	knownbug.Expect(t, "push-changes-order-of-mapping", hasKnownResult(t, unquoted, content, "size: old\nmode: old\n"), "mode is appended")
 }
 
+func TestResumeAfterARestoreSparesAnEarlierAgentWithoutKeys(t *testing.T) {
+	f := newFleet(t, "mode=image", 1)
+	f.isUnchecked = true // The checker would fail the test at the write.
+	f.pushValues("A", "mode=first", atOnce)
+	f.createBackup()
+	testsupport.RequireNoError(t, f.releasePath("web", "mode"))
+	f.replaceHosts([]string{"h0"}, []string{"n0"}, "mode=image")
+	f.findAgent("n0").omitsWasAnswered = true
+	f.restoreAndWait()
+	f.resumeRollout("")
+	f.waitUntilIdle()
+	knownbug.Expect(t, "earlier-agent-without-keys-counts-as-new", hasKnownResult(t, f.findAgent("n0").file["mode"], "image", "first"), "the host gets the backup's value")
+}
+
 func TestRevertOfARunningRemovalReachesAnImageThatHasIt(t *testing.T) {
 	revertRemoval := func(f fleet) (mode string) {
 		f.startValues("A", "mode=", observableSerial)

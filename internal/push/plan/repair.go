@@ -24,6 +24,7 @@ func (d *Decision) RepairHostSpecificPaths(converted *Service) {
 	}
 	service := d.editService(converted.Name)
 	service.HostSpecific, service.PushedDigests = service.HostSpecific.Add(paths...), slices.Concat(converted.PushedDigests, service.PushedDigests)
+	service.WrongDefaults = service.WrongDefaults.Add(paths...)
 	revisions := []revision.Revision{service.Committed}
 	for _, l := range stored.locks {
 		revisions = append(revisions, l.After)
@@ -45,7 +46,7 @@ func (d *Decision) restoreOwnValues(view *hostView, paths revision.Paths) {
 	for _, write := range view.Writes {
 		own := revision.Leaf{Path: write.Path, Value: write.From}
 		isKnown := revision.Values(view.own).ListPaths().Has(own.Path) || view.committed.GetValue(own.Path) == own.Value
-		if !paths.Covers(own.Path) || own.Value == "" || isKnown || service.wasPushed(own) {
+		if !paths.Covers(own.Path) || isKnown || service.wasPushed(own) {
 			continue
 		}
 		record.Own = sortLeaves(append(slices.Clone(record.Own), own))
