@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kobaltline/twin/internal/rpc/link"
@@ -20,6 +21,8 @@ const (
 	urgentSlotCount, backgroundSlotCount = 1024, 256
 	// handshakeSlotTimeout frees the slot of a dial that waits for a retransmission or a paused relay.
 	handshakeSlotTimeout = 400 * time.Millisecond
+	// A background dial waits up to maxBackgroundDelay while urgent ones are queued.
+	maxBackgroundDelay, backgroundPollInterval = 3 * time.Second, 50 * time.Millisecond
 )
 
 // dialer opens links to the relays, with a bound on its concurrent dials.
@@ -27,6 +30,9 @@ type dialer struct {
 	tlsConfig *tls.Config
 	slots     chan struct{}
 	admission *link.Admission
+	// queuedCount counts the callers in acquireSlot. preferred is nil, or the dialer whose queued dials go first.
+	queuedCount atomic.Int64
+	preferred   *dialer
 }
 
 // dialedRelay is an open connection without streams.
@@ -43,18 +49,22 @@ type dialerPair struct {
 
 func newDialerPair(tlsConfig *tls.Config) dialerPair {
 	admission := link.NewAdmission()
-	return dialerPair{
-		urgent:     &dialer{tlsConfig, make(chan struct{}, urgentSlotCount), admission},
-		background: &dialer{tlsConfig, make(chan struct{}, backgroundSlotCount), admission},
-	}
+	urgent := &dialer{tlsConfig: tlsConfig, slots: make(chan struct{}, urgentSlotCount), admission: admission}
+	return dialerPair{urgent, &dialer{tlsConfig: tlsConfig, slots: make(chan struct{}, backgroundSlotCount), admission: admission, preferred: urgent}}
 }
 
 // acquireSlot serves its callers in order. It also returns when ctx ends.
 func (d *dialer) acquireSlot(ctx context.Context) (releaseSlot func()) {
+	deadline := time.Now().Add(maxBackgroundDelay)
+	d.queuedCount.Add(1)
+	defer d.queuedCount.Add(-1)
 	select {
 	case <-ctx.Done():
 		return func() {}
 	case d.slots <- struct{}{}:
+	}
+	for d.preferred != nil && d.preferred.queuedCount.Load() > 0 && time.Now().Before(deadline) && ctx.Err() == nil {
+		sleep(ctx, backgroundPollInterval)
 	}
 	d.admission.WaitForCPU(ctx)
 	releaseSlot = sync.OnceFunc(func() { <-d.slots })

@@ -184,3 +184,20 @@ func TestClearedHaltIsHeldAgainAfterARestoreMayHaveBeenMissed(t *testing.T) {
 		testsupport.AssertEqual(t, "halt "+id+" is held", a.hosts[0].machine.ReceiveNotice(&twinv1.HaltNotice{Halt: halt}), true)
 	}
 }
+
+func TestBackgroundDialWaitsForQueuedUrgentOnesButNotForever(t *testing.T) {
+	for _, urgentDelay := range []time.Duration{0, time.Second, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			dialers, startTime := newDialerPair(nil), time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), urgentDelay)
+			defer cancel()
+			dialers.urgent.slots = make(chan struct{})
+			go dialers.urgent.acquireSlot(ctx)
+			synctest.Wait()
+			dialers.background.acquireSlot(t.Context())()
+			if excess := time.Since(startTime) - min(urgentDelay, maxBackgroundDelay); excess < 0 || excess > backgroundPollInterval {
+				t.Errorf("the dial waited %v for an urgent one that was queued for %v", time.Since(startTime), urgentDelay)
+			}
+		})
+	}
+}
