@@ -28,6 +28,8 @@ One or two runs on a loaded machine, where equal runs differ by up to a factor o
 | Its rollback | 5 s | 7.4 s | 3.7 and 3.5 s |
 | 200 small rollouts, unread and polled | Equal | 94 and 99 s, with another script | 52.9 and 53.4 s; **62.8 and 70.9 s** |
 
+Later, at 47b591d7 on 8 reserved cores, one further key took 13.3 s until its first stage, 1.7 s for that stage and 2.7 s for its rollback. A second run, whose servers were profiled during the start, took **20.7**, **2.1** and 3.1 s.
+
 ## Profiles of the start
 
 Core-seconds in single profiled runs; the later one precedes the last changes.
@@ -79,6 +81,11 @@ The single link stays because it halves the polls, which are 8,000 a second at 4
 
 - **Requests with only the changed values.** A server of 0.5.0 would take one for a host without keys, so it needs a negotiation, and a memory of each host's last report on every server. Encoding and decoding the values is now about a tenth of a start.
 - **No commit at a start.** `Host.ReportedPaths` and `ReconciledPaths` decide which values are a host's own, and most rules of restores read them.
+
+## Could other steps starve one?
+
+A tester suspected `DigestModel`, which voids a pass whenever modelled values that can affect it have changed. Starts do not change it, and completions and reverts wait behind the step that they conflict with:
+the case `completions-starve-start` of `TestEveryRolloutMakesProgress` runs those in a loop. Only adoptions, incidents and edits of `fleet.yaml` remain, and their values must be rehearsed.
 
 ## 470,000 instances
 

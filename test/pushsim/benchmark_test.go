@@ -46,7 +46,7 @@ func (f *largeFleet) applyCommand(kind string, input any) {
 	}
 }
 
-func newLargeFleet(b *testing.B, random *rand.Rand) (f *largeFleet, names []string) {
+func newLargeFleet(b testing.TB, random *rand.Rand, hostCount, serviceCount int) (f *largeFleet, names []string) {
 	f = &largeFleet{mirror: records.NewMirror(records.DefaultMaxReverseBake), reports: map[string]*plan.Report{}}
 	f.store = testsupport.RequireValue(storage.Open(storage.Options{Directory: b.TempDir(), Logger: slog.New(slog.DiscardHandler)}))
 	b.Cleanup(func() { _ = f.store.Close() })
@@ -54,14 +54,14 @@ func newLargeFleet(b *testing.B, random *rand.Rand) (f *largeFleet, names []stri
 		f.applyCommand(kind, struct{}{})
 	}
 	f.applyCommand("set_policy", map[string]any{"rules": ledger.PolicyRules{
-		MaxStageHosts: *benchmarkHostCount / 10, MaxActiveHosts: *benchmarkHostCount / 5, MaxServicePercent: 25 * spec.One, Scenarios: []ledger.ScenarioReference{builtIn.Rollback},
+		MaxStageHosts: hostCount / 10, MaxActiveHosts: hostCount / 5, MaxServicePercent: 25 * spec.One, Scenarios: []ledger.ScenarioReference{builtIn.Rollback},
 	}})
 	f.applyCommand("save_verdict", ledger.Verdict{Key: ledger.VerdictKey{Change: "mix", Snapshot: "mix", Scenario: "rollback"}, Result: ledger.ResultPass, Canonical: []byte("pass")})
-	for index := range *benchmarkServiceCount {
+	for index := range serviceCount {
 		names = append(names, fmt.Sprint("service-", index))
 	}
 	var hosts []string
-	for index := range *benchmarkHostCount {
+	for index := range hostCount {
 		// Every service has a host, and the first ones have thousands.
 		service := names[index%len(names)]
 		if fraction := random.Float64(); index >= len(names) {
@@ -153,7 +153,7 @@ func BenchmarkTwoHundredRollouts(b *testing.B) {
 	}
 	for b.Loop() {
 		random := rand.New(rand.NewPCG(1, 0))
-		f, names := newLargeFleet(b, random)
+		f, names := newLargeFleet(b, random, *benchmarkHostCount, *benchmarkServiceCount)
 		queuedCount := 0
 		for f.now < time.Hour {
 			for fleetWideCount := 0; len(f.mirror.State.ListRollouts()) < rolloutCount; queuedCount++ {
