@@ -1,10 +1,8 @@
 package stagesim
 
 import (
-	"strings"
 	"testing"
 
-	"github.com/kobaltline/twin/api/spec"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/test/testsupport/knownbug"
@@ -29,20 +27,4 @@ func TestValueThatHangsTheHostsOfOneZoneAfterTheirBakeIsReversed(t *testing.T) {
 		}
 	})
 	knownbug.Expect(t, "hosts-lost-one-stage-later-pass", f.Rollout.Status == plan.StatusComplete && f.countRemovedHosts()["api"] >= 3, "the rollout completes")
-}
-
-func TestFixOfDownHostsIsNotHeldByTheRestoredCPUOfTheirCallee(t *testing.T) {
-	f := startOutage(t, 12, 500)
-	f.Stages = []spec.Stage{{Budget: spec.Budget{Hosts: 4}}}
-	f.Services, f.Limits.Services["db"] = []string{"api", "db"}, f.Limits.Services["api"]
-	f.connectHost("db", 0)
-	repairHost := f.onApply
-	f.onApply = func(host string) {
-		// The repaired hosts of api call db again.
-		if repairHost(host); host == "db0" {
-			f.answers[host].PastCpuMillicores = 250
-		}
-	}
-	f.runFor(1500)
-	knownbug.Expect(t, "restored-callee-cpu-holds-outage-fix", strings.Contains(f.describeState(), "cpu_cost") && len(f.Records) < 13, "the fix waits with most hosts down")
 }

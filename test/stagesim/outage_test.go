@@ -86,11 +86,108 @@ func TestCPUOnHealthyHostsReversesOnlyIfMostHostsWereUp(t *testing.T) {
 }
 
 func TestFixOfAnOutageStillReversesIfItsHostsFail(t *testing.T) {
+	// Repaired hosts are kept only while the value has failed on no host that was up.
+	for downCount, expectsReversal := range map[int]bool{8: true, 12: false} {
+		f := startOutage(t, downCount, 500)
+		f.runFor(300)
+		repairHost := f.onApply
+		f.onApply = func(host string) {
+			if downCount < 12 && f.agents[host].GetUnavailable() {
+				repairHost(host)
+			} else {
+				f.failHost(host, true)
+			}
+		}
+		f.runFor(2000)
+		actual := []bool{f.Rollout.IsReversed, f.Rollout.Status == plan.StatusComplete, strings.Contains(f.describeState(), "turned unhealthy")}
+		testsupport.AssertEqual(t, f.describeState(), actual, []bool{expectsReversal, false, true})
+	}
+}
+
+func TestValueThatStartsNoHostReversesOnceAMajorityHasIt(t *testing.T) {
 	f := startOutage(t, 12, 500)
-	f.runFor(300)
-	f.onApply = func(host string) { f.failHost(host, true) }
+	f.onApply = func(string) {}
+	f.runFor(2000)
+	testsupport.AssertEqual(t, "IsReversed and listed hosts", []any{f.Rollout.IsReversed, len(f.Records)}, []any{true, 7})
+}
+
+func TestOutageOfOneServiceLetsNoCostlyValueSpreadInAnother(t *testing.T) {
+	f := startOutage(t, 12, 500)
+	f.Services = []string{"api", "web"}
+	repairHost := f.onApply
+	f.onApply = func(host string) {
+		if repairHost(host); strings.HasPrefix(host, "web") {
+			f.answers[host].CpuMillicores = 1000
+		}
+	}
+	f.runFor(3000)
+	testsupport.AssertEqual(t, f.describeState(), []bool{strings.Contains(f.describeState(), "cpu_cost"), len(f.Records) <= 7}, []bool{true, true})
+}
+
+// watchCaller makes web a hard caller of api, which alone is changed.
+func (f *testFleet) watchCaller() {
+	limits := f.Limits.Services["api"]
+	limits.Callers = []string{"web"}
+	f.Services, f.Limits.Services["api"] = []string{"api"}, limits
+}
+
+func TestEndedOutageOfACallerExcusesNoLaterErrors(t *testing.T) {
+	for stageStartErrorRate, expectsReversal := range map[spec.Ratio]bool{0: true, spec.One / 5: false} {
+		f := newTestFleet(t, 1, 3)
+		f.watchCaller()
+		f.exportSeries("")
+		f.Signals.StageStartErrorRates = map[string]int64{}
+		for index := range 12 {
+			name := fmt.Sprint("web", index)
+			f.Signals.ErrorRates[name] = health.Reading{IsKnown: true, Before: int64(spec.One * 6 / 10), After: int64(spec.One * 4 / 10)}
+			f.Signals.StageStartErrorRates[name] = int64(stageStartErrorRate)
+		}
+		f.runFor(1000)
+		testsupport.AssertEqual(t, f.describeState(), []any{f.Rollout.IsReversed, len(f.Records)}, []any{expectsReversal, 1})
+	}
+}
+
+func TestOutageExplainsNoCrashOfACallerThatItDidNotAffect(t *testing.T) {
+	f := startRequestErrors(t, spec.One*6/10, 500, 500)
+	f.watchCaller()
+	f.runFor(30)
+	for index := range 12 {
+		f.failHost(fmt.Sprint("web", index), true)
+		f.answers[fmt.Sprint("web", index)].FailingMillis = 20_000
+	}
+	f.runFor(30)
+	testsupport.AssertEqual(t, f.describeState(), f.Rollout.IsReversed, true)
+}
+
+func TestHostsThatJoinWhileTheLastStageWaitsGetTheFix(t *testing.T) {
+	f := startOutage(t, 12, 500)
+	f.exportSeries("api")
+	repairHost := f.onApply
+	f.onApply = func(host string) {
+		repairHost(host)
+		f.Signals.ErrorRates[host] = health.Reading{IsKnown: true, After: int64(spec.One / 2)}
+	}
+	f.expectRun(2000, "0s stage 1, 122s stage 3, 244s stage 3, 366s stage 3, 488s stage 2", "rose by 50.0 points; twin does not reverse")
+	f.connectHost("api", 12)
+	f.failHost("api12", false)
 	f.runFor(1000)
-	testsupport.AssertEqual(t, "IsReversed", f.Rollout.IsReversed, true)
+	testsupport.AssertEqual(t, f.describeState(), []any{f.answers["api12"].GetHealthy(), f.Rollout.Status}, []any{true, plan.StatusForward})
+}
+
+func TestFixOfDownHostsIsNotHeldByTheRestoredCPUOfTheirCallee(t *testing.T) {
+	f := startOutage(t, 12, 500)
+	f.Stages = []spec.Stage{{Budget: spec.Budget{Hosts: 4}}}
+	f.Services, f.Limits.Services["db"] = []string{"api", "db"}, f.Limits.Services["api"]
+	f.connectHost("db", 0)
+	repairHost := f.onApply
+	f.onApply = func(host string) {
+		// The repaired hosts of api call db again.
+		if repairHost(host); host == "db0" {
+			f.answers[host].PastCpuMillicores = 250
+		}
+	}
+	f.runFor(1500)
+	testsupport.AssertEqual(t, f.describeState(), f.Rollout.Status, plan.StatusComplete)
 }
 
 func TestControllerSettingWaitsWhileAllItsHostsAreDown(t *testing.T) {

@@ -6,6 +6,8 @@ import "github.com/kobaltline/twin/api/spec"
 const (
 	// minOutageErrorRate is the share of failed requests from which a host counts as part of an outage.
 	minOutageErrorRate = one / 10
+	// minSevereErrorRate is the share from which a host has little to lose by a further stage.
+	minSevereErrorRate = one / 2
 	// DemandTolerance allows for the change of demand since the start of an outage, which no comparison group cancels.
 	DemandTolerance = spec.One * 115 / 100
 )
@@ -18,10 +20,36 @@ func HasEndedErrors(rate Reading) bool {
 	return rate.IsKnown && rate.Before-rate.After >= minOutageErrorRate
 }
 
-// Outage sums the hosts of one changed service, to tell whether the value has ended an outage, and at what CPU.
+// Past is what the health checks of a host have shown with the old value.
+type Past uint8
+
+// Pasts.
+const (
+	PastUp Past = iota
+	PastCrashLoop
+	PastDown
+)
+
+// OutageHost is the input of Outage.AddHost.
+type OutageHost struct {
+	Host
+	Past Past
+	// IsOriginal is true if the service had the host at the start of the rollout.
+	IsOriginal, IsCrashLooping bool
+	// HealthyCPU has the CPU from before the outage as Before.
+	HealthyCPU Reading
+}
+
+// Outage sums the hosts of one service, to tell whether it fails with the old value, and whether the new one repairs it.
 type Outage struct {
 	// The counts cover the hosts that the service had at the start of the rollout. observedCount omits those that have left without a stage.
 	originalCount, observedCount, failingCount, repairedCount int64
+	// lossSum sums their shares of failed requests with the old value.
+	lossSum int64
+	// updatedCount counts the hosts with the value, and startedCount those among them that were down, and have since passed a health check.
+	updatedCount, startedCount int64
+	// remaining counts the present hosts without the value, and those among them that fail at all, severely or wholly.
+	remaining struct{ hostCount, failingCount, severeCount, downCount int64 }
 	// baselineCount counts the hosts whose CPU before the outage is known, and pairedCPU has their sums.
 	baselineCount int64
 	pairedCPU     Reading
@@ -30,22 +58,47 @@ type Outage struct {
 	oldValueCPU Reading
 }
 
-// AddHost adds a present or former host. wasDown is true if it failed its health check when its stage began. cpu.Before is from before the outage.
-func (o *Outage) AddHost(host Host, isOriginal, wasDown bool, cpu Reading) {
+// getLoss returns the share of the host's requests that fail with the old value.
+func (h *OutageHost) getLoss() (loss int64) {
+	if h.Past == PastDown || h.Cohort == CohortOther && (h.State == StateDown || h.State == StateFailing) {
+		return one
+	}
+	if loss = h.ErrorRate.Before; h.Cohort == CohortOther {
+		loss = h.ErrorRate.After
+	}
+	if h.Past == PastCrashLoop {
+		loss = max(loss, minOutageErrorRate)
+	}
+	return min(loss, one)
+}
+
+// AddHost adds a present or former host.
+func (o *Outage) AddHost(host OutageHost) {
+	cpu, loss, isUpdated := host.HealthyCPU, host.getLoss(), host.Cohort != CohortOther
 	if host.State != StateHealthy {
 		// Its requests go to the others, so only sums are comparable.
 		cpu.After = 0
 	}
-	if o.totalCPU += cpu.After; !isOriginal {
+	if isUpdated {
+		o.updatedCount++
+		o.startedCount += countIf(host.Past == PastDown && (host.State == StateHealthy || host.State == StateFailing))
+	} else if host.State != StateLost {
+		o.remaining.hostCount++
+		o.remaining.failingCount += countIf(loss >= minOutageErrorRate)
+		o.remaining.severeCount += countIf(loss >= minSevereErrorRate)
+		o.remaining.downCount += countIf(host.State == StateDown || host.State == StateFailing)
+	}
+	if o.totalCPU += cpu.After; !host.IsOriginal {
 		return
 	}
-	if o.originalCount++; host.State == StateLost && !wasDown {
+	if o.originalCount++; host.State == StateLost && host.Past == PastUp {
 		return
 	}
+	o.lossSum += loss
 	switch o.observedCount++; {
-	case host.Cohort != CohortOther && host.State == StateHealthy && (wasDown || HasEndedErrors(host.ErrorRate)):
+	case isUpdated && host.State == StateHealthy && (host.Past != PastUp && !host.IsCrashLooping || HasEndedErrors(host.ErrorRate)):
 		o.repairedCount++
-	case wasDown || host.Cohort == CohortOther && (host.State == StateDown || host.State == StateFailing || host.ErrorRate.After >= minOutageErrorRate):
+	case host.Past != PastUp || !isUpdated && loss >= minOutageErrorRate:
 		o.failingCount++
 	}
 	if cpu.IsKnown {
@@ -53,16 +106,49 @@ func (o *Outage) AddHost(host Host, isOriginal, wasDown bool, cpu Reading) {
 	}
 }
 
-// IsEndedByValue reports whether most hosts, and at least minHostCount, fail with the old value, and one is healthy with the new one.
-func (o *Outage) IsEndedByValue(minHostCount int64) bool {
+func countIf(isTrue bool) int64 {
+	if isTrue {
+		return 1
+	}
+	return 0
+}
+
+// HasMostHosts reports whether most hosts, and at least minHostCount, fail with the old value.
+func (o *Outage) HasMostHosts(minHostCount int64) bool {
 	count := o.failingCount + o.repairedCount
-	return o.repairedCount > 0 && count >= minHostCount && 2*count > o.observedCount
+	return count >= minHostCount && 2*count > o.observedCount
+}
+
+// HasRepairedHost reports whether a host that failed with the old value is healthy with the new one.
+func (o *Outage) HasRepairedHost() bool { return o.repairedCount > 0 }
+
+// GetLoss returns the share of the service's requests that fail with the old value.
+func (o *Outage) GetLoss() int64 { return o.lossSum / max(1, o.observedCount) }
+
+// NeedsNextStage reports whether the hosts without the value would lose more by a wait than by that value, which may be costly.
+// Without a repaired host, a service may need a quorum to start, and any number of hosts to bear its load.
+func (o *Outage) NeedsNextStage(isCostly bool) bool {
+	count := o.remaining.failingCount
+	switch {
+	case o.repairedCount == 0 && o.startedCount == 0 && o.updatedCount > o.remaining.hostCount:
+		return false
+	case o.repairedCount == 0:
+		count = o.remaining.downCount
+	case isCostly:
+		count = o.remaining.severeCount
+	}
+	return 2*count > o.remaining.hostCount
 }
 
 // MeasureCPUFactor returns the factor on the CPU since before the outage, or 0 if it is unknown. That is the factor of the same hosts, or that of
 // the whole service if it is larger, because an autoscaler hides a cost from each host.
 func (o *Outage) MeasureCPUFactor() spec.Ratio {
-	cpu := max(o.pairedCPU.After, o.totalCPU*o.baselineCount/max(1, o.originalCount))
+	totalCPU := o.totalCPU * o.baselineCount / max(1, o.originalCount)
+	if o.MeasureDemandFactor() > DemandTolerance {
+		// The CPU of saturated hosts lacks the demand that they failed, which added hosts now serve.
+		totalCPU = totalCPU * (one - o.GetLoss()) / one
+	}
+	cpu := max(o.pairedCPU.After, totalCPU)
 	if o.pairedCPU.Before == 0 || cpu == 0 {
 		return 0
 	}

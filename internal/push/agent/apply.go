@@ -111,12 +111,12 @@ func getNextRetryDelay(previous time.Duration) time.Duration {
 	return min(max(readInterval, 2*previous), maxWriteRetryDelay)
 }
 
-// scheduleReloadRetry needs h.mutex. A failed reload of a stage's value reverses that stage. No such remedy
-// follows a revert, a catch-up or a controller's value, so their reloads are repeated until they succeed.
+// scheduleReloadRetry needs h.mutex. A failed reload of a stage's value on a running service reverses that stage. No such remedy follows
+// on a service that was down, or after a revert, a catch-up or a controller's value, so those reloads are repeated until they succeed.
 func (h *host) scheduleReloadRetry() {
 	stages := h.machine.GetActivation().GetStages()
 	isCatchUp := len(stages) > 0 && !slices.ContainsFunc(stages, func(stage *twinv1.PermitStage) bool { return !stage.GetCatchUp() })
-	if !h.target.hasReloadFailed() || !h.machine.HasReverted() && !isCatchUp && !h.agent.config.IsController {
+	if !h.target.hasReloadFailed() || h.machine.WasHealthy() && h.history.previousCrashLoopStart == 0 && !h.machine.HasReverted() && !isCatchUp && !h.agent.config.IsController {
 		h.nextReloadAt, h.reloadRetryDelay = 0, 0
 		return
 	}
@@ -140,6 +140,7 @@ func (h *host) failWrite(err error) {
 func (h *host) recordApply(permit *twinv1.Permit, startedAt time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.history.recordWrite(readBootClock())
 	for _, stage := range permit.GetStages() {
 		if stage.GetMerged() {
 			continue

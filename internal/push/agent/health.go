@@ -125,7 +125,7 @@ func (h *host) answerSurvey(invitation *twinv1.Invitation) {
 		// A reload that is under way has not failed, however long it takes.
 		report.FailingMillis = 0
 	}
-	report.WasHealthy = h.history.hasPassed || h.machine.WasHealthy()
+	report.WasHealthy = h.history.hasPassed && !h.target.hasReloadFailed() || h.machine.WasHealthy()
 	if status, isReplica := h.getReplicaStatus(); isReplica {
 		status.adjustReport(report)
 	}

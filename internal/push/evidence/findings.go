@@ -26,7 +26,7 @@ func decodeSuspects(suspects []plan.Suspect, watched []*watchedService) map[heal
 
 // collectFindings returns what the next stage's judgement depends on.
 func (a *assessment) collectFindings(judgement plan.Judgement) plan.Findings {
-	findings := plan.Findings{IsRepeat: judgement == plan.JudgementInconclusive, ExcessLosses: a.excessLosses}
+	findings := plan.Findings{IsRepeat: judgement == plan.JudgementInconclusive || a.isUntested, ExcessLosses: a.excessLosses}
 	// Hosts that were down or could not write say nothing against the values of a catch-up.
 	if a.isCatchUp() && findings.IsRepeat && a.Cause == health.CheckEvidence && (a.isInterrupted || a.testedCount == 0) {
 		return a.Findings

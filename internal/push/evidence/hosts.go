@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/model/health"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/rollout"
 )
@@ -26,6 +27,23 @@ func (h *observedHost) getOutcome() plan.Outcome {
 		return plan.OutcomeUnapplied
 	}
 	return h.listing.Outcome
+}
+
+// getPast returns the host's health with the old value. For a host that lacks the value, only a crash loop is not in its state.
+func (h *observedHost) getPast() health.Past {
+	switch {
+	case h.listing != nil && h.listing.WasDown:
+		return health.PastDown
+	case h.report.GetWasCrashLooping(), h.listing == nil && h.report.GetCrashLooping():
+		return health.PastCrashLoop
+	}
+	return health.PastUp
+}
+
+// hasPastCPU reports whether the reported past CPU is comparable with the current one. That of an outage is so only while it lasts.
+// A replica reports the CPU of its workload before the rollout.
+func (h *observedHost) hasPastCPU(cohort health.Cohort) bool {
+	return cohort != health.CohortStage || h.getPast() == health.PastUp || h.report.GetCrashLooping() || plan.IsReplicaName(h.name, h.listing.Service)
 }
 
 // watchedService is a service with a listed host, or a hard caller of one. A host that moves is in both of its services.

@@ -10,19 +10,69 @@ import (
 	"github.com/kobaltline/twin/internal/push/revision"
 )
 
-// endedOutage is a changed service whose hosts fail with the old value, and recover with the new one.
-type endedOutage struct {
+// outage is a watched service that fails with the old value.
+type outage struct {
+	health.Outage
 	service string
-	// These are the results of health.Outage.MeasureCPUFactor and MeasureDemandFactor.
-	cpuFactor, demandFactor spec.Ratio
+	// isCaller is true for a caller that has recovered only in part since the start of the rollout. Outage is then empty.
+	isCaller bool
 }
 
-// addOutage adds the service of entries and turnover to endedOutages, if it is one.
+// isImproved reports whether a reversal may leave the service worse off.
+func (o outage) isImproved() bool { return o.isCaller || o.HasRepairedHost() }
+
+func isRepaired(outages []outage, service string) bool {
+	return slices.ContainsFunc(outages, func(o outage) bool { return o.service == service && o.HasRepairedHost() })
+}
+
+// allowForOutages returns the assessment that decides the stage. a compares each signal with the normal state. If it objects
+// during an outage, a second one omits what the outage can explain, and so compares with the old value. Only that one can undo a repair,
+// or stop the stages before hosts that still fail. Once none is left, the rollout waits for the normal state.
+func (a *assessment) allowForOutages() *assessment {
+	if len(a.outages) == 0 || a.Decision <= health.DecisionPass {
+		return a
+	}
+	residual := assessStage(a.Observation, a.watched, a.answeredAt, a.outages)
+	if residual.hasFailures() {
+		return residual
+	}
+	isCostly := a.Measurements[health.CheckCPU].Decision > health.DecisionPass || a.Measurements[health.CheckStartupTime].Decision > health.DecisionPass
+	if !slices.ContainsFunc(a.outages, func(o outage) bool {
+		return o.NeedsNextStage(isCostly) && (a.HasRequiredHost || a.hasUnlistedHost(o.service))
+	}) {
+		a.isExplained = true
+		return a
+	}
+	residual.isExplained, residual.needsNextStage = true, true
+	changedCount := len(slices.DeleteFunc(slices.Clone(a.outages), func(o outage) bool { return o.isCaller }))
+	// The next stage may be larger only if it cannot reach a service that is up.
+	if residual.Cause == health.CheckEvidence && residual.Decision > health.DecisionPass && residual.hasOnlyDownHosts() {
+		if residual.Decision, residual.isUntested = health.DecisionPass, true; changedCount < a.TargetCount {
+			residual.Decision = health.DecisionRepeat
+		}
+	}
+	return residual
+}
+
+// hasFailures reports whether a check has confirmed that hosts or requests fail. A stage that waits for long loses its hosts
+// to scale-downs, and with them its evidence. A check of the evidence that names a service has seen its hosts fail.
+func (a *assessment) hasFailures() bool {
+	isHarm := func(measured health.Measurement) bool { return measured.Decision == health.DecisionReverse }
+	hasFailedService := isHarm(a.Measurements[health.CheckEvidence]) && a.Measurements[health.CheckEvidence].Service != health.AllServices
+	return hasFailedService || slices.ContainsFunc(a.Measurements[health.CheckFailedHosts:health.CheckCPU], isHarm)
+}
+
+// hasOnlyDownHosts reports whether the stage has been applied, and all updated hosts were down and still are.
+func (a *assessment) hasOnlyDownHosts() bool {
+	return a.latestTested.hostCount == 0 && a.confirmedCount == len(a.Stage.Writes)
+}
+
+// addOutage adds the changed service of entries and turnover to outages, if it has one.
 func (a *assessment) addOutage(service *watchedService, limits *ServiceLimits) {
 	if service.isCaller || a.isCatchUp() {
 		return
 	}
-	var outage health.Outage
+	added := outage{service: service.name}
 	// With no host outside the stage, only the rate just before it shows whether the errors had ended without the value.
 	hasOnlyStageHosts := a.Signals != nil && !slices.ContainsFunc(a.entries, func(entry health.Host) bool {
 		return entry.Cohort == health.CohortEarlier || entry.Cohort == health.CohortOther && entry.ErrorRate.IsKnown
@@ -33,18 +83,54 @@ func (a *assessment) addOutage(service *watchedService, limits *ServiceLimits) {
 		cpu := newReading(before, after, minCPUMillicores, limits.Envelope.CPUCost)
 		cpu.IsKnown = cpu.IsKnown && before > 0 && (after > 0 || entry.State != health.StateHealthy)
 		isOriginal := member.IsOriginal && (member.IsConnected || member.HasLeftSince(a.FirstStage.LifecycleClock))
-		wasDown := host.listing != nil && host.listing.WasDown
 		if hasOnlyStageHosts && a.sinceStageStart[index].ErrorRate.IsKnown {
 			entry.ErrorRate.Before = min(entry.ErrorRate.Before, a.sinceStageStart[index].ErrorRate.Before)
 		}
-		outage.AddHost(entry, isOriginal, wasDown, cpu)
-		if pastCPU := host.report.GetPastCpuMillicores(); entry.Cohort == health.CohortStage && !wasDown && cpu.IsKnown && pastCPU > 0 {
-			outage.AddOldValueCPU(cpu.Before, pastCPU)
+		added.AddHost(health.OutageHost{Host: entry, Past: host.getPast(), IsOriginal: isOriginal, IsCrashLooping: host.report.GetCrashLooping(), HealthyCPU: cpu})
+		if pastCPU := host.report.GetPastCpuMillicores(); entry.Cohort == health.CohortStage && host.getPast() == health.PastUp && cpu.IsKnown && pastCPU > 0 {
+			added.AddOldValueCPU(cpu.Before, pastCPU)
 		}
 	}
 	// Among many services, the recovery of a single host is ordinary.
-	if outage.IsEndedByValue(min(2, int64(a.TargetCount))) {
-		a.endedOutages = append(a.endedOutages, endedOutage{service.name, outage.MeasureCPUFactor(), outage.MeasureDemandFactor()})
+	if added.HasMostHosts(min(2, int64(a.TargetCount))) {
+		a.outages = append(a.outages, added)
+	}
+}
+
+// omitOutageEffects removes from entries what the outages in excused can explain.
+func (a *assessment) omitOutageEffects(service *watchedService, caller callerBaseline) {
+	if service.isCaller {
+		caller.adjustHosts(service, a.entries)
+		return
+	}
+	if len(a.excused) == 0 {
+		return
+	}
+	hasOutage := slices.ContainsFunc(a.excused, func(o outage) bool { return o.service == service.name })
+	isRepaired := isRepaired(a.excused, service.name)
+	// The requests of a repaired service return to others. Only a comparison group cancels that.
+	lacksControl := slices.ContainsFunc(a.excused, func(o outage) bool { return o.HasRepairedHost() }) &&
+		!slices.ContainsFunc(a.entries, func(entry health.Host) bool { return entry.Cohort != health.CohortStage && entry.CPU.IsKnown })
+	for index := range a.entries {
+		entry := &a.entries[index]
+		if isRepaired || lacksControl {
+			entry.CPU = health.Reading{}
+		}
+		if isRepaired {
+			entry.StartupTime = health.Reading{}
+		}
+		// A host that served no request cannot do worse, unless it vanishes. The first ones to return get the load of all.
+		if hasOutage && entry.Cohort != health.CohortOther && service.hosts[index].getPast() == health.PastDown {
+			entry.ErrorRate = health.Reading{}
+			omitFailure(entry)
+		}
+	}
+}
+
+// omitFailure makes a failing host one that was down before.
+func omitFailure(entry *health.Host) {
+	if entry.RestartCount = 0; entry.State == health.StateFailing {
+		entry.State = health.StateDown
 	}
 }
 
@@ -73,29 +159,38 @@ func (a *assessment) hasOutage(service *watchedService) bool {
 	return health.IsOutageErrorRate(rateSum / max(1, hostCount))
 }
 
-// describeOutageHold returns "" unless a reversal would restore an outage, and no check shows that updated hosts or their requests fail.
+// describeOutageHold returns "" unless a reversal would restore an outage.
 func (a *assessment) describeOutageHold() string {
-	isHarm := func(measured health.Measurement) bool { return measured.Decision == health.DecisionReverse }
-	// A stage that waits for long loses its hosts to scale-downs, and with them its evidence. A check that names a service has seen its hosts fail.
-	hasFailedService := isHarm(a.Measurements[health.CheckEvidence]) && a.Measurements[health.CheckEvidence].Service != health.AllServices
-	if len(a.endedOutages) == 0 || hasFailedService || slices.ContainsFunc(a.Measurements[health.CheckFailedHosts:health.CheckCPU], isHarm) {
+	index := slices.IndexFunc(a.outages, outage.isImproved)
+	if index < 0 || !a.isExplained {
 		return ""
 	}
-	return formatOutageHold(a.reason, a.endedOutages[0].service)
+	return formatOutageHold(a.reason, a.outages[index].service)
+}
+
+// selectHold returns the judgement of a stage that waits. A host that has joined has the failing value until a stage or the completion replaces it.
+func (a *assessment) selectHold() plan.Judgement {
+	if !a.HasRequiredHost && slices.ContainsFunc(a.outages, func(o outage) bool { return o.HasRepairedHost() && a.hasUnlistedHost(o.service) }) {
+		return plan.JudgementInconclusive
+	}
+	return plan.JudgementPending
 }
 
 // checkEndedOutages returns what the completion waits for, or "". The repaired hosts have had no CPU before their stages to compare with.
 // An excess that it has found ends only within the envelope itself, or repeated readings would soon pass by chance.
 func (m *Monitor) checkEndedOutages(a *assessment) string {
-	for _, outage := range a.endedOutages {
-		allowed := a.Limits.Services[outage.service].Envelope.CPUCost
-		if outage.demandFactor > health.DemandTolerance {
-			allowed = allowed * outage.demandFactor / spec.One
+	for _, outage := range a.outages {
+		if !outage.HasRepairedHost() || !a.hasHostKey() {
+			continue
+		}
+		allowed, cpuFactor := a.Limits.Services[outage.service].Envelope.CPUCost, outage.MeasureCPUFactor()
+		if demandFactor := outage.MeasureDemandFactor(); demandFactor > health.DemandTolerance {
+			allowed = allowed * demandFactor / spec.One
 		} else if outage.service != m.costlyService {
 			allowed = allowed * health.DemandTolerance / spec.One
 		}
-		if allowed > 0 && outage.cpuFactor > allowed {
-			check := plan.Check{Name: health.CheckCPU.String(), Service: outage.service, Measured: outage.cpuFactor, Allowed: allowed}
+		if allowed > 0 && cpuFactor > allowed {
+			check := plan.Check{Name: health.CheckCPU.String(), Service: outage.service, Measured: cpuFactor, Allowed: allowed}
 			a.checks = append(slices.DeleteFunc(a.checks, func(other plan.Check) bool { return other.Name == check.Name }), check)
 			m.costlyService = outage.service
 			return formatOutageHold(fmt.Sprintf("the cpu_cost is %v times that before the outage; the limit is %v", check.Measured, allowed), outage.service)
@@ -120,7 +215,11 @@ func formatOutageHold(excess, service string) string {
 
 // isUntestable reports whether the stage lacks evidence only because all updated hosts were already down, while no host reads its keys.
 func (a *assessment) isUntestable() bool {
+	return a.Cause == health.CheckEvidence && !a.isCatchUp() && a.hasOnlyDownHosts() && !a.hasHostKey()
+}
+
+// hasHostKey reports whether the stage changes a key that a host's service reads.
+func (a *assessment) hasHostKey() bool {
 	isHostKey := func(change revision.Change) bool { return !spec.IsControllerKey(string(change.Path)) }
-	return a.Cause == health.CheckEvidence && !a.isCatchUp() && a.latestTested.hostCount == 0 && a.confirmedCount == len(a.Stage.Writes) &&
-		!slices.ContainsFunc(a.Stage.Writes, func(write plan.Write) bool { return slices.ContainsFunc(write.Changes, isHostKey) })
+	return slices.ContainsFunc(a.Stage.Writes, func(write plan.Write) bool { return slices.ContainsFunc(write.Changes, isHostKey) })
 }

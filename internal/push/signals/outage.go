@@ -2,8 +2,10 @@ package signals
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/model/health"
 	"github.com/kobaltline/twin/internal/push/rollout"
 )
@@ -50,12 +52,61 @@ func (q *Query) findOutageAge(ctx context.Context, source *store, rates map[stri
 	return q.Now.Sub(q.BaselineAt) + max(failingAge, healthyAge)
 }
 
+// restoreBaselines gives the hosts that were down their error rate from before that outage as Before, or 0 if the store has none.
+// Those are the hosts in WasDown, and the hosts without a baseline if they are most of their service. It returns Result.LacksBaseline.
+func (q *Query) restoreBaselines(ctx context.Context, source *store, baseline map[string]hostRate, rates map[string]health.Reading) map[string]bool {
+	lacksBaseline, majorities := map[string]bool{}, map[string]int{}
+	getService := func(host string) string {
+		if q.IsWatched != nil && q.IsWatched(q.GetService(host)) {
+			return q.GetService(host)
+		}
+		return ""
+	}
+	for host, rate := range rates {
+		if baseline[host].isKnown {
+			majorities[getService(host)]--
+		} else if rate.IsKnown {
+			lacksBaseline[host] = true
+			majorities[getService(host)]++
+		}
+	}
+	var pending []string
+	for host, rate := range rates {
+		wasDown := q.WasDown[host] || lacksBaseline[host] && getService(host) != "" && majorities[getService(host)] > 0
+		if wasDown && rate.IsKnown && (lacksBaseline[host] || health.IsOutageErrorRate(rate.Before)) {
+			if rates[host] = (health.Reading{IsKnown: true, After: min(rate.After, int64(spec.One))}); rate.After > 0 {
+				pending = append(pending, host)
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	for age := max(q.Bake, time.Second); len(pending) > 0 && age < 2*rollout.MaxOutageAge; age *= 2 {
+		past, _ := q.fetchRates(ctx, source, q.BaselineAt.Add(-min(age, rollout.MaxOutageAge)), nil)
+		pending = slices.DeleteFunc(pending, func(host string) bool {
+			if !past[host].isKnown {
+				return false
+			}
+			rate := rates[host]
+			// Errors may have preceded the crash, so the search goes on until it finds an ordinary rate.
+			if rate.Before == 0 || past[host].errorRate < rate.Before {
+				rate.Before = min(past[host].errorRate, int64(spec.One))
+			}
+			rates[host] = rate
+			return !health.IsOutageErrorRate(rate.Before)
+		})
+	}
+	return lacksBaseline
+}
+
 // omitEndedSpikes returns Result.StageStartErrorRates. The query's range behind stageStart can hold errors that had ended before the stage,
 // so a much lower rate in the last quarter of a bake replaces it. A host without such a rate keeps that of the whole range.
 func (q *Query) omitEndedSpikes(ctx context.Context, source *store, stageStart map[string]hostRate) map[string]int64 {
 	rates, highestRate := map[string]int64{}, int64(0)
 	for host, rate := range stageStart {
-		rates[host], highestRate = rate.errorRate, max(highestRate, rate.errorRate)
+		if rate.isKnown {
+			rates[host], highestRate = rate.errorRate, max(highestRate, rate.errorRate)
+		}
 	}
 	if !health.HasEndedErrors(health.Reading{IsKnown: true, Before: highestRate}) {
 		return rates

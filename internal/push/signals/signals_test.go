@@ -19,9 +19,13 @@ func newQuery(signals spec.Signals) *Query {
 	return &Query{Signals: &signals, HostFilters: []func(string) bool{func(name string) bool { return len(name) == 1 }}}
 }
 
-// readFixedValues answers from values, which is keyed by a metric and a time such as "errors@1", and has entries such as "a:80=0.5".
-// The baseline is at time 1, the earlier reading at 5 and the current one at 6.
 func readFixedValues(t *testing.T, requestsQuery string, values map[string]string) Result {
+	return testsupport.RequireValue(serveFixedValues(t, requestsQuery, values).ReadSignals(t.Context()))
+}
+
+// serveFixedValues answers from values, which is keyed by a metric and a time such as "errors@1", and has entries such as "a:80=0.5".
+// The baseline is at time 1, the earlier reading at 5 and the current one at 6.
+func serveFixedValues(t *testing.T, requestsQuery string, values map[string]string) *Query {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var series []string
 		metric, _, _ := strings.Cut(strings.TrimPrefix(r.FormValue("query"), "("), " ")
@@ -31,10 +35,10 @@ func readFixedValues(t *testing.T, requestsQuery string, values map[string]strin
 		}
 		fmt.Fprintf(w, `{"status": "success", "data": {"resultType": "vector", "result": [%s]}}`, strings.Join(series, ","))
 	}))
-	defer server.Close()
+	t.Cleanup(server.Close)
 	query := newQuery(spec.Signals{Prometheus: server.URL, ErrorRate: "errors", RequestsPerSecond: requestsQuery})
 	query.BaselineAt, query.AppliedAt, query.Now, query.Bake = time.Unix(1, 0), time.Unix(2, 0), time.Unix(6, 0), 4*time.Second
-	return testsupport.RequireValue(query.ReadSignals(t.Context()))
+	return query
 }
 
 func TestSignalsNeedTrafficAndASecondReading(t *testing.T) {
@@ -205,4 +209,18 @@ func TestStageStartErrorRateOmitsASpikeThatHasEnded(t *testing.T) {
 	query.BaselineAt, query.StageStartedAt, query.AppliedAt, query.Now, query.Bake = time.Unix(1000, 0), time.Unix(1000, 0), time.Unix(1001, 0), time.Unix(1200, 0), 2*time.Minute
 	const half = int64(spec.One / 2)
 	testsupport.AssertEqual(t, "rates", testsupport.RequireValue(query.ReadSignals(t.Context())).StageStartErrorRates, map[string]int64{"a": 0, "b": half, "c": half})
+}
+
+func TestHostsThatWereDownGetTheirErrorRateFromBeforeTheOutage(t *testing.T) {
+	// a and b of web had errors before they crashed. c of db still exported its errors, and e of db is new.
+	query := serveFixedValues(t, "", map[string]string{
+		"errors@-15": "a=0.04 b=0.04 c=0.01", "errors@-7": "a=0.9 b=0.9 c=1", "errors@1": "c=1 d=0", "errors@6": "a=0.2 b=0.2 c=0.2 d=0 e=0.2",
+	})
+	query.GetService = func(host string) string { return map[bool]string{true: "web", false: "db"}[host < "c"] }
+	query.IsWatched, query.WasDown = func(string) bool { return true }, map[string]bool{"c": true}
+	result := testsupport.RequireValue(query.ReadSignals(t.Context()))
+	for host, expected := range map[string]int64{"a": 40_000, "b": 40_000, "c": 10_000, "e": 0} {
+		testsupport.AssertEqual(t, host, result.ErrorRates[host], health.Reading{IsKnown: true, Before: expected, After: 200_000})
+	}
+	testsupport.AssertEqual(t, "LacksBaseline", result.LacksBaseline, map[string]bool{"a": true, "b": true, "e": true})
 }

@@ -1,0 +1,97 @@
+package evidence
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/model/health"
+)
+
+// cascadeFactor is the largest share of a caller's hosts that an outage explains, as a multiple of the share of its requests that fail.
+const cascadeFactor = 2
+
+// callerBaseline says what the hosts of one caller are compared with. The zero value leaves their past as it is.
+type callerBaseline struct {
+	signals *Signals
+	// hasRecovered is true if the caller had fewer errors at the start of the stage than at that of the rollout.
+	hasRecovered bool
+	// isAffected is true if the caller depends on a service in assessment.excused. loss is then the share of its requests that fail with the old value.
+	isAffected bool
+	loss       int64
+}
+
+// findCallerBaseline also adds a caller whose outage has yet to end to outages.
+func (a *assessment) findCallerBaseline(service *watchedService) (baseline callerBaseline) {
+	if !service.isCaller {
+		return baseline
+	}
+	for _, excused := range a.excused {
+		if limits := a.Limits.Services[excused.service]; excused.service == service.name || slices.Contains(limits.Callers, service.name) {
+			baseline.isAffected = true
+			baseline.loss += excused.GetLoss() * int64(cmp.Or(limits.CallerFractions[service.name], spec.One)) / int64(spec.One)
+		}
+	}
+	if baseline.signals = a.Signals; a.Signals == nil {
+		return baseline
+	}
+	var lossSum, hostCount, pastSum, stageStartSum, pairCount int64
+	for _, member := range a.Recording.ListMembers(service.name) {
+		rate, hasSeries := a.Signals.ErrorRates[member.Name]
+		if a.Signals.LacksBaseline[member.Name] || a.Agents.ByName[member.Name].GetUnavailable() && !hasSeries {
+			lossSum, hostCount = lossSum+int64(spec.One), hostCount+1
+		} else if hasSeries {
+			lossSum, hostCount = lossSum+rate.Before, hostCount+1
+		}
+		if stageStartRate, found := a.Signals.StageStartErrorRates[member.Name]; found && rate.IsKnown {
+			pastSum, stageStartSum, pairCount = pastSum+rate.Before, stageStartSum+stageStartRate, pairCount+1
+		}
+	}
+	if hostCount > 0 {
+		// Retries can hide the errors of a callee.
+		baseline.loss = min(baseline.loss, lossSum/hostCount)
+	}
+	baseline.hasRecovered = pastSum-stageStartSum > pairCount*int64(a.Limits.Services[service.name].MaxErrorRate)
+	if baseline.hasRecovered && health.IsOutageErrorRate(stageStartSum/pairCount) && !a.isCatchUp() {
+		a.outages = append(a.outages, outage{service: service.name, isCaller: true})
+	}
+	return baseline
+}
+
+// adjustErrorRate returns the rate of a host of the caller. Errors that have ended excuse no later ones, except in a comparison with the old value.
+func (b callerBaseline) adjustErrorRate(host string, rate health.Reading) health.Reading {
+	if b.isAffected && b.signals.LacksBaseline[host] {
+		return health.Reading{}
+	}
+	if stageStartRate, found := b.signals.StageStartErrorRates[host]; found && b.hasRecovered && !b.isAffected {
+		rate.Before = min(rate.Before, stageStartRate)
+	}
+	return rate
+}
+
+// adjustHosts applies adjustErrorRate to entries, and omits the failures of a cascade: one that began before the rollout, or that loss explains.
+func (b callerBaseline) adjustHosts(service *watchedService, entries []health.Host) {
+	var hostCount, downCount, failedCount int64
+	for index := range entries {
+		entry := &entries[index]
+		if b.signals != nil {
+			entry.ErrorRate = b.adjustErrorRate(service.hosts[index].name, entry.ErrorRate)
+		}
+		if entry.State != health.StateLost {
+			hostCount++
+		}
+		if entry.State == health.StateDown {
+			downCount++
+		} else if entry.State == health.StateFailing || entry.RestartCount > 0 {
+			failedCount++
+		}
+	}
+	if !health.IsOutageErrorRate(b.loss) || failedCount == 0 {
+		return
+	}
+	if health.IsOutageErrorRate(downCount*int64(spec.One)/max(1, hostCount)) || failedCount*int64(spec.One) <= cascadeFactor*b.loss*hostCount {
+		for index := range entries {
+			omitFailure(&entries[index])
+		}
+	}
+}

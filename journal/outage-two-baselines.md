@@ -1,0 +1,16 @@
+# Two baselines during an outage
+
+A tester ended ten outages by the incident guide, and twin reversed the fix in four. Each check had its own exception for outages, and each find was a signal without one.
+One baseline cannot serve both questions of a stage. "Is this worse than the old value?" decides a reversal. "Is this normal?" decides the completion.
+
+`allowForOutages` therefore judges a stage twice, with the same function. The first judgement compares with the normal state. Only if it objects during an outage does the second run, on evidence without what the outage explains.
+The second can reverse. The first can only make the rollout wait, and only once the hosts without the value no longer fail, because a first repaired host often recovers only with further ones.
+
+Options that were rejected by reasoning, without a prototype:
+
+- **A down host's baseline is 100% errors.** A version that fails half of its requests would complete, and its negative difference would hide the errors of healthy hosts in the same mean.
+- **Wait at the first excess.** An overloaded first host, a quorum and a cascade all end only with further stages.
+- **Reverse for the CPU of another changed service.** A reversal is of the whole rollout, so it restores the outage. The stage waits instead, and the value does not spread.
+
+The price: a harmful version reaches more hosts that were already failing, and is then held, not reversed, if it has repaired one.
+`TestSymptomsOfAnOutageReverseNoFixAndHideNoHarm` has a row for each symptom.
