@@ -73,7 +73,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K57 | Outcomes take retries for demand, blame the last rollout, ignore callers, and can stay `pending` (`retries-pass-as-demand`) | Partly fixed | Retries of recorded callers: `TestRetriesOfStableCallersAreNoDemand`. Of outside clients, from the completion on: `TestRetriesOfOutsideClientsSinceTheRolloutAreNoDemand`. XF for a later onset. Harm also names the earlier rollouts that may be its cause: `TestHarmAlsoNamesThePredecessorsThatTheBaselineLacks`. Callers and `pending` remain. |
 | K58 | An explanation lacks the chain through two controllers (`explanation-lacks-joint-chain`) | Failed attempt | XF. For 0.6.0, naming a joint cause gained nothing. 54 of 55 new failures have the chain. The trace has no record of an overload that only deepens. |
 | K59 | The import confuses a removed crashed host with a scale-down (`known-19`) | No fix | Both give the same series. `--up-query` with a lifecycle metric decides exactly. |
-| K60 | The README, changelog and manual have stale figures and claims | Partly fixed | The README says which figures predate model version 8, and they await new measurements. No test. |
+| K60 | The README, changelog and manual have stale figures and claims | Partly fixed | The README says which figures predate model version 8. Those of accuracy on small fleets and of the testbed are new. No test. |
 | K61 | A worker can invent a verdict (`workers-are-trusted`) | Not reached | XF |
 | K62 | An agent can invent a halt, or false health (`halts-are-unsigned`) | Failed attempt | XF |
 | K63 | A cut-off server accepts a revoked token for halts (`cut-off-server-accepts-revoked-token`) | No fix | XF |
@@ -181,6 +181,4 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Tests | One rule that a [pinned seed](pinned-seeds.md) found has no test that fails without it. | Developer |
 | Tests | No search or fault plan has a storm of connections. One comparison of the [pools' trace](pool-trace.md) is neither tested nor shown redundant. | Developer |
 | Tests | `TestAnAutoscalerNeedsTheTelemetryOfItsInputs` failed once at a load average above 200, when its controller passed the timeout of 10 s. | Developer |
-| Verdicts | [After about 1,000 pushes](old-cluster.md#harmless-changes), 2 of 150 harmless changes fail on two seeds, against none on a fresh fleet. Those of the new seed add hosts, and have no label. | Developer |
 | Verdicts | Three edits, or two services of one edit, are no part, so further edits may hide their joint harm. | Developer |
-| Verdicts | `twin bench accuracy` was not rerun after the fixes for removed calls, inherited harm and added hosts. | Developer |

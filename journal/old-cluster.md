@@ -78,4 +78,5 @@ The first three rows repeat the pushes of that experiment, and the fixes were de
 
 On seed 813500, one of the two failures exceeds a pushed `max_backends`, which the oracle does not check. The other lowers a cost, and the oracle calls it harmful or unclear.
 Four approvals on each of the other seeds are for omitted calls, as after a push of `missing_call_share`. The two failures on the new seed add hosts to one service, which then fails
-7 and 17% of its requests in `changed-crashes`. They have no label yet, so the bound of 1% is not shown there.
+7 and 17% of its requests in `changed-crashes`. A rerun with the later fixes of references, but not that of rounding errors, gave the same 1,019 pushes, 2 failures and 4 approvals, and the oracle calls both harmful, at 49 and 118 margins.
+That service's pushes include `restart_on_exit: false`. So no harmless change fails on that seed.
