@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/client"
@@ -50,6 +51,17 @@ func (h *restoredHistory) runOperations(omittedCount int) {
 		h.sequence++
 		operations[index]()
 	}
+}
+
+// addOutcome completes a version between two recordings, of which the later one ends a minute ahead.
+func (h *restoredHistory) addOutcome() {
+	loads := map[string][2]float64{"api": {0.3, 100}, "web": {0.3, 100}}
+	h.storeLoadedRecording(time.Now().Add(-10*time.Minute), loads)
+	id := h.completeChange("set: {version: v2}")
+	h.storeLoadedRecording(time.Now().Add(time.Minute), loads)
+	h.waitUntil("the rollout has an outcome", func() bool {
+		return clustertest.RunJSON[api.Outcome](h, h.Cluster, 0, "outcomes", id).Status != api.OutcomePending
+	})
 }
 
 func (h *restoredHistory) rehearseApproved(edit string) string {
@@ -119,6 +131,7 @@ func TestRestoreOfARandomHistoryKeepsItsRecordsAndChangesNoFile(t *testing.T) {
 			stranger, leaver := c.newMember("bob", "--team", "frontend"), c.newMember("cat", "--team", "backend")
 			c.completeChange("set: {mode: first}")
 			h.runOperations(0)
+			h.addOutcome()
 			halted := c.pushHaltedCanary("set: {level: first}")
 			queued := clustertest.RunJSON[api.Rollout](c, c.Cluster, 0, "rollout", "start", h.rehearseApproved("set: {level: second}"), "--queue").ID
 			backup, records := c.Directory.Join("backup.zip"), h.readRecords()
