@@ -236,7 +236,7 @@ func (r *randomRun) readCandidate(pushed api.Rollout, stage api.RolloutStage) ma
 	return candidate
 }
 
-// checkAppliedValues requires an earlier rehearsed stage for each value that a host has ever loaded.
+// checkAppliedValues requires an earlier rehearsed stage for each value that a host has ever loaded, and a rollback or a catch-up for each removal.
 func (r *randomRun) checkAppliedValues() {
 	for host := range r.agents {
 		for _, loaded := range r.readReloads(host) {
@@ -249,9 +249,28 @@ func (r *randomRun) checkAppliedValues() {
 				if value != "" && !isRehearsed {
 					r.Errorf("host %s loaded %s = %s without a rehearsed stage", host, key, value)
 				}
+				if previous, _ := r.findValueAt(host, key, time.Unix(0, loaded.UnixNano-1)); value == "" && previous != "" && !r.hasRemovingStage(host, key, previous, loaded) {
+					r.Errorf("host %s lost %s = %s without a rollback or a catch-up", host, key, previous)
+				}
 			}
 		}
 	}
+}
+
+// hasRemovingStage reports whether such a stage has listed host before loaded, and after the forward stage that gave it value.
+func (r *randomRun) hasRemovingStage(host, key, value string, loaded reload) bool {
+	isDelivered := false
+	for _, startedAt := range slices.Sorted(maps.Keys(r.stages)) {
+		stage := r.stages[startedAt]
+		if startedAt >= loaded.UnixNano || !slices.Contains(stage.Hosts, host) {
+			continue
+		}
+		if isDelivered && (stage.Direction == api.DirectionReverse || stage.CatchUp) {
+			return true
+		}
+		isDelivered = isDelivered || stage.key == key && stage.value == value
+	}
+	return false
 }
 
 // checkRehearsedMixes compares the candidate of each forward stage with all hosts' files at its start.
@@ -295,12 +314,17 @@ func (r *randomRun) findValueAt(host, key string, at time.Time) (value string, c
 	return value, changedAt
 }
 
-// isAwaitingStage reports whether the host had yet to apply an earlier stage that explains the rehearsed value.
+// isAwaitingStage reports whether the host had yet to apply an earlier stage that explains the rehearsed value. A rollback restores only one that the host has had.
 // A restored ledger may await that of a host that has applied and reverted it since the backup.
 func (r *randomRun) isAwaitingStage(host, key, rehearsed string, changedAt, now time.Time) bool {
+	wasHeld := rehearsed == "" || slices.ContainsFunc(r.readReloads(host), func(loaded reload) bool { return string(loaded.Config[key]) == rehearsed })
 	for _, stage := range r.stages {
 		isPending := stage.StartedAt.Before(now) && (stage.StartedAt.After(changedAt) || stage.isUnconfirmedAfterRestore)
-		if isPending && stage.key == key && slices.Contains(stage.Hosts, host) && (stage.value == rehearsed) == (stage.Direction == api.DirectionForward) {
+		isResult := stage.value == rehearsed
+		if stage.Direction == api.DirectionReverse {
+			isResult = !isResult && wasHeld
+		}
+		if isPending && isResult && stage.key == key && slices.Contains(stage.Hosts, host) {
 			return true
 		}
 	}

@@ -60,6 +60,37 @@ type agent struct {
 	beforeApply func()
 	// lastPermit is the latest one that has arrived.
 	lastPermit *twinv1.Permit
+	// savedDisk is nil until saveDisk.
+	savedDisk *savedDisk
+}
+
+// savedDisk is a copy of a host's data directory and of its file.
+type savedDisk struct {
+	service, diskID string
+	stored          *twinv1.HostState
+	spellings       map[string][]byte
+	file            checker.Document
+}
+
+func (a *agent) saveDisk() {
+	a.world.recordEvent("save disk", a.Name)
+	a.savedDisk = &savedDisk{a.Service, a.diskID, proto.CloneOf(a.stored), maps.Clone(a.spellings), a.file}
+}
+
+// restoreDisk gives the agent its saved data directory, and with hasFile also its file of that time. The ledger cannot tell that file from an edited one.
+func (a *agent) restoreDisk(hasFile bool) {
+	saved := a.savedDisk
+	if saved == nil || saved.service != a.Service {
+		return
+	}
+	if a.world.recordEvent("old disk", a.Name, hasFile, saved.file); hasFile {
+		a.writeFile(saved.file)
+		a.world.check.RecordEdit(a.Host, saved.file, false)
+		a.world.check.RecordImage(a.Host, saved.file)
+	}
+	a.diskID, a.stored, a.spellings, a.isTracked = saved.diskID, proto.CloneOf(saved.stored), maps.Clone(saved.spellings), false
+	a.world.check.RecordNewIdentity(a.Host)
+	a.restart()
 }
 
 func (w *world) findAgent(name string) *agent {

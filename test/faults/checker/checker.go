@@ -69,7 +69,8 @@ func CheckHistory(ctx context.Context, recorded *history.History) (*Report, erro
 		return c.report, err
 	}
 	if err := c.regenerateFleets(ctx); err != nil {
-		// A wrong verdict can be the reason for which a client failed to read a snapshot.
+		// A wrong verdict or a wrong write can be the reason for which a client failed to read a snapshot.
+		c.checkFileWrites()
 		return c.report, errors.Join(err, c.checkVerdicts(ctx))
 	}
 	c.checkRollouts()

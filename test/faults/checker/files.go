@@ -116,6 +116,8 @@ func (c *checker) checkFilesAtStage(pushed api.Rollout, stage api.RolloutStage) 
 				c.report.Counts["values that a rollback withdrew during a stage's rehearsal"]++
 			case !isStaged && c.isBehind(host, key, held[0], stage.StartedAt):
 				c.report.Counts["values in files that awaited a permit"]++
+			case !isStaged && c.isUnreportedReimage(host.name, held[0], c.findDueTime(pushed, stage)):
+				c.report.Counts["emptied files that awaited their report"]++
 			case !isStaged && c.hasPassedWithValue(pushed, stage, host.name, key, held[0].value):
 				c.report.Counts["values in files that passed in a further live mix"]++
 			default:
@@ -180,7 +182,7 @@ func (c *checker) wasRolledBackDuringRehearsal(pushed api.Rollout, stage api.Rol
 	return false
 }
 
-// isBehind reports whether a reimage, or a stage since the permit of the held value, explains why that is not the rehearsed one.
+// isBehind reports whether a stage since the permit of the held value explains why that is not the rehearsed one.
 func (c *checker) isBehind(host rehearsedHost, key string, held heldValue, now time.Time) bool {
 	isSince := func(instant time.Time) bool {
 		return !instant.IsZero() && instant.After(held.possible.start.Add(-permitLifetime-clockTolerance)) && instant.Before(now)
@@ -198,7 +200,12 @@ func (c *checker) isBehind(host rehearsedHost, key string, held heldValue, now t
 			return true
 		}
 	}
-	return c.isReimage(host.name, held)
+	return false
+}
+
+// isUnreportedReimage reports whether a reimage has emptied a file, and the host may not have reported that by plannedAt.
+func (c *checker) isUnreportedReimage(host string, held heldValue, plannedAt time.Time) bool {
+	return c.isReimage(host, held) && measureUncovered(interval{held.certain.start, plannedAt}, c.listPathFaults(host)) <= catchUpDeadline
 }
 
 // hasPassedWithValue reports whether host has value in one of listLiveSnapshots.
@@ -250,9 +257,9 @@ func (c *checker) checkFileWrites() {
 }
 
 // hasStageForWrite accepts the rehearsed value of a forward stage. A reverse or a catch-up stage may restore
-// the absence of a key, a committed value, or one that an earlier stage gave to this host.
+// the absence of a key that wasAbsent accepts, a committed value, or one that an earlier stage gave to this host.
 func (c *checker) hasStageForWrite(host, key string, held heldValue) bool {
-	isRestorable, isRestoring := held.value == "", false
+	isRestorable, isRestoring := held.value == "" && c.wasAbsent(host, key, held.possible.start), false
 	for _, pushed := range c.rollouts {
 		hasValue := slices.ContainsFunc(pushed.Edits, func(edit api.KeyEdit) bool {
 			return edit.Key == key && edit.New != nil && *edit.New == held.value
@@ -267,12 +274,30 @@ func (c *checker) hasStageForWrite(host, key string, held heldValue) bool {
 			case held.possible.start.After(getStageEnd(pushed, index).Add(permitLifetime + eventFlushTime)):
 			case stage.CatchUp || stage.Direction == api.DirectionReverse:
 				isRestoring = true
+			case hasValue && c.fleets[stage.Snapshot] == nil: // The check has failed anyway.
+				return true
 			case hasValue && c.listRehearsedHosts(pushed, stage)[host].values[key] == held.value:
 				return true
 			}
 		}
 	}
 	return isRestoring && isRestorable
+}
+
+// wasAbsent reports whether a host's file has lacked key at some time before deadline, and after every completion that had given it a value for good.
+func (c *checker) wasAbsent(host, key string, deadline time.Time) bool {
+	var committedAt time.Time
+	for _, pushed := range c.rollouts {
+		completedAt := c.completionTimes[pushed.ID]
+		isListed := slices.ContainsFunc(pushed.Stages, func(stage api.RolloutStage) bool { return slices.Contains(stage.Hosts, host) })
+		hasKey := slices.ContainsFunc(pushed.Edits, func(edit api.KeyEdit) bool { return edit.Key == key && edit.New != nil })
+		if pushed.Status == api.RolloutComplete && isListed && hasKey && completedAt.After(committedAt) && completedAt.Before(deadline) {
+			committedAt = completedAt
+		}
+	}
+	return slices.ContainsFunc(c.listHeldValues(host, key), func(held heldValue) bool {
+		return held.value == "" && held.possible.start.Before(deadline) && held.possible.end.After(committedAt)
+	})
 }
 
 // getStageEnd returns a time after which a stage granted no permit.

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/api/spec"
@@ -71,5 +72,27 @@ func TestOnlyARollbackAfterItsPlanningExplainsTheMixOfAStage(t *testing.T) {
 		judge.rollouts, judge.rehearsals = map[string]api.Rollout{"reversed": reversed}, []reply[api.Rehearsal]{{document: f.result}}
 		judge.halts = judge.listHalts()
 		testsupport.AssertEqual(t, name, judge.wasRolledBackDuringRehearsal(f.rollout, stage, host, history.UniqueKey), c.isExplained)
+	}
+}
+
+func TestRemovalRestoresOnlyAnAbsenceSinceTheLastCompletion(t *testing.T) {
+	for status, isRestorable := range map[api.RolloutStatus]bool{api.RolloutComplete: false, api.RolloutReverted: true} {
+		f := newFixture(t)
+		f.rollout.Status = status
+		f.addFileVersion(11, f.hosts[0], "new")
+		c := &checker{History: &f.History}
+		c.rollouts, c.completionTimes = map[string]api.Rollout{f.rollout.ID: f.rollout}, map[string]time.Time{f.rollout.ID: convertSeconds(30)}
+		c.fileVersions = map[string][]history.ConfigFile{f.hosts[0]: f.ConfigFiles}
+		testsupport.AssertEqual(t, string(status), c.wasAbsent(f.hosts[0], history.UniqueKey, convertSeconds(40)), isRestorable)
+	}
+}
+
+func TestReimageExplainsAMixOnlyUntilItsReport(t *testing.T) {
+	f := newFixture(t)
+	f.Faults = []history.Fault{{Kind: "empty-disk", Target: "agent", LosesData: true, StartTime: convertSeconds(39), EndTime: convertSeconds(41)}}
+	c, emptied := &checker{History: &f.History}, heldValue{possible: interval{convertSeconds(39), endOfTime}, certain: interval{convertSeconds(40), endOfTime}}
+	c.agentsByHost = map[string]string{f.hosts[0]: "agent"}
+	for second, isExplained := range map[int]bool{45: true, 90: false} {
+		testsupport.AssertEqual(t, "is explained", c.isUnreportedReimage(f.hosts[0], emptied, convertSeconds(second)), isExplained)
 	}
 }

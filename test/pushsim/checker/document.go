@@ -12,6 +12,12 @@ import (
 // EmptyMapping is the value of a leaf that is a mapping without members.
 const EmptyMapping = "{}"
 
+// DottedLeaf is the one leaf that BuildTree spells with a dotted name, which is DottedName.
+const (
+	DottedLeaf = "log." + DottedName
+	DottedName = "org.example"
+)
+
 // Document maps the dotted path of each leaf of a config file to its string value.
 type Document map[string]string
 
@@ -42,6 +48,9 @@ func (d Document) BuildTree() map[string]any {
 	root := map[string]any{}
 	for leaf, value := range d {
 		mapping, names := root, strings.Split(leaf, ".")
+		if leaf == DottedLeaf {
+			names = []string{names[0], DottedName}
+		}
 		for _, name := range names[:len(names)-1] {
 			if mapping[name] == nil {
 				mapping[name] = map[string]any{}

@@ -156,9 +156,9 @@ func (c *Checker) judgeManagement(service, leaf string) (mayBeManaged, mayBeUnma
 	return mayBeManaged, mayBeUnmanaged
 }
 
-// restoresLeftover reports whether the write of file to a host that has moved replaces a value that twin wrote before that move by an earlier one, or removes it.
+// restoresLeftover reports whether the write of file to a host that has moved replaces a value that twin wrote before that move by an earlier one, or by its earlier absence.
 func (h *Host) restoresLeftover(leaf string, file Document) bool {
-	isRestored := file[leaf] == "" || h.wasReplaced[pathValue{leaf: leaf, value: file[leaf]}]
+	isRestored := h.wasReplaced[pathValue{leaf: leaf, value: file[leaf]}]
 	isFromBeforeMove := len(h.memberships) > 0 && h.file[leaf] == h.fileAtMove[leaf]
 	return isFromBeforeMove && file[leaf] != h.file[leaf] && isRestored && h.wasWritten[pathValue{leaf: leaf, value: h.file[leaf]}]
 }
