@@ -7,7 +7,7 @@ It failed 3 of 9 runs at 47b591d7, and 1 of 9 at cd483d80. A developer (a model)
 |---|---|---|
 | A reverse write of no rollout | The edit of a rolled-back host was undone. It is not from the fix of K47: agents log every value without a rollout as `reverse`. | [A fault of the product](bugs/edit-to-withdrawn-value-is-overwritten.md) |
 | A rollback restores an earlier edit | An approved start of the key had saved the edit as the host's override. The killed host had not reported the write over it. | The value was the documented one, but [the history lacked its commit](bugs/start-hides-drift-of-other-zone.md). |
-| An edit ends without drift | No record was kept. The same override gives this report if its rollout never writes the host, and so did a start in another zone. | Not reproduced. Both known ways now leave drift or an event. |
+| An edit ends without drift | No record was kept. The same override gives this report if its rollout never writes the host, and [an earlier run](promise-check.md) had it from a start in another zone. | Not reproduced. Both known ways now leave drift or an event. |
 | A reverse stage exceeds `max_active_hosts` | The policy fell to 3 while 7 hosts were active. The rollback took over the two hosts of its own forward stage, and 6 were then active. | The checker is wrong: the stage made no host active. Refusing it would hold a harmful value for other rollouts' bakes. |
 | A stage follows 0.15 s after another's last apply | No record was kept. The checker takes a rollout's next stage for the end of the previous one's bake, also for two catch-ups. Those run side by side if their sets of rollouts differ (`TestCatchUpsWithDifferentEndedRolloutsRunSideBySide`). | Not reproduced. `TestEveryCompletedValueHasBaked` and the random histories check bakes. |
 

@@ -30,7 +30,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K14 | Other starts ignore an aborted rollout's measured CPU cost (`superseding-fix-is-stuck-by-measured-cost`) | Not reproduced | The abort records the cost, and the next start's mix has it: `TestAStageLacksTheCostOfTheAbortedRolloutThatItReplaces`. |
 | K15 | An aborted rollout's revert can give a host that is behind an unrehearsed config (`catch-up-creates-unrehearsed-configs`) | Not reproduced | Only by reading: the push core seems to exclude it. |
 | K16 | A reverse stage during another rollout's rehearsal leaves outdated verdicts valid (`step-starts-on-outdated-mix`) | Fixed | `TestRulesOfInterventionsDuringARehearsal` |
-| K17 | A second recording or intervention does not void a step's pass (same file) | Partly fixed | Same test, `TestRecordingVoidsAPassAlsoAfterAnIntervention` and `TestPassWaitsWhileTheLeaderLoadsANewRecording`. It remains for an incident's steps, and for a recording with the same `fleet.yaml`. |
+| K17 | A second recording or intervention does not void a step's pass (same file) | Partly fixed | Same test, `TestRecordingVoidsAPassAlsoAfterAnIntervention` and `TestPassWaitsWhileTheLeaderLoadsANewRecording`. It remains for an incident's steps, and for a recording with the same `fleet.yaml`. XF for the first. |
 | K18 | A new host gets the committed config without a rehearsal under a later policy | Not reached | XF `new-host-skips-later-policy`. Withholding the config would leave the host on its image, which no policy has rehearsed. |
 | K19 | Entry points beyond the tenth get no surge (`surge-omits-small-entry-points`) | Fixed | `TestEntryPointsBeyondTheTenthGetTheirSurge`. At most ten of them double at once. |
 | K20 | A controller can depend on the date unnoticed (`controller-may-depend-on-date`) | Partly fixed | A rule that starts on a future date: `TestCheckFindsADependencyOnAFutureDate`. XF for one future period. A date that needs a state, and Go on arm64, remain. |
@@ -62,7 +62,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K46 | A revert misses a new host after a pure unset (`revert-leaves-new-host-without-unset-key`), and an empty mapping beside a dotted member | Partly fixed | The mapping: `TestRemovalOfTheLastMemberKeepsASectionThatWasEmpty`. The unset shows only for a key without a default: XF. |
 | K47 | After a restore, a host that misses a revert keeps the value, as drift (`host-misses-revert-after-restore`) | Fixed | `TestHostThatMissesARevertAfterARestoreRollsBack` |
 | K48 | A rollback also withdraws other running rollouts' values, unrehearsed (`rollback-withdraws-other-rollout`) | Partly fixed | One rollout that was rehearsed alone stays: `TestRollbackKeepsARunningRolloutThatWasRehearsedAlone`. Keeping all gave unrehearsed configs. XF |
-| K49 | A reverted key stays managed (`reverted-key-overwrites-new-host`); a host gets no zone value before a recording has its zone | Partly fixed | The first: `TestImageKeepsItsOwnValueOfARevertedKey` |
+| K49 | A reverted key stays managed (`reverted-key-overwrites-new-host`); a host gets no zone value before a recording has its zone | Partly fixed | The first: `TestImageKeepsItsOwnValueOfARevertedKey`. XF `new-host-lacks-value-of-zone`. |
 | K50 | `twin config export` omits zone and host values, so `--local` rehearses another config (`export-omits-zone-values`) | Fixed | `TestLocalRehearsalOfAnExportHasTheCommittedConfig`. No rehearsal of a person has the values of single hosts, so the export omits them. |
 | K51 | A paused virtual machine applies on an expired permit (`known-32`) | No fix | Its expected failure was removed; the manual states the assumption. |
 | K52 | A request that 0.3.0 served acts again if retried after the upgrade (`retry-across-upgrade-acts-twice`) | No fix | |
@@ -98,26 +98,26 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K82 | Under heavy load, halts took up to 12 s, and no rollout ended for 3 minutes | Not reproduced | It did not recur during [the work on large pushes](push-at-scale.md). |
 | K83 | A server with an empty disk and no peers accepts no halt, and the console halts through one server (`known-32`) | Failed attempt | XF for the first |
 | K84 | A halt that only agents hold can take 90 s to commit | Fixed | Already by e777860a: `TestHaltWithoutAMajoritySurvivesInTheAgentsAlone` |
-| K85 | Reverse stages can exceed the budget and have no verdicts; new hosts are outside any budget (`known-29`, `known-30`, `known-31`) | Not reached | |
+| K85 | Reverse stages can exceed the budget and have no verdicts; new hosts are outside any budget (`known-29`, `known-30`, `known-31`) | No fix | Promise 3 states each of them. A rollback must work without a worker, and a budget would leave new hosts on their images. |
 | K86 | A rollout ends while a disconnected host holds the other value (`known-9`) | No fix | |
 | K87 | Chance makes harmless changes need an approval (`chance-requires-approval`) | Failed attempt | XF |
 | K88 | A few improvements and harmless changes fail (`side-effect-blocks-improvement`, `chance-blocks-harmless-change`) | Not reached | Measured again, and the one harmless failure traced: XF `absolute-limit-blocks-harmless-change`. The oracle calls the blocked improvement harmful. |
 | K89 | On busy fleets, 21% of versions need an approval (`fitted-envelope-fails-a-stage`) | Not reached | |
 | K90 | Other load, a caller's outage or a scale-down reverses a harmless rollout (`sustained-machine-load-reverses-rollout`, `known-16`) | Failed attempt | XF for the first |
 | K91 | After any restore, one host's drift refuses every revert (`old-disk-blocks-revert-after-any-restore`) | Fixed | `TestOldDiskBlocksNoRevertAfterAnEarlierRestore` |
-| K92 | An incident's fix skips hosts that are behind, and can wait for `min_bake`; a halt withholds values; two zones cannot roll out one key (`incident-skips-hosts-that-are-behind`) | Partly fixed | The first: `TestIncidentRules` |
+| K92 | An incident's fix skips hosts that are behind, and can wait for `min_bake`; a halt withholds values; two zones cannot roll out one key (`incident-skips-hosts-that-are-behind`) | Partly fixed | The first: `TestIncidentRules`. `min_bake` and the halt are promises 3 and 4. XF `zones-share-lock-of-key`. |
 | K93 | `order` is refused beside a key that was once removed (`catch-up-keeps-position-of-removed-name`) | Not reached | |
 | K94 | Two examples' fixes fail, and one gets no suggestion (`backoff-fix-fails-on-some-recordings`, `slack-2022-fix-fails-zone-loss`, `no-suggested-probe-threshold`) | Failed attempt | XF for all |
 | K95 | Only 14 of 20 ordinary pull requests pass without a person; a renamed ConfigMap fails an upgrade once (`pruned-configmap-breaks-reversal`) | Not reached | A webhook can only refuse the deletion or lose the ConfigMap. Helm's `resource-policy: keep` should avoid it; that was not run. |
-| K96 | A service that can spare no host waits without a deadline (`known-25`); a rollout whose key becomes opaque stops | Not reached | |
-| K97 | Lead: a catch-up's event named no rollout in seed 6 of `scripts/check-faults` | Not reached | |
+| K96 | A service that can spare no host waits without a deadline (`known-25`); a rollout whose key becomes opaque stops | No fix | Either stage would break promise 3. The rollout names the cause, and can be reverted. |
+| K97 | Lead: a catch-up's event named no rollout in seed 6 of `scripts/check-faults` | Not reproduced | Only by reading: in that workload a value lacks a rollout only if a start has made it the default, which K40 ended. The checker still reports such an event, and seed 6 was not rerun. |
 | K98 | Leads: a revert restored a drifted value; a start made another zone's drift an override | Fixed | `TestStartKeepsTheDriftOfOtherZones`. A revert restores the drift that an approved start has saved, which the history now shows: `TestHistoryHasTheEditsThatAStartSaves`. |
 | K99 | Leads: after two restores, a key stayed unset (`revert-unsets-adopted-member`), and a lost removal was no drift | Fixed | `TestRepeatedRestoresOfARandomHistoryLoseNoValue`. It showed the second only on hosts that were behind at the backup. |
 | K100 | Lead: rehearsals on the conservative engine stayed unfinished (`conservative-rehearsals-stay-unfinished`) | Not reproduced | All 47 ended under faults on idle cores. On a saturated machine they take minutes. |
 | K101 | Two golden digests changed without a traced cause (11539bba) | Fixed | No fault: 523d7ad4 reordered the interactions of a verdict on purpose. Its parent gives both old digests, and it gives both new ones. |
 | K102 | Lead: other services' harmless edits hide harm near the margin; the benchmark has no bundles | Partly fixed | `TestAHarmfulChangeStaysBlockedBesideOtherEdits`, and the benchmark has bundles. An edit of over 64 services is still sampled. On a `busy` fleet, three of the four weakened protections fail for all services, and `drain_time: 0s` still passes. |
-| K103 | The push simulator lacks dotted names and old disks, and judges no edited path or final file after a restore | Partly fixed | It judges edited paths, and `TestRestoreOfARandomHistoryChangesNoFile` final files. `TestRevertsInAnyOrderRestoreAYAMLFile` has dotted names, on one host without faults. The other random histories still lack them, and old disks. |
-| K104 | Checkers were loosened after failures | Partly fixed | Six excuses are gone from `test/faults` and `test/gate`. Six remain: `restoresLeftover`, `hasStageForWrite`, `hasFinalValues`, `isReimage`, `isAwaitingStage`, `checkAppliedValues`. |
+| K103 | The push simulator lacks dotted names and old disks, and judges no edited path or final file after a restore | Fixed | It judges edited paths, and `TestRestoreOfARandomHistoryChangesNoFile` final files. Two of five random histories have a dotted name, old data directories and old files. |
+| K104 | Checkers were loosened after failures | Partly fixed | Six excuses are gone from `test/faults` and `test/gate`, and `restoresLeftover`, `hasStageForWrite`, `isReimage`, `isAwaitingStage` and `checkAppliedValues` are narrower. `hasFinalValues` still skips aborted rollouts, and the gate's hosts have no initial values. |
 | K105 | Never tested: systemd, the image, a real kubelet, Argo and Flagger; secrets, clones and membership changes under faults (`weak-test-50`) | Not reached | |
 | K106 | Leads: harmless rollouts reversed for "no evidence" behind a burst; a halt took 5.1 s after all servers restarted (`own-delay-counts-as-missing-evidence`) | Fixed | `TestSurveyDoesNotTimeOutWhileTheLeaderIsBehind`, `TestStageOutlastsItsTimeoutWhileItsHostsAreServedSlowly`. [The halt](connection-admission.md#measurements) now takes about a second. |
 | K107 | Leads: an oversized decision is retried for ever; a caller loses its evidence; records are never deleted | Fixed | `TestOversizedStagesAndRollbacksAreDivided`, `TestCallerKeepsItsReportsForMoreRolloutsThanFitIntoAPresence`, `TestOnlyTheLatestPermitsOfRemainingHostsAreKept`, `TestExpiredStagesKeepOnlyTheirHosts`. The names of a stage's hosts stay as history. |
@@ -125,7 +125,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K109 | Leads: workers idled beside queued tasks; seven rehearsals timed out under load | Partly fixed | [The idle cores are fixed, and the repeated runs explained](repeated-controls.md#on-three-workers-of-two-cores). The timeouts were not reproduced on idle cores (`conservative-rehearsals-stay-unfinished`). |
 | K110 | Leads: the inert push excuses restarts; bundles clear a load ramp; a return ignores `startup_time`; a pair stays bound to a pruned snapshot | Partly fixed | The first: `TestTheInertPushRestartsOnlyTheHostsThatTheChangeRestarts`. Parts address the second, but those bundles were not rerun. The third: `TestAReturnHasItsStartupTimeAfterAPushOfAShorterOne`. The fourth: `TestSharedPairOutlivesTheSnapshotOfItsFirstRequester`. |
 | K111 | Leads: a failover timeout never resets; decisions on stale recordings; halts without an author; retried approvals; a late approval or `fit_rehearsal` | Partly fixed | `TestFailoverTimeoutStartsAgainAfterALongAttempt`, `TestADecisionOnAReplacedRecordingIsMadeAgain`, `TestAHaltKeepsItsAuthorIfARelaysReportCommitsFirst`, `TestEveryMutatingRouteBindsItsKeyAndActsOnce`. An approval without `expected_state` covers the risks at its arrival. The late fit is untested. |
-| K112 | Leads: a moved host keeps an unreported write; the sweep forgets an absent host; no judge watches hosts after a halt; a host that joins under a halt keeps its image | Partly fixed | The first: `TestRulesOfMoves`. The second, unless the ledger was ever restored: `TestHostCatchesUpAfterItsRecordWasRemoved`. The last is promise 4: no host writes under a halt. The third remains. |
+| K112 | Leads: a moved host keeps an unreported write; the sweep forgets an absent host; no judge watches hosts after a halt; a host that joins under a halt keeps its image | Partly fixed | The first: `TestRulesOfMoves`. The second: `TestHostCatchesUpAfterItsRecordWasRemoved`, with the XF `removed-record-makes-missed-values-drift` after a restore. The last is promise 4: no host writes under a halt. The third remains. |
 | K113 | Leads: the previous version is no return after seven days; an owner cannot follow the incident guide; one unhealthy host stalls a small service | Partly fixed | `TestThePreviousVersionIsAReturnAfterAFortnightAndALaterFlag`, `TestAnOwnerFollowsTheIncidentGuideOverAManualFix`, `TestOneUnhealthyHostOfSixStallsNoRollout`. Fewer than six hosts still wait. |
 | K114 | Leads: a resumed rollout overwrites a lost value; a revert waits silently on full disks; old rollouts cannot be halted; old importers are refused; the upgrade erases a new host's drift | Fixed | `TestRolloutsOfABackupOverwriteNoLostValue`, `TestRollbackMayUseMostOfTheReservedSpace`, `TestOmittedRolloutCanBeHaltedAndReverted`, `TestRevertIsRehearsedAndImportsContinueDuringARollingUpgrade`, `TestPushedValueOfAnImageIsNoOwnValue` |
 | K115 | Leads: viewers read XML passwords; wrong checks of `sub` and `azp`; a queued start checks no owners; `"*"` misses a slash | Fixed | `TestCredentialsAreSecretByDefault`, `TestLongSubjectsAreDistinctCallers`, `TestAnInvalidIdentityTokenChangesNothing`, `TestAQueuedStartNeedsItsOwnersAndItsRecordingAtItsTurn`, `TestAConsentCoversOnlyTheShownRisksOfItsOwner` |
@@ -153,7 +153,6 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Outcomes | By reading: once `prune --ended-rollouts` has deleted a rollout's recording, a new leader cannot continue its outcome unless the newest recording has the baseline. The prune must not keep it, because it also purges secrets. | Tester |
 | Push | `TestEveryForwardStage…` failed once from seed 9111 after its excuse was deleted, and passed eight later runs. It does not read the further mix of an unconfirmed write. | Developer |
 | Push | Seed 3 of `scripts/check-faults` did not name a scaled-away host. That matches what ed2e71d0 fixed, but was not rerun. | Developer |
-| Push | A moved host that lost its agent's data shows drift until another host of its new service has reported, or for good if there is none. | Developer |
 | Restore | Reproduced: an agent of 0.5.0 or earlier to which the lost ledger had named no key sends the request of a new host, and gets the backup's config (XF `earlier-agent-without-keys-counts-as-new`). | Developer |
 | Restore | With an agent of 0.5.0, a new host whose file is invalid at the agent's start still gets no committed config after a restore. | Developer |
 | Review | `.Files.Get` with a computed name may need an approval for nothing. | Developer |
@@ -177,7 +176,6 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Stages | The failure of a zone that has over half of the earlier stages' hosts and no comparison host reverses a harmless rollout, as in 0.5.0. | Developer |
 | Stages | On VictoriaMetrics, `errors default 0` leaves a host whose series ends with the apply without a sample while another host has that series. | Developer |
 | Tests | The fault checker's further live mix has no age bound, and no proof of an unconfirmed write. The ageing load replaces no host by one of another name. | Developer |
-| Tests | `faultcheck planted agent-writes-another-value` reports a miss, because the check of progress fires instead of that of the files. | Developer |
 | Tests | One rule that a [pinned seed](pinned-seeds.md) found has no test that fails without it. | Developer |
 | Tests | No search or fault plan has a storm of connections. One comparison of the [pools' trace](pool-trace.md) is neither tested nor shown redundant. | Developer |
 | Tests | `TestAnAutoscalerNeedsTheTelemetryOfItsInputs` failed once at a load average above 200, when its controller passed the timeout of 10 s. | Developer |

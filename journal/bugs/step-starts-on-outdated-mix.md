@@ -8,3 +8,4 @@
 - Later, by a developer: a step could start on the previous recording while the leader loaded a new one. A pass now waits for that load, unless the recording is lost, and the ledger checks the latest recording at the step's commit.
   That delays a step by the load and one rehearsal. Test of the wait: `TestPassWaitsWhileTheLeaderLoadsANewRecording`.
 - Cost: A step can wait for the end of a related rollback, if its rehearsal outlasts the reverse bakes. So an incident's steps keep the single repetition. A recording with the same `fleet.yaml` also voids only one pass.
+- Expected failure of what remains: `TestEveryRelatedRollbackVoidsThePassOfAnIncident`. No further fix was built: each one lets a rollback delay an emergency.

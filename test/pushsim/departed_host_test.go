@@ -77,3 +77,18 @@ func TestEditOfADepartedHostRefusesNoRevert(t *testing.T) {
 		f.requireFiles("banner=edited mode=old")
 	}
 }
+
+func TestAdoptionEndsTheDriftOfAMovedHostWithoutPeers(t *testing.T) {
+	f := newFleet(t, "mode=old", 2)
+	f.pushValues("A", "mode=pushed", atOnce)
+	moved := f.findAgent("h0")
+	moved.setConnected(false)
+	moved.eraseDataDirectory()
+	moved.moveToService("api")
+	moved.setConnected(true)
+	f.advanceTime(4 * pollInterval)
+	testsupport.AssertEqual(t, "drift count", len(f.getState().ListDrift("api")), 1)
+	testsupport.RequireNoError(t, f.adoptDrift("api"))
+	f.requireFiles("mode=pushed")
+	testsupport.AssertEqual(t, "drift after the adoption", f.getState().ListDrift("api"), nil)
+}
