@@ -13,3 +13,10 @@ It failed 3 of 9 runs at 47b591d7, and 1 of 9 at cd483d80. A developer (a model)
 
 The checker accepts a host's edit only after an `adopted` event of its key. It is unchanged, and reads the event of a start like that of an adoption.
 That rule accepts any edit of the service, so `TestHistoryHasTheEditsThatAStartSaves` checks the exact files.
+
+Six runs with these fixes, and with about six times as many edits, had no violation.
+
+## The fault runs
+
+`scripts/check-faults` was stopped after five of its 14 runs, because the machine had a load of over 200 on 24 cores. Two runs were clean, and two missed a deadline for progress.
+Seed 3 had 1,106 faults and missed the halt's bound, but named every host that was behind. A run of seed 3 with only agents' faults and the narrower checker was clean at a lower load.

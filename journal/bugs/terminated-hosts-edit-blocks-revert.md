@@ -4,5 +4,5 @@
 - Symptom: An adoption took the edit of a terminated host. The revert of that key was then refused as adopted, although no document showed the value.
 - Cause: The adoption, the capture and the check of a revert read the records of departed hosts.
 - Fix: The drift of a departed host is neither adopted nor captured, and its overrides refuse no revert.
-- Test: `TestEditOfADepartedHostRefusesNoRevert`
+- Test: `TestEditOfADepartedHostRefusesNoRevert` and `TestLostValueOfADepartedHostRefusesNoRevert`
 - Cost: A host that is disconnected and that the newest recording lacks loses an adopted value to a revert of that key.

@@ -89,7 +89,7 @@ func (a *agent) restoreDisk(hasFile bool) {
 		a.world.check.RecordImage(a.Host, saved.file)
 	}
 	a.diskID, a.stored, a.spellings, a.isTracked = saved.diskID, proto.CloneOf(saved.stored), maps.Clone(saved.spellings), false
-	a.world.check.RecordNewIdentity(a.Host)
+	a.world.check.RecordOldDisk(a.Host)
 	a.restart()
 }
 

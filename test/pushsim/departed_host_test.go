@@ -92,3 +92,16 @@ func TestAdoptionEndsTheDriftOfAMovedHostWithoutPeers(t *testing.T) {
 	f.requireFiles("mode=pushed")
 	testsupport.AssertEqual(t, "drift after the adoption", f.getState().ListDrift("api"), nil)
 }
+
+func TestLostValueOfADepartedHostRefusesNoRevert(t *testing.T) {
+	f := newFleet(t, "mode=old", 3)
+	f.returnToOldDisk()
+	f.createBackup()
+	f.restoreAndWait()
+	f.resumeRollout("")
+	f.pushValues("C", "size=new", atOnce)
+	f.requireRefusedRevert("C")
+	f.removeHost(f.findAgent("h0"))
+	f.storeRecording(nil)
+	f.revertRollouts("C")
+}

@@ -78,6 +78,16 @@ func (v *hostView) findMissedRevert(change revision.Change) (source Source, isMi
 	return source, false
 }
 
+// findRevertOfValue returns the source of the latest reverted rollout that had the value which change replaces.
+func (service *Service) findRevertOfValue(change revision.Change) (source Source, isFound bool) {
+	for _, revert := range slices.Backward(service.findLastPush(change.Path).listReverts()) {
+		if len(revert.SupersededBy) == 0 && change.From != "" && slices.Contains(revert.Withdrawn, revision.Leaf{Path: change.Path, Value: change.From}) {
+			return revert.Reverted, true
+		}
+	}
+	return source, false
+}
+
 func (v *hostView) hasWithdrawnValue(withdrawn []revision.Leaf, change revision.Change) bool {
 	isWithdrawn := slices.Contains(withdrawn, revision.Leaf{Path: change.Path, Value: change.From}) ||
 		change.From == "" && slices.ContainsFunc(withdrawn, func(leaf revision.Leaf) bool { return leaf.Path != change.Path && leaf.Path.Overlaps(change.Path) })

@@ -190,7 +190,7 @@ func (s *State) describeRestoredStageObstacle(stage *Stage) string {
 	return ""
 }
 
-// checkLostValues refuses the revert of an ended rollout while a host has a value of one that a restore has lost, which may depend on it.
+// checkLostValues refuses the revert of an ended rollout while a host of the fleet has a value of one that a restore has lost, which may depend on it.
 // A value that the revert restores is no obstacle.
 func (s *State) checkLostValues(target *Target) error {
 	for _, host := range s.findService(target.Service).hosts {
@@ -198,7 +198,7 @@ func (s *State) checkLostValues(target *Target) error {
 			isRestored := func(scope revision.Scope) bool {
 				return lost.From == target.Before.SelectConfig(scope).GetValue(lost.Path)
 			}
-			if !target.Paths.Covers(lost.Path) || !slices.ContainsFunc(target.Before.ListScopes(), isRestored) {
+			if s.IsInFleet(host.Name) && (!target.Paths.Covers(lost.Path) || !slices.ContainsFunc(target.Before.ListScopes(), isRestored)) {
 				return newRefusal("a rollout after the restored backup has since changed key %s on host %s; "+
 					"adopt that value first, or push the old values with a change", lost.Path, host.Name)
 			}

@@ -20,6 +20,8 @@ type Host struct {
 	isNew bool
 	// hasLostData is true once the agent may have forgotten a write.
 	hasLostData bool
+	// hasUnknownPast is true once the ledger may be unable to tell the host's outdated values from edits.
+	hasUnknownPast bool
 	// written holds what twin has written and is still there, and overwritten the host's own values that twin has replaced.
 	written, overwritten Document
 	hasHeld, wasWritten  map[pathValue]bool
@@ -57,6 +59,25 @@ func (c *Checker) RecordImage(host *Host, file Document) {
 // RecordNewIdentity follows a new data directory or a move, after which the ledger may take the host's edits for its image.
 func (c *Checker) RecordNewIdentity(host *Host) {
 	host.editTimes, host.hasLostData = map[string]int{}, len(host.written) > 0
+}
+
+// RecordRemoval follows the removal of a host's record. If its agent has never written, it then counts as new.
+func (c *Checker) RecordRemoval(host *Host) {
+	c.RecordOldDisk(host)
+	host.isNew = true
+}
+
+// RecordOldDisk follows the return of an earlier data directory, which hides a reimage since the host's last report.
+func (c *Checker) RecordOldDisk(host *Host) {
+	c.RecordNewIdentity(host)
+	host.hasUnknownPast = true
+}
+
+// RecordAdoptedDrift precedes a decision that may commit the drift of a leaf. It may be an outdated value if the ledger lacks the host's past.
+func (c *Checker) RecordAdoptedDrift(name, leaf string) {
+	if host := c.hosts[name]; host != nil && host.hasUnknownPast {
+		host.foreignLeaves = append(host.foreignLeaves, leaf)
+	}
 }
 
 // MoveHost gives a host another service, or the empty one if it leaves the fleet.
@@ -118,6 +139,9 @@ func (c *Checker) CheckFinalFile(host *Host, drifted []string) {
 	}
 	if host.IsController {
 		skipped = append(skipped, c.options.SecretPaths...)
+	}
+	if host.hasUnknownPast {
+		skipped = append(skipped, drifted...)
 	}
 	for _, leaf := range listDifferences(expected, host.file) {
 		value := host.file[leaf]
