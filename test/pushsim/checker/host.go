@@ -140,10 +140,10 @@ func (c *Checker) CheckFinalFile(host *Host, drifted []string) {
 	if host.IsController {
 		skipped = append(skipped, c.options.SecretPaths...)
 	}
-	if host.hasUnknownPast {
-		skipped = append(skipped, drifted...)
-	}
 	for _, leaf := range listDifferences(expected, host.file) {
+		if host.hasUnknownPast && isRelated(leaf, drifted) {
+			continue
+		}
 		value := host.file[leaf]
 		if change := c.changes[value]; change != nil && change.status == "reverted" && c.isPushedOnly(host.Service, leaf, value) &&
 			slices.Contains(change.Services, host.Service) && !isRelated(leaf, c.touchedPaths) {

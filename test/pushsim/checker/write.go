@@ -36,13 +36,13 @@ func (c *Checker) CheckWrite(w Write) {
 	isExempt := host.isNew || host.IsController
 	// A moved host loses its previous service's values, even if its new one gives it no config.
 	completesMove := host.UnverifiedSince >= 0 && len(changed) > 0 &&
-		!slices.ContainsFunc(changed, func(leaf string) bool { return !host.restoresLeftover(leaf, w.File) })
+		!slices.ContainsFunc(changed, func(leaf string) bool { return !c.restoresLeftover(host, leaf, w.File) })
 	if !isExempt && !completesMove && len(stages) == 0 {
 		c.Failf("budget: no stage lists %s", host.Name)
 	}
 	// What a move restores is the host's own value, even if its image had it from another service's rollout.
 	for _, leaf := range changed {
-		if value := w.File[leaf]; value != "" && host.isNew && host.restoresLeftover(leaf, w.File) && !c.wasPushedTo(host.Service, leaf, value) {
+		if value := w.File[leaf]; value != "" && host.isNew && c.restoresLeftover(host, leaf, w.File) && !c.wasPushedTo(host.Service, leaf, value) {
 			c.isOwnValue[pathValue{host.Service, leaf, value}], host.overwritten[leaf+"="+value] = true, leaf
 		}
 	}
@@ -93,7 +93,7 @@ func (c *Checker) checkRehearsed(host *Host, changed []string, file Document, st
 		return !slices.ContainsFunc(listDifferences(config.Document, file), func(leaf string) bool {
 			isPushed := c.isPushedOnly(host.Service, leaf, file[leaf])
 			_, mayBeUnmanaged := c.judgeManagement(host.Service, leaf)
-			if isRelated(leaf, kept) || !isCovered(leaf, c.managed[host.Service]) || mayBeUnmanaged && host.restoresLeftover(leaf, file) {
+			if isRelated(leaf, kept) || !isCovered(leaf, c.managed[host.Service]) || mayBeUnmanaged && c.restoresLeftover(host, leaf, file) {
 				return false
 			}
 			if !isCovered(leaf, config.Paths) {
@@ -125,7 +125,7 @@ func (c *Checker) checkReplacedValues(w Write, changed []string) {
 		if w.File[leaf] == EmptyMapping && host.file.hasMember(leaf) && host.wasReplaced[pathValue{leaf: leaf, value: EmptyMapping}] && mayBeUnmanaged {
 			continue // The removal of its last member restores it.
 		}
-		if !mayBeManaged && !host.restoresLeftover(leaf, w.File) {
+		if !mayBeManaged && !c.restoresLeftover(host, leaf, w.File) {
 			c.Failf("scope: %s got a write of %s, which twin does not manage", host.Name, leaf)
 		}
 		if value := host.file[leaf]; value != "" && !w.IsSaved(leaf, value) {
@@ -157,8 +157,9 @@ func (c *Checker) judgeManagement(service, leaf string) (mayBeManaged, mayBeUnma
 }
 
 // restoresLeftover reports whether the write of file to a host that has moved replaces a value that twin wrote before that move by an earlier one, or by its earlier absence.
-func (h *Host) restoresLeftover(leaf string, file Document) bool {
-	isRestored := h.wasReplaced[pathValue{leaf: leaf, value: file[leaf]}]
+// It may also remove a value that the new service manages members of, because the earlier one would prevent their writes.
+func (c *Checker) restoresLeftover(h *Host, leaf string, file Document) bool {
+	isRestored := h.wasReplaced[pathValue{leaf: leaf, value: file[leaf]}] || file[leaf] == "" && isRelated(leaf, c.managed[h.Service])
 	isFromBeforeMove := len(h.memberships) > 0 && h.file[leaf] == h.fileAtMove[leaf]
 	return isFromBeforeMove && file[leaf] != h.file[leaf] && isRestored && h.wasWritten[pathValue{leaf: leaf, value: h.file[leaf]}]
 }
