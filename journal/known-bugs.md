@@ -179,4 +179,5 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Tests | One rule that a [pinned seed](pinned-seeds.md) found has no test that fails without it. | Developer |
 | Tests | No search or fault plan has a storm of connections. One comparison of the [pools' trace](pool-trace.md) is neither tested nor shown redundant. | Developer |
 | Tests | `TestAnAutoscalerNeedsTheTelemetryOfItsInputs` failed once at a load average above 200, when its controller passed the timeout of 10 s. | Developer |
+| Verdicts | By reading: an upgrade to a quarantined executable can still rehearse as `pass`, and only the gate refuses it. | Tester |
 | Verdicts | Three edits, or two services of one edit, are no part, so further edits may hide their joint harm. | Developer |
