@@ -158,7 +158,8 @@ func (c *Checker) CheckFinalFile(host *Host, drifted []string) {
 		}
 	}
 	for _, leaf := range drifted {
-		if !isRelated(leaf, host.foreignLeaves) && !isRelated(leaf, c.touchedPaths) && c.isPushedOnly(host.Service, leaf, host.file[leaf]) && host.written[leaf] != "" {
+		isOwnWrite := c.isPushedOnly(host.Service, leaf, host.file[leaf]) && host.written[leaf] != ""
+		if isOwnWrite && !host.hasUnknownPast && !isRelated(leaf, host.foreignLeaves) && !isRelated(leaf, c.touchedPaths) {
 			c.Failf("final: twin names its own write of %s on %s as drift", leaf, host.Name)
 		}
 	}
