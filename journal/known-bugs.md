@@ -80,7 +80,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K64 | An unlisted machine reads the public values of the service that it names (`agent-reads-values-of-other-service`) | Not reached | XF. An honest one sends the same request. |
 | K65 | Without its recording, a server trusts any agent's service (`lost-recording-blocks-revert`) | Fixed | `TestNoNewClaimIsTrustedWhileTheRecordingIsLost` |
 | K66 | Only servers store certificate revocations (`restart-forgets-revocations`) | Partly fixed | Relays, workers and agents: `TestRevocationsOutlastARestartAndTheirSigner`. The CLI and browsers learn none. |
-| K67 | A restore revives revoked credentials (`restore-revives-revoked-credentials`, `revoked-token-works-after-restore`) | Fixed | `TestRevocationsAfterTheBackupOutlastItsRestore`, `TestTokenThatWasRevokedAfterTheBackupIsRefusedBeforeARelayConnects`. It needs a relay that has kept its process or its data directory. |
+| K67 | A restore revives revoked credentials (`restore-revives-revoked-credentials`, `revoked-token-works-after-restore`) | Partly fixed | `TestRevocationsAfterTheBackupOutlastItsRestore`, `TestTokenThatWasRevokedAfterTheBackupIsRefusedBeforeARelayConnects`. For a backup without relays, or of 0.5.0, they work until a relay or a worker connects: XF `restore-without-relays-accepts-revoked-token`. |
 | K68 | A script in an operator's console can create a token (`console-token-is-in-local-storage`) | Not reached | |
 | K69 | A ledger or backup reveals all secrets, and a replay runs a snapshot's executable | Not reached | |
 | K70 | Restarting one of three servers while another is down stops the ledger (`known-23-restart-with-one-down`) | Failed attempt | XF |

@@ -92,7 +92,9 @@ func (f *workerFlags) runWorker(command *cobra.Command) error {
 		return err
 	}
 	defer running.Close()
-	go trustlink.FollowServers(command.Context(), config.Identity, config.Servers, config.Logger, func(trustlink.Update) {})
+	archive := trustlink.NewRevocationArchive(config.Identity, config.Servers, config.DataDirectory, config.Logger)
+	go archive.Run(command.Context())
+	go trustlink.FollowServers(command.Context(), config.Identity, config.Servers, config.Logger, archive.ReceiveUpdate)
 	stopMonitoring, err := serveMonitoring(f.monitoringAddress, running.NewMonitoringHandler())
 	if err != nil {
 		return err

@@ -8,4 +8,4 @@
 - Rejected: Admitting operators meanwhile, because a leaked operator token could create another. A timeout, because the relays may be down for longer.
 - Tests: `TestTokenThatWasRevokedAfterTheBackupIsRefusedBeforeARelayConnects`, which was an expected failure, and `TestNewOperatorTokenOfARestoreNeedsNoRelay` of `test/gate`.
 - Cost: The first requests after a restore wait about 3 s, of which 2 s let the other relays answer. A restore without a relay needs `--operator-token-file`. Ledger version 5 has the command `confirm_archive`.
-- Limits: Only relays keep the archive, so a cluster without one forgets the revocations. A backup of 0.5.0 or earlier has no such record, and its tokens work until a relay connects.
+- Limits: restore-without-relays-accepts-revoked-token.md.

@@ -6,9 +6,29 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
+	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/clustertest"
 	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
+
+func TestWorkerReturnsTheRevocationsOfAClusterWithoutRelays(t *testing.T) {
+	t.Parallel()
+	c := &testCluster{T: t, Cluster: clustertest.Start(t, localcluster.Options{ServerCount: 1, WorkerCount: 1})}
+	backup, revoked, worker := c.Directory.Join("backup.zip"), c.newMember("ann", "--role", "viewer"), c.ListProcesses(pki.RoleWorker)[0]
+	c.runCommand("backup", "create", backup)
+	c.runCommand("token", "revoke", "ann")
+	c.waitUntil("the worker has stored the revocation", func() bool { return len(c.readArchiveOf(pki.RoleWorker).TokenIDs) > 0 })
+	worker.Stop()
+	c.restoreServer(backup)
+	c.runCommand("history")
+	isAccepted := func() bool { return revoked.newCommand("history").Run() == nil }
+	wasAccepted := isAccepted()
+	testsupport.RequireNoError(t, worker.Start())
+	c.waitUntil("the token is revoked again", func() bool { return !isAccepted() })
+	revoked.expectExit(4, "history")
+	knownbug.Expect(t, "restore-without-relays-accepts-revoked-token", wasAccepted, "the revoked token works until a worker connects")
+}
 
 func TestNewHostGetsNoConfigThatFailsALaterPolicy(t *testing.T) {
 	const edit, joining = "set: {cpu_cost: 2}", "api-0009"

@@ -59,9 +59,9 @@ func TestAgentEnrollsAgainIfTheBackupAndTheRelaysLackItsIssuer(t *testing.T) {
 	c.startAgent("host", "api", machine...)
 	c.waitForAgentCount(1)
 	first := testsupport.RequireValue(pki.ReadSubject(machine[1]))
-	c.stopRelays()
-	for _, relay := range c.ListProcesses(pki.RoleRelay) {
-		testsupport.RequireNoError(t, os.RemoveAll(relay.DataDirectory))
+	for _, process := range append(c.ListProcesses(pki.RoleRelay), c.ListProcesses(pki.RoleWorker)...) {
+		process.Stop()
+		testsupport.RequireNoError(t, os.RemoveAll(process.DataDirectory))
 	}
 	c.restoreServer(backup)
 	c.restartRelays()
@@ -102,6 +102,7 @@ func TestTokenThatWasRevokedAfterTheBackupIsRefusedBeforeARelayConnects(t *testi
 	c.runCommand("token", "revoke", "bootstrap")
 	c.waitUntil("a relay has stored the revocation", func() bool { return len(c.readArchive().TokenIDs) > 0 })
 	c.stopRelays()
+	c.ListProcesses(pki.RoleWorker)[0].Stop()
 	c.restoreServer(backup)
 	address := c.ListProcesses(pki.RoleServer)[0].Address
 	readHistory := func(caller *client.Client) error {
@@ -201,9 +202,11 @@ func (c *testCluster) waitForArchive() {
 	c.waitUntil("a relay has stored the issuer", func() bool { return len(c.readArchive().Issuers) > 0 })
 }
 
-// readArchive returns that of the first relay, or the zero value.
-func (c *testCluster) readArchive() (archive ledger.CredentialArchive) {
-	content, _ := os.ReadFile(filepath.Join(c.ListProcesses(pki.RoleRelay)[0].DataDirectory, "signed-revocations.json"))
+func (c *testCluster) readArchive() ledger.CredentialArchive { return c.readArchiveOf(pki.RoleRelay) }
+
+// readArchiveOf returns that of the first process with role, or the zero value.
+func (c *testCluster) readArchiveOf(role pki.Role) (archive ledger.CredentialArchive) {
+	content, _ := os.ReadFile(filepath.Join(c.ListProcesses(role)[0].DataDirectory, "signed-revocations.json"))
 	var signed struct{ Payload []byte }
 	if json.Unmarshal(content, &signed) == nil {
 		testsupport.RequireNoError(c, json.Unmarshal(signed.Payload, &archive))

@@ -171,6 +171,7 @@ func (s *Server) listNodeRoutes() []route {
 		{"GET " + trustlink.WorkerPath, workerAccess, s.serveTrustLink(s.trust.SendTrust)},
 		{"GET " + trustlink.EnrollmentPath, relayAccess, s.serveTrustLink(s.trust.AnswerEnrollment)},
 		{"GET " + trustlink.RecoveryPath, relayAccess, s.serveTrustLink(s.trust.RepeatRevocations)},
+		{"GET " + trustlink.WorkerRecoveryPath, workerAccess, s.serveTrustLink(s.trust.RepeatRevocations)},
 		{"GET " + workerAddressesPath, serverAccess, serveOnLeader(s, (*leaderState).listWorkerAddresses)},
 		{ledger.PeerPathPrefix, serverAccess, s.ledger.PeerHandler()},
 		{blobstore.PeerPathPrefix, serverAccess, s.blobs.PeerHandler()},

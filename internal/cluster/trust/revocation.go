@@ -126,7 +126,7 @@ func (s *Service) publishTrust(update trustlink.Update, archive ledger.Credentia
 	return err
 }
 
-// RepeatRevocations commits what the ledger lacks of the signed archive that a relay returns on conn. That of a new relay is empty.
+// RepeatRevocations commits what the ledger lacks of the signed archive that a relay or a worker returns on conn. That of a new relay is empty.
 func (s *Service) RepeatRevocations(conn *link.Conn) {
 	defer time.AfterFunc(trustlink.EnrollmentTimeout, conn.Close).Stop()
 	signed, err := trustlink.ReceiveDocument[[]byte](conn)
@@ -140,16 +140,17 @@ func (s *Service) RepeatRevocations(conn *link.Conn) {
 			archive, refusal = ledger.CredentialArchive{}, api.Errorf(api.CodeInvalidInput, "%v", err)
 		}
 	}
-	if err := s.mergeArchive(conn.Context(), archive); err != nil {
+	peer, _ := pki.PeerIdentity(conn.ConnectionState())
+	if err = s.ledger.RepeatRevocations(conn.Context(), archive); err == nil && peer.Role == pki.RoleRelay {
+		err = s.confirmArchive(conn.Context())
+	}
+	if err != nil {
 		refusal = api.Errorf(api.CodeUnavailable, "%v", err)
 	}
 	trustlink.SendDocument(conn, refusal)
 }
 
-func (s *Service) mergeArchive(ctx context.Context, archive ledger.CredentialArchive) error {
-	if err := s.ledger.RepeatRevocations(ctx, archive); err != nil {
-		return err
-	}
+func (s *Service) confirmArchive(ctx context.Context) error {
 	var needsArchive, isRestored bool
 	err := s.ledger.ReadLocal(func(view *ledger.View) error {
 		needsArchive, isRestored = view.NeedsArchive(), view.AwaitsRevocations()

@@ -23,11 +23,13 @@ import (
 const (
 	// RecoveryPath is the URL path at which a relay returns one Update.ForRestore, and a server answers with an optional api.Error.
 	RecoveryPath = "/relay/v1/revocations"
+	// WorkerRecoveryPath is RecoveryPath for a worker. No restore waits for one, because workers often start with empty disks.
+	WorkerRecoveryPath = "/worker/v1/revocations"
 
 	signedRevocationsFile = "signed-revocations.json"
 )
 
-// RevocationArchive keeps the servers' list of revoked credentials on a relay, so that a restored ledger gets those that its backup lacks.
+// RevocationArchive keeps the servers' list of revoked credentials on a relay or a worker, so that a restored ledger gets those that its backup lacks.
 // It replaces its list only after a server has committed all entries.
 type RevocationArchive struct {
 	identity *pki.Identity
@@ -48,8 +50,11 @@ func NewRevocationArchive(identity *pki.Identity, servers []string, directory st
 	}
 }
 
+func (a *RevocationArchive) isWorker() bool { return a.identity.Subject().Role == pki.RoleWorker }
+
 // ReceiveUpdate does not block.
 func (a *RevocationArchive) ReceiveUpdate(update Update) {
+	update.NeedsArchive = update.NeedsArchive && !a.isWorker()
 	a.latest.Store(&update)
 	wakeup.Send(a.updates)
 }
@@ -90,8 +95,11 @@ func (a *RevocationArchive) Run(ctx context.Context) {
 }
 
 func (a *RevocationArchive) returnRevocations(ctx context.Context, signed []byte) error {
-	address := a.servers[rand.IntN(len(a.servers))]
-	conn, err := link.DialHTTP(ctx, address, RecoveryPath, a.identity.ClientTLS(pki.RoleServer), Config)
+	address, path := a.servers[rand.IntN(len(a.servers))], RecoveryPath
+	if a.isWorker() {
+		path = WorkerRecoveryPath
+	}
+	conn, err := link.DialHTTP(ctx, address, path, a.identity.ClientTLS(pki.RoleServer), Config)
 	if err != nil {
 		return api.Errorf(api.CodeUnavailable, "%s: %v", address, err)
 	}
