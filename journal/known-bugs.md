@@ -160,14 +160,14 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Review | A kustomization at or below `base` that extends no other, and that nothing in the repository deploys, counts as a base. | Developer |
 | Review | An ApplicationSet's `{{path}}` with values or patches needs an approval in every directory. | Developer |
 | Review | The approvals for edits behind helpers and dependencies were not measured on public repositories. | Developer |
-| Scale | Measured on 8 loaded cores: one further key on 40,000 hosts with 100 managed keys needs 19 to 30 s until its first stage, and 3 s for that stage. The targets are 15 and 2. Later stages of 100 keys spend about 10 s in `model.assignVariants`. | Developer |
-| Scale | With 260,000 hosts and the whole cluster on 2 cores, `/v1/status` did not answer within 2 s for 40 s. It was not repeated after the later fixes. | Developer |
+| Scale | On 8 reserved cores, one further key on 40,000 hosts with 100 managed keys needed 13 and 21 s until its first stage, and 1.7 and 2.1 s for that stage. The targets are 15 and 2. Later stages of 100 keys spend about 10 s in `model.assignVariants`. | Developer |
+| Scale | Reproduced: while 200,000 hosts first connect to a cluster on 2 cores, `/v1/status` takes up to 16 s (`status-waits-for-busy-store`). | Developer |
 | Scale | Agents with idle CPUs redial at their timers' rate, and only Linux skips abandoned dials. `sortRequests` takes 4 to 11% of a relay. | Developer |
 | Scheduling | Reference configs are not prewarmed, and an [old cluster](old-cluster.md) misses its cost target. Its burst, its ledger's growth and the size of its tasks were not measured. | Developer |
 | Scheduling | A started speculative pair is not paused for a needed one. On 128 cores, the cap of `maySpeculate` seems to hold a fleet-wide change at about 60 pairs. | Developer |
 | Scheduling | Workers with under about 25 GiB together execute a fleet-wide change's later controls again for the next one. | Developer |
 | Scheduling | An incident's bakes, a fit at a stage, `rehearse --local` and `twin suggest` still try their steps in series. All probes of one scenario queue on its holders, and so do cones that end oversized. | Developer |
-| Servers | A server was once unreachable for 60 s after a fault. | Tester |
+| Servers | A server was once unreachable for 60 s after a fault. After 17 kills, pauses and terminations, each answered within 0.7 s. | Tester |
 | Servers | A test of agents with many halts failed once on a stalled disk write. | Developer |
 | Stages | The CPU before an outage is unknown after a day, on a new or older agent, and for Kubernetes replicas. A costly fix of hosts that were all down then completes. | Developer |
 | Stages | A stage that a halt seals waits the rehearsed restart time, once 187 s, for hosts that never applied. | Developer |

@@ -5,8 +5,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/api/spec"
@@ -21,18 +19,6 @@ import (
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
-
-const (
-	// differenceReuseFactor is how many times its own duration a comparison of all hosts stays valid.
-	differenceReuseFactor = 20
-)
-
-// differenceCache bounds the share of a core that status requests spend on comparing hosts.
-type differenceCache struct {
-	mutex       sync.Mutex
-	differences api.HostDifferences
-	expiresAt   time.Time
-}
 
 // DescribeConfig returns the committed config of service, or of all if that is empty, with overrides and differing hosts.
 func (s *Service) DescribeConfig(ctx context.Context, service string) (api.Config, error) {
@@ -133,37 +119,4 @@ func (s *Service) ReleaseConfig(ctx context.Context, requestID string, request a
 	return request, s.CommitDecision(ctx, requestID, func(_ *ledger.View, _ *records.Mirror, decision *plan.Decision) error {
 		return decision.ReleasePath(request.Service, revision.ParsePath(request.Key), access.GetToken(ctx).Name)
 	})
-}
-
-// CompareAllHosts returns the differences in the local replica, or none while that is recovering.
-func (s *Service) CompareAllHosts() api.HostDifferences {
-	cache := &s.differences
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	start := time.Now()
-	if start.Before(cache.expiresAt) {
-		return cache.differences
-	}
-	cache.differences = api.HostDifferences{}
-	var services []string
-	var duration time.Duration
-	// Each read ends after maxScannedHostCount hosts, so that permits and rollbacks can pass.
-	for isFirst, err := true, error(nil); err == nil && (isFirst || len(services) > 0); isFirst = false {
-		err = s.push.ReadLocal(func(view *ledger.View, mirror *records.Mirror) error {
-			readAt, reader := time.Now(), s.NewDocumentReader(view, mirror)
-			if isFirst {
-				services = mirror.State.ListServiceNames()
-			}
-			for hostCount := 0; len(services) > 0 && hostCount < maxScannedHostCount; services = services[1:] {
-				if service := services[0]; service != "" && service != plan.SpareService {
-					reader.CompareHosts(service, &cache.differences)
-					hostCount += len(mirror.State.ListHosts(service))
-				}
-			}
-			duration += time.Since(readAt)
-			return nil
-		})
-	}
-	cache.expiresAt = start.Add(differenceReuseFactor * duration)
-	return cache.differences
 }

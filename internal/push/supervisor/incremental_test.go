@@ -37,7 +37,8 @@ func TestIncrementalViewsOfTheAgentsEqualFullOnes(t *testing.T) {
 				}
 				presence.updateSession(session, &twinv1.WatchRequest{Hosts: []*twinv1.HostPresence{update}})
 			}
-			snapshot := presence.selectAgents()
+			agentCount, snapshot := presence.CountAgents(), presence.selectAgents()
+			testsupport.AssertEqual(t, "count of agents", agentCount, len(snapshot.agents.ByName))
 			checkAgents(t, snapshot, connected)
 			checkIndexes(t, presence, connected, time.Unix(int64(version)*10_000, 0))
 
