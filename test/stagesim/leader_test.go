@@ -40,6 +40,8 @@ type leader struct {
 	Pusher         controller.Pusher
 	// While isStoreHung is true, Signals is not read again.
 	isStoreHung bool
+	// otherStages are those of rollouts that only the monitors see.
+	otherStages []*plan.Stage
 
 	state       *plan.State
 	gate        *gate.Gate
@@ -97,6 +99,7 @@ func (l *leader) judgeStage(stage *plan.Stage, clock time.Duration) plan.Health 
 	if o.StageState, _ = l.state.ReadStageState(stage.ID, earlier); l.Signals != nil && !l.isStoreHung {
 		l.Signals.ReadAt = clock
 	}
+	o.OtherStages = append(o.OtherStages, l.otherStages...)
 	l.monitors[stage.ID] = cmp.Or(l.monitors[stage.ID], &evidence.Monitor{})
 	health, survey := l.monitors[stage.ID].JudgeStage(o)
 	if l.healths[key] = health; survey != nil {

@@ -32,7 +32,7 @@ func (a *assessment) allowForOutages() *assessment {
 	if len(a.outages) == 0 || a.Decision <= health.DecisionPass {
 		return a
 	}
-	residual := assessStage(a.Observation, a.watched, a.answeredAt, a.outages)
+	residual := assessStage(a.Observation, a.watched, a.answeredAt, otherCauses{excused: a.outages})
 	if residual.hasFailures() {
 		return residual
 	}
