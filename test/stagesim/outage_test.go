@@ -311,3 +311,42 @@ func TestFixOfAnOutageDoesNotWaitForTheWindowOfARule(t *testing.T) {
 		testsupport.AssertEqual(t, name+": "+f.describeState(), f.Rollout.Status, plan.StatusComplete)
 	}
 }
+
+func TestCallerThatWasDownRecoversWithFurtherStages(t *testing.T) {
+	for finalErrorRate, expected := range map[int64]plan.Status{0: plan.StatusComplete, int64(spec.One / 5): plan.StatusForward} {
+		f := newTestFleet(t, 1, 3)
+		f.watchCaller()
+		f.exportSeries("")
+		f.Signals.LacksBaseline, f.Signals.StageStartErrorRates = map[string]bool{}, map[string]int64{}
+		f.onApply = func(string) {
+			for index := range 12 {
+				name := fmt.Sprint("web", index)
+				if rate := max(finalErrorRate, int64(spec.One)*int64(12-len(f.Records))/12); rate != f.Signals.ErrorRates[name].After {
+					if f.Signals.LacksBaseline[name] {
+						f.Signals.StageStartErrorRates[name] = f.Signals.ErrorRates[name].After
+					}
+					f.Signals.ErrorRates[name], f.Signals.LacksBaseline[name] = health.Reading{IsKnown: true, After: rate}, true
+				}
+			}
+		}
+		f.runFor(2000)
+		testsupport.AssertEqual(t, f.describeState(), []any{f.Rollout.Status, len(f.Records)}, []any{expected, 12})
+	}
+}
+
+func TestUntestedValueGetsNoLargerStageThatCanTakeHealthyHosts(t *testing.T) {
+	for seed := range uint64(10) {
+		f := startOutage(t, 9, 500)
+		f.state.SetProgress(plan.Progress{Number: seed})
+		f.Stages[1].Budget.Hosts, f.Policy.MaxServicePercent = 12, 100*spec.One
+		crashedCount := 0
+		f.onApply = func(host string) {
+			if !f.agents[host].GetUnavailable() {
+				crashedCount++
+				f.failHost(host, true)
+			}
+		}
+		f.runFor(2000)
+		testsupport.AssertEqual(t, f.describeState(), []bool{f.Rollout.IsReversed, crashedCount <= 1}, []bool{true, true})
+	}
+}

@@ -140,6 +140,11 @@ func (o *Outage) NeedsNextStage(isCostly bool) bool {
 	return 2*count > o.remaining.hostCount
 }
 
+// LacksSpareHost reports whether all hosts without the value are down, or over budgetShare of the service, if those with it are down too.
+func (o *Outage) LacksSpareHost(budgetShare spec.Ratio) bool {
+	return o.remaining.downCount == o.remaining.hostCount || (o.remaining.downCount+o.updatedCount)*one > int64(budgetShare)*(o.remaining.hostCount+o.updatedCount)
+}
+
 // MeasureCPUFactor returns the factor on the CPU since before the outage, or 0 if it is unknown. That is the factor of the same hosts, or that of
 // the whole service if it is larger, because an autoscaler hides a cost from each host.
 func (o *Outage) MeasureCPUFactor() spec.Ratio {

@@ -21,7 +21,40 @@ type callerBaseline struct {
 	loss       int64
 }
 
-// findCallerBaseline also adds a caller whose outage has yet to end to outages.
+// callerRates sums the error rates of the recorded hosts of one caller. That of a host without a series is 1.
+type callerRates struct {
+	// These cover the hosts with a current rate. wasDownCount counts those that had none before the rollout.
+	hostCount, wasDownCount, pastSum, stageStartSum, currentSum int64
+	// absentCount counts the hosts that are down without a series, and absentSum has the past rates of those and of the others without a current one.
+	absentCount, absentSum int64
+}
+
+func (a *assessment) sumCallerRates(service string) (sums callerRates) {
+	for _, member := range a.Recording.ListMembers(service) {
+		rate, hasSeries := a.Signals.ErrorRates[member.Name]
+		if a.Signals.LacksBaseline[member.Name] || !hasSeries {
+			rate.Before = int64(spec.One)
+		}
+		if !rate.IsKnown {
+			if hasSeries || a.Agents.ByName[member.Name].GetUnavailable() {
+				sums.absentCount, sums.absentSum = sums.absentCount+1, sums.absentSum+rate.Before
+			}
+			continue
+		}
+		stageStartRate, found := a.Signals.StageStartErrorRates[member.Name]
+		if !found {
+			stageStartRate = rate.Before
+		}
+		if a.Signals.LacksBaseline[member.Name] {
+			sums.wasDownCount++
+		}
+		sums.hostCount++
+		sums.pastSum, sums.stageStartSum, sums.currentSum = sums.pastSum+rate.Before, sums.stageStartSum+stageStartRate, sums.currentSum+rate.After
+	}
+	return sums
+}
+
+// findCallerBaseline also adds a caller to outages if it has recovered only in part. The value may be the cause of that recovery.
 func (a *assessment) findCallerBaseline(service *watchedService) (baseline callerBaseline) {
 	if !service.isCaller {
 		return baseline
@@ -35,25 +68,17 @@ func (a *assessment) findCallerBaseline(service *watchedService) (baseline calle
 	if baseline.signals = a.Signals; a.Signals == nil {
 		return baseline
 	}
-	var lossSum, hostCount, pastSum, stageStartSum, pairCount int64
-	for _, member := range a.Recording.ListMembers(service.name) {
-		rate, hasSeries := a.Signals.ErrorRates[member.Name]
-		if a.Signals.LacksBaseline[member.Name] || a.Agents.ByName[member.Name].GetUnavailable() && !hasSeries {
-			lossSum, hostCount = lossSum+int64(spec.One), hostCount+1
-		} else if hasSeries {
-			lossSum, hostCount = lossSum+rate.Before, hostCount+1
-		}
-		if stageStartRate, found := a.Signals.StageStartErrorRates[member.Name]; found && rate.IsKnown {
-			pastSum, stageStartSum, pairCount = pastSum+rate.Before, stageStartSum+stageStartRate, pairCount+1
-		}
-	}
-	if hostCount > 0 {
+	sums := a.sumCallerRates(service.name)
+	wasDown, tolerance := 2*sums.wasDownCount > sums.hostCount, sums.hostCount*int64(a.Limits.Services[service.name].MaxErrorRate)
+	if count := sums.hostCount + sums.absentCount; baseline.isAffected && wasDown {
+		baseline.loss = (sums.pastSum + sums.absentSum) / count
+	} else if count > 0 {
 		// Retries can hide the errors of a callee.
-		baseline.loss = min(baseline.loss, lossSum/hostCount)
+		baseline.loss = min(baseline.loss, (sums.pastSum+sums.absentSum)/count)
 	}
-	baseline.hasRecovered = pastSum-stageStartSum > pairCount*int64(a.Limits.Services[service.name].MaxErrorRate)
-	if baseline.hasRecovered && health.IsOutageErrorRate(stageStartSum/pairCount) && !a.isCatchUp() {
-		a.outages = append(a.outages, outage{service: service.name, isCaller: true})
+	baseline.hasRecovered = sums.pastSum-sums.stageStartSum > tolerance
+	if (wasDown || baseline.hasRecovered) && health.IsOutageErrorRate(sums.stageStartSum/sums.hostCount) && !a.isCatchUp() {
+		a.outages = append(a.outages, outage{service: service.name, isCaller: true, isRecovering: wasDown && sums.currentSum <= sums.stageStartSum+tolerance})
 	}
 	return baseline
 }

@@ -16,6 +16,8 @@ type outage struct {
 	service string
 	// isCaller is true for a caller that has recovered only in part since the start of the rollout. Outage is then empty.
 	isCaller bool
+	// isRecovering is true for such a caller if it was down, and the stage has not raised its errors.
+	isRecovering bool
 }
 
 // isImproved reports whether a reversal may leave the service worse off.
@@ -38,20 +40,29 @@ func (a *assessment) allowForOutages() *assessment {
 	}
 	isCostly := a.Measurements[health.CheckCPU].Decision > health.DecisionPass || a.Measurements[health.CheckStartupTime].Decision > health.DecisionPass
 	if !slices.ContainsFunc(a.outages, func(o outage) bool {
-		return o.NeedsNextStage(isCostly) && (a.HasRequiredHost || a.hasUnlistedHost(o.service))
+		return o.isRecovering && a.HasRequiredHost || o.NeedsNextStage(isCostly) && (a.HasRequiredHost || a.hasUnlistedHost(o.service))
 	}) {
 		a.isExplained = true
 		return a
 	}
 	residual.isExplained, residual.needsNextStage = true, true
-	changedCount := len(slices.DeleteFunc(slices.Clone(a.outages), func(o outage) bool { return o.isCaller }))
-	// The next stage may be larger only if it cannot reach a service that is up.
 	if residual.Cause == health.CheckEvidence && residual.Decision > health.DecisionPass && residual.hasOnlyDownHosts() {
-		if residual.Decision, residual.isUntested = health.DecisionPass, true; changedCount < a.TargetCount {
+		if residual.Decision, residual.isUntested = health.DecisionPass, true; a.mayTakeHealthyHost() {
 			residual.Decision = health.DecisionRepeat
 		}
 	}
 	return residual
+}
+
+// mayTakeHealthyHost reports whether the next stage can list a host that is up. It must then not grow with an untested value.
+func (a *assessment) mayTakeHealthyHost() bool {
+	downServiceCount := 0
+	for _, o := range a.outages {
+		if !o.isCaller && o.LacksSpareHost(a.Policy.MaxServicePercent/100) {
+			downServiceCount++
+		}
+	}
+	return downServiceCount < a.TargetCount
 }
 
 // hasFailures reports whether a check has confirmed that hosts or requests fail. A stage that waits for long loses its hosts

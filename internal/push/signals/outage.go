@@ -96,7 +96,27 @@ func (q *Query) restoreBaselines(ctx context.Context, source *store, baseline ma
 			return !health.IsOutageErrorRate(rate.Before)
 		})
 	}
+	q.raiseBaselinesToPeers(lacksBaseline, rates)
 	return lacksBaseline
+}
+
+// raiseBaselinesToPeers allows a host that was down or is new the mean past rate of the others of its service, which it would have had too.
+func (q *Query) raiseBaselinesToPeers(lacksBaseline map[string]bool, rates map[string]health.Reading) {
+	if q.GetService == nil {
+		return
+	}
+	sums, counts := map[string]int64{}, map[string]int64{}
+	for host, rate := range rates {
+		if service := q.GetService(host); service != "" && rate.IsKnown && !lacksBaseline[host] && !q.WasDown[host] {
+			sums[service], counts[service] = sums[service]+rate.Before, counts[service]+1
+		}
+	}
+	for host, rate := range rates {
+		if service := q.GetService(host); counts[service] > 0 && (lacksBaseline[host] || q.WasDown[host]) {
+			rate.Before = max(rate.Before, min(rate.After, sums[service]/counts[service]))
+			rates[host] = rate
+		}
+	}
 }
 
 // omitEndedSpikes returns Result.StageStartErrorRates. The query's range behind stageStart can hold errors that had ended before the stage,
