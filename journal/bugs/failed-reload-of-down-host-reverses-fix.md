@@ -4,5 +4,5 @@
 - Symptom: `systemctl reload` fails for a stopped unit, which reversed the fix within a second.
 - Cause: A failed reload counted whatever the host's past, and was never repeated.
 - Fix: A host that was down or in a crash loop stays down after a failed reload, and its agent repeats the reload. See [the two baselines](../outage-two-baselines.md).
-- Test: `TestSymptomsOfAnOutageReverseNoFixAndHideNoHarm`.
+- Test: `TestFailedReloadOfADownHostReversesNoFix`, `TestFailedReloadOfAServiceThatWasDownIsRepeated`.
 - Cost: An invalid value on a down host is no longer reversed at once.

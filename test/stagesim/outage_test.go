@@ -105,10 +105,23 @@ func TestFixOfAnOutageStillReversesIfItsHostsFail(t *testing.T) {
 }
 
 func TestValueThatStartsNoHostReversesOnceAMajorityHasIt(t *testing.T) {
-	f := startOutage(t, 12, 500)
-	f.onApply = func(string) {}
-	f.runFor(2000)
-	testsupport.AssertEqual(t, "IsReversed and listed hosts", []any{f.Rollout.IsReversed, len(f.Records)}, []any{true, 7})
+	// An agent reports WasHealthy if its host has failed since an earlier write.
+	for _, wasHealthy := range []bool{false, true} {
+		f := startOutage(t, 12, 500)
+		f.onApply = func(host string) { f.answers[host].WasHealthy, f.answers[host].Starting = wasHealthy, true }
+		f.runFor(2000)
+		testsupport.AssertEqual(t, "IsReversed and listed hosts", []any{f.Rollout.IsReversed, len(f.Records)}, []any{true, 7})
+	}
+}
+
+func TestFailedReloadOfADownHostReversesNoFix(t *testing.T) {
+	f := startOutage(t, 1, 500)
+	f.Policy.MaxServicePercent = 100 * spec.One
+	f.Stages = []spec.Stage{{Budget: spec.Budget{Hosts: 12}}}
+	f.answers["api0"].ReloadFailed, f.onApply = true, func(string) {}
+	f.runFor(30)
+	f.healHost("api0")
+	f.expectFinish(12)
 }
 
 func TestOutageOfOneServiceLetsNoCostlyValueSpreadInAnother(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kobaltline/twin/api/spec"
@@ -299,4 +300,18 @@ func TestPercentagesCountConnectedHosts(t *testing.T) {
 		delete(f.agents, fmt.Sprint("api", index))
 	}
 	f.expectRun(600, "0s stage 1, 122s stage 1, 244s stage 1, 366s stage 1, 488s finish", "")
+}
+
+func TestHaltedStageWaitsForNoRestartOfAHostThatNeverApplied(t *testing.T) {
+	f := newTestFleet(t, 1, 6)
+	f.Services = []string{"api"}
+	f.Limits.Services["api"] = evidence.ServiceLimits{Limits: f.Limits.Services["api"].Limits, RestartTime: 10 * spec.Minute}
+	f.isCutOff = true
+	f.expectRun(5, "0s stage 1", "")
+	f.IsHalted = true
+	f.runFor(60)
+	f.IsHalted, f.isCutOff = false, false
+	if actual := f.runFor(60); !strings.Contains(actual, "stage 1") {
+		t.Errorf("transcript %q and state %q; expected a new stage", actual, f.describeState())
+	}
 }

@@ -36,6 +36,8 @@ type OutageHost struct {
 	Past Past
 	// IsOriginal is true if the service had the host at the start of the rollout.
 	IsOriginal, IsCrashLooping bool
+	// IsStarting is true if no health check has passed since the host's last reload.
+	IsStarting bool
 	// HealthyCPU has the CPU from before the outage as Before.
 	HealthyCPU Reading
 }
@@ -81,7 +83,7 @@ func (o *Outage) AddHost(host OutageHost) {
 	}
 	if isUpdated {
 		o.updatedCount++
-		o.startedCount += countIf(host.Past == PastDown && (host.State == StateHealthy || host.State == StateFailing))
+		o.startedCount += countIf(host.Past == PastDown && (host.State == StateHealthy || host.State == StateFailing && !host.IsStarting))
 	} else if host.State != StateLost {
 		o.remaining.hostCount++
 		o.remaining.failingCount += countIf(loss >= minOutageErrorRate)

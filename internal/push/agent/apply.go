@@ -116,7 +116,7 @@ func getNextRetryDelay(previous time.Duration) time.Duration {
 func (h *host) scheduleReloadRetry() {
 	stages := h.machine.GetActivation().GetStages()
 	isCatchUp := len(stages) > 0 && !slices.ContainsFunc(stages, func(stage *twinv1.PermitStage) bool { return !stage.GetCatchUp() })
-	if !h.target.hasReloadFailed() || h.machine.WasHealthy() && h.history.previousCrashLoopStart == 0 && !h.machine.HasReverted() && !isCatchUp && !h.agent.config.IsController {
+	if !h.target.hasReloadFailed() || h.machine.WasHealthy() && !h.history.wasFailingAtWrite && !h.machine.HasReverted() && !isCatchUp && !h.agent.config.IsController {
 		h.nextReloadAt, h.reloadRetryDelay = 0, 0
 		return
 	}

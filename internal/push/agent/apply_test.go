@@ -103,6 +103,21 @@ func TestFailedReloadOfACatchUpIsRepeated(t *testing.T) {
 	})
 }
 
+func TestFailedReloadOfAServiceThatWasDownIsRepeated(t *testing.T) {
+	// A host that has failed since an earlier write still counts as one that was healthy.
+	for isHealthy, expectsRetry := range map[bool]bool{true: false, false: true} {
+		a := testsupport.RequireValue(Open(newConfig(t)))
+		h := a.hosts[0]
+		h.history.hasPassed = isHealthy
+		h.machine.CommitApply(newPermit("1", false), true)
+		h.history.recordWrite(readBootClock())
+		h.target.(*fileTarget).isReloadFailed.Store(true)
+		h.scheduleReloadRetry()
+		testsupport.AssertEqual(t, "a scheduled retry", h.nextReloadAt > 0, expectsRetry)
+		a.Close()
+	}
+}
+
 func TestFailedReloadIsReportedDuringItsRetry(t *testing.T) {
 	a := testsupport.RequireValue(Open(newConfig(t)))
 	defer a.Close()

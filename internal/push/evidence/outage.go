@@ -97,7 +97,10 @@ func (a *assessment) addOutage(service *watchedService, limits *ServiceLimits) {
 		if hasOnlyStageHosts && a.sinceStageStart[index].ErrorRate.IsKnown {
 			entry.ErrorRate.Before = min(entry.ErrorRate.Before, a.sinceStageStart[index].ErrorRate.Before)
 		}
-		added.AddHost(health.OutageHost{Host: entry, Past: host.getPast(), IsOriginal: isOriginal, IsCrashLooping: host.report.GetCrashLooping(), HealthyCPU: cpu})
+		added.AddHost(health.OutageHost{
+			Host: entry, Past: host.getPast(), IsOriginal: isOriginal, HealthyCPU: cpu,
+			IsCrashLooping: host.report.GetCrashLooping(), IsStarting: host.report.GetStarting(),
+		})
 		if pastCPU := host.report.GetPastCpuMillicores(); entry.Cohort == health.CohortStage && host.getPast() == health.PastUp && cpu.IsKnown && pastCPU > 0 {
 			added.AddOldValueCPU(cpu.Before, pastCPU)
 		}
