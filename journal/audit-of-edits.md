@@ -14,7 +14,7 @@ It failed 3 of 9 runs at 47b591d7, and 1 of 9 at cd483d80. A developer (a model)
 The checker accepts a host's edit only after an `adopted` event of its key. It is unchanged, and reads the event of a start like that of an adoption.
 That rule accepts any edit of the service, so `TestHistoryHasTheEditsThatAStartSaves` checks the exact files.
 
-Six runs with these fixes, and with about six times as many edits, had no violation.
+Six runs with these fixes, and with about six times as many edits, had no violation. A seventh, at 1bb349b3, ended while a rehearsal on the conservative engine still ran (K100).
 
 ## The fault runs
 
