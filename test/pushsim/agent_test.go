@@ -311,6 +311,7 @@ func (a *agent) applyPermit(permit *twinv1.Permit) {
 	}
 	w.check.CheckConfig(convertPermit(permit))
 	document := a.readDocument()
+	document.FindHeldSource = a.machine.NewSourceLookup(permit)
 	originals, prepareError := a.openSpellingStore().PrepareDocument(document, permit, a.Service)
 	a.machine.CommitApply(permit, a.isHealthy)
 	if a.storeState(); w.random.Float64() < w.lossRate/4 {

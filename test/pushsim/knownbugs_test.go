@@ -81,18 +81,3 @@ func TestNewHostLosesTheDottedNamesThatARolloutHasRemoved(t *testing.T) {
 	added := f.addHostWithContent("new", image)
 	knownbug.Expect(t, "new-host-keeps-removed-dotted-names", hasKnownResult(t, added.readContent(), first.readContent(), image+"  org: \"error\"\n"), "org.spring stays")
 }
-
-func TestHostThatMissesSeveralRevertsGetsItsPlainValue(t *testing.T) {
-	const content = "mode: off\n"
-	f := newFleet(t, "", 0)
-	f.addHostWithContent("h0", content)
-	absent := f.addHostWithContent("h1", content)
-	f.pushValues("A", "mode=on", atOnce)
-	f.pushValues("B", "mode=off", atOnce)
-	f.setHostsConnected(false, "h1")
-	f.revertRollouts("B", "A")
-	f.setHostsConnected(true, "h1")
-	f.advanceTime(4 * pollInterval)
-	testsupport.AssertEqual(t, "file of h0", f.findAgent("h0").readContent(), content)
-	knownbug.Expect(t, "reverts-quote-own-plain-value", hasKnownResult(t, absent.readContent(), content, "mode: \"off\"\n"), "the absent host keeps the quotes")
-}

@@ -9,7 +9,6 @@ import (
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/test/pushsim/checker"
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func TestNewHostGetsTheTypeOfAnAdoptedValue(t *testing.T) {
@@ -192,7 +191,7 @@ func TestRevertsRestoreTheTagOfAMappingThatWasPushedAgain(t *testing.T) {
 	f.pushValues("A", "mode=none", atOnce)
 	f.pushValues("B", `mode={"path":"db"}`, atOnce)
 	f.revertRollouts("B", "A")
-	knownbug.Expect(t, "reverts-lose-own-tag-of-mapping", hasKnownResult(t, a.readContent(), content, "mode:\n  \"path\": \"db\"\n"), "the mapping has no tag")
+	testsupport.AssertEqual(t, "file", a.readContent(), content)
 }
 
 func TestRevertsGiveAJoinedHostThePlainValue(t *testing.T) {
@@ -207,6 +206,20 @@ func TestRevertsGiveAJoinedHostThePlainValue(t *testing.T) {
 		f.revertRollouts(id)
 	}
 	testsupport.AssertEqual(t, "file of h0", a.readContent(), content)
-	isPresent := hasKnownResult(t, added.readContent(), "size: 1\n"+content, "size: 1\nmode: \"off\"\n")
-	knownbug.Expect(t, "reverts-leave-quotes-on-joined-host", isPresent, "the new host keeps the quotes")
+	testsupport.AssertEqual(t, "file of the new host", added.readContent(), "size: 1\n"+content)
+}
+
+func TestHostThatMissesSeveralRevertsGetsItsPlainValue(t *testing.T) {
+	const content = "mode: off\n"
+	f := newFleet(t, "", 0)
+	f.addHostWithContent("h0", content)
+	absent := f.addHostWithContent("h1", content)
+	f.pushValues("A", "mode=on", atOnce)
+	f.pushValues("B", "mode=off", atOnce)
+	f.setHostsConnected(false, "h1")
+	f.revertRollouts("B", "A")
+	f.setHostsConnected(true, "h1")
+	f.advanceTime(4 * pollInterval)
+	testsupport.AssertEqual(t, "file of h0", f.findAgent("h0").readContent(), content)
+	testsupport.AssertEqual(t, "file of the absent host", absent.readContent(), content)
 }

@@ -26,7 +26,10 @@ const (
 func (h *host) applyConfig(permit *twinv1.Permit, startedAt time.Time) {
 	defer h.requestStep()
 	conditions := h.target.readWriteConditions()
-	err := h.target.prepareWrite(permit)
+	h.mutex.Lock()
+	findHeldSource := h.machine.NewSourceLookup(permit)
+	h.mutex.Unlock()
+	err := h.target.prepareWrite(permit, findHeldSource)
 	if err == nil && h.agent.rules == nil && h.dropOutdatedPermit(permit) {
 		return
 	}

@@ -59,7 +59,7 @@ func TestInterruptedRevertIsNotConfirmedBeforeItsReload(t *testing.T) {
 	config, permit := newConfig(t), newPermit("1", true)
 	crashed := testsupport.RequireValue(Open(config))
 	crashed.hosts[0].machine.ReceiveNotice(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "h"}})
-	testsupport.RequireNoError(t, crashed.hosts[0].target.prepareWrite(permit))
+	testsupport.RequireNoError(t, crashed.hosts[0].target.prepareWrite(permit, nil))
 	crashed.hosts[0].machine.CommitApply(permit, true)
 	testsupport.RequireValue(crashed.stepHosts())
 	testsupport.RequireNoError(t, crashed.Close())
@@ -174,11 +174,11 @@ func TestContentIsComputedOnceAndBeforeTheLastCheckOfThePermit(t *testing.T) {
 	a := testsupport.RequireValue(Open(config))
 	defer a.Close()
 	target, permit := a.hosts[0].target.(*fileTarget), newPermit("2", false)
-	testsupport.RequireNoError(t, target.prepareWrite(newPermit("3", false)))
-	testsupport.RequireNoError(t, target.prepareWrite(permit))
+	testsupport.RequireNoError(t, target.prepareWrite(newPermit("3", false), nil))
+	testsupport.RequireNoError(t, target.prepareWrite(permit, nil))
 	edit := target.edit
 	permit.IssuedUnixMs++
-	testsupport.RequireNoError(t, target.prepareWrite(permit))
+	testsupport.RequireNoError(t, target.prepareWrite(permit, nil))
 	testsupport.AssertEqual(t, "reuse of the content after an expiry", target.edit == edit, true)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
@@ -225,7 +225,7 @@ func TestHaltDuringTheSyncOfAWriteLeavesTheFile(t *testing.T) {
 	if h.machine.ReceiveReply(rollout.PermitLifetime, &twinv1.PermitReply{RequestId: request.GetId(), Generation: request.GetGeneration(), Permit: permit}) == nil {
 		t.Fatal("the host has dropped the permit")
 	}
-	testsupport.RequireNoError(t, h.target.prepareWrite(permit))
+	testsupport.RequireNoError(t, h.target.prepareWrite(permit, nil))
 	h.machine.CommitApply(permit, true)
 	testsupport.AssertEqual(t, "StartWrite", h.machine.StartWrite(rollout.PermitLifetime, permit), true)
 	h.machine.ReceiveNotice(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "later"}})

@@ -15,6 +15,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/push/configfile"
+	"github.com/kobaltline/twin/internal/push/revision"
 	"github.com/kobaltline/twin/internal/push/rollout"
 )
 
@@ -37,7 +38,7 @@ type target interface {
 	// getSpelling returns that of the keys of the last readValues.
 	getSpelling() fileSpelling
 	// prepareWrite saves what a restart or a revert needs to know about the write of permit.
-	prepareWrite(permit *twinv1.Permit) error
+	prepareWrite(permit *twinv1.Permit, findHeldSource revision.SourceLookup) error
 	readWriteConditions() configfile.WriteConditions
 	// finishWrite completes an interrupted write, if there is one.
 	finishWrite() error

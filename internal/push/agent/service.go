@@ -21,6 +21,7 @@ import (
 	"github.com/kobaltline/twin/api/spec"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/push/configfile"
+	"github.com/kobaltline/twin/internal/push/revision"
 )
 
 // Keys of the store.
@@ -138,14 +139,14 @@ func (t *fileTarget) writeValues(values map[string]string) error {
 
 // prepareWrite does not wait for the disk: the host's state is stored before the write, and that covers these values.
 // It computes the new content, so that the last check of the permit follows that. If the permit expires meanwhile, an equal one reuses the content.
-func (t *fileTarget) prepareWrite(permit *twinv1.Permit) error {
+func (t *fileTarget) prepareWrite(permit *twinv1.Permit, findHeldSource revision.SourceLookup) error {
 	document, err := t.readDocument()
 	if err != nil {
 		return err
 	}
 	undated := proto.CloneOf(permit)
 	if undated.IssuedUnixMs = 0; t.edit == nil || !t.edit.IsBasedOn(document) || !proto.Equal(t.editPermit, undated) {
-		t.edit = nil
+		t.edit, document.FindHeldSource = nil, findHeldSource
 		spellings := SpellingStore{GetValue: t.store.getValue, PutValue: t.store.bufferValue, ListKeys: t.store.listKeys}
 		originals, err := spellings.PrepareDocument(document, permit, t.service)
 		if err != nil {

@@ -20,7 +20,7 @@ func TestMovedHostGetsItsOwnSpellingBack(t *testing.T) {
 	} {
 		config.Hosts[0].Service = write.service
 		target, values := testsupport.RequireValue(newFileTarget(config, states)), map[string]string{"tls": write.value}
-		testsupport.RequireNoError(t, target.prepareWrite(&twinv1.Permit{Values: values}))
+		testsupport.RequireNoError(t, target.prepareWrite(&twinv1.Permit{Values: values}, nil))
 		testsupport.RequireNoError(t, target.writeValues(values))
 		testsupport.AssertEqual(t, "content in "+write.service, string(testsupport.RequireValue(os.ReadFile(config.File.ConfigPath))), write.expected)
 	}

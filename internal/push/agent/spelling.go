@@ -41,9 +41,9 @@ type SpellingStore struct {
 }
 
 // PrepareDocument saves the spellings that the write of permit replaces, and configures document for it.
-// It returns the originals that the write may restore. service is that of the host.
+// It returns the originals that the write may restore. service is that of the host, and document has its FindHeldSource.
 func (s SpellingStore) PrepareDocument(document *configfile.Document, permit *twinv1.Permit, service string) (restored []configfile.Original, err error) {
-	document.IsRevert, document.Styles = rollout.IsRevert(permit), permit.GetStyles()
+	document.IsRevert, document.Styles, document.FindNextSource = rollout.IsRevert(permit), permit.GetStyles(), rollout.NewPermitSourceLookup(permit)
 	document.NestedKeys, document.DottedNames, document.Order = permit.GetNestedKeys(), permit.GetDottedNames(), map[string][]string{}
 	for pointer, names := range permit.GetOrders() {
 		document.Order[pointer] = names.GetNames()
@@ -53,7 +53,7 @@ func (s SpellingStore) PrepareDocument(document *configfile.Document, permit *tw
 		return nil, fmt.Errorf("save the order of names and the anchors: %w", err)
 	}
 	for _, key := range configfile.ListOriginalKeys(keys...) {
-		originals, err := s.saveOriginal(document, permit, key, service)
+		originals, err := s.saveOriginal(document, key, service)
 		if err != nil {
 			return nil, fmt.Errorf("save the value of key %q: %w", key, err)
 		}
@@ -69,16 +69,54 @@ func (s SpellingStore) PrepareDocument(document *configfile.Document, permit *tw
 			}
 		}
 	}
-	// A write of a mapping may have replaced the member that this one restores.
-	for index := 0; document.IsRevert && index < len(keys); index++ {
-		parents, err := s.loadParentOriginals(keys[index])
-		extracted, extractError := document.ExtractOriginal(keys[index], permit.GetValues()[keys[index]], restored, parents)
-		if err := cmp.Or(err, extractError); err != nil {
-			return nil, fmt.Errorf("load the values of the parents of key %q: %w", keys[index], err)
+	if restored, err = s.matchOriginals(document, permit.GetValues(), restored); err != nil {
+		return nil, fmt.Errorf("select the saved spellings: %w", err)
+	}
+	return restored, s.checkTemplateQuotes(document, permit)
+}
+
+// matchOriginals returns the result of Document.MatchOriginals. A revert also gets the members that writes of their mappings have replaced.
+func (s SpellingStore) matchOriginals(document *configfile.Document, values map[string]string, originals []configfile.Original) ([]configfile.Original, error) {
+	if !document.IsRevert {
+		return document.MatchOriginals(values, originals)
+	}
+	keys, isLoaded, isParent := slices.Sorted(maps.Keys(values)), map[string]bool{}, map[string]bool{}
+	for _, original := range originals {
+		isLoaded[original.Key] = true
+	}
+	for _, key := range keys {
+		for _, parent := range listParentKeys(key) {
+			if isLoaded[parent] || isParent[parent] {
+				continue
+			}
+			loaded, err := s.loadOriginals(parent)
+			if err != nil {
+				return nil, err
+			}
+			originals, isParent[parent] = append(originals, loaded...), true
+		}
+	}
+	matched, err := document.MatchOriginals(values, originals)
+	if err != nil {
+		return nil, err
+	}
+	restored := slices.DeleteFunc(slices.Clone(matched), func(original configfile.Original) bool { return isParent[original.Key] })
+	matchedByKey := map[string][]configfile.Original{}
+	for _, original := range matched {
+		matchedByKey[original.Key] = append(matchedByKey[original.Key], original)
+	}
+	for _, key := range keys {
+		var parents []configfile.Original
+		for _, parent := range listParentKeys(key) {
+			parents = append(parents, matchedByKey[parent]...)
+		}
+		extracted, err := document.ExtractOriginal(key, values[key], restored, parents)
+		if err != nil {
+			return nil, err
 		}
 		restored = append(restored, extracted...)
 	}
-	return restored, s.checkTemplateQuotes(document, permit)
+	return restored, nil
 }
 
 // checkTemplateQuotes applies only to a forward stage, which the refusal reverses. Any other permit has values that hosts already hold.
@@ -127,11 +165,18 @@ func (s SpellingStore) loadOriginals(key string) (originals []configfile.Origina
 	return originals, err
 }
 
-// loadParentOriginals returns those of the outermost parent first.
-func (s SpellingStore) loadParentOriginals(key string) (originals []configfile.Original, err error) {
+// listParentKeys returns the outermost one first.
+func listParentKeys(key string) (parents []string) {
 	for end := strings.LastIndexByte(key, '.'); end > 0; end = strings.LastIndexByte(key[:end], '.') {
-		loaded, loadError := s.loadOriginals(key[:end])
-		originals, err = append(loaded, originals...), cmp.Or(err, loadError)
+		parents = slices.Insert(parents, 0, key[:end])
+	}
+	return parents
+}
+
+func (s SpellingStore) loadParentOriginals(key string) (originals []configfile.Original, err error) {
+	for _, parent := range listParentKeys(key) {
+		loaded, loadError := s.loadOriginals(parent)
+		originals, err = append(originals, loaded...), cmp.Or(err, loadError)
 	}
 	return originals, err
 }
@@ -146,24 +191,13 @@ func (s SpellingStore) loadMemberOriginals(key string) (originals []configfile.O
 }
 
 // saveOriginal adds the current spelling of key to the stored ones, and returns them all.
-func (s SpellingStore) saveOriginal(document *configfile.Document, permit *twinv1.Permit, key, service string) ([]configfile.Original, error) {
+func (s SpellingStore) saveOriginal(document *configfile.Document, key, service string) ([]configfile.Original, error) {
 	originals, err := s.loadOriginals(key)
 	if err != nil {
 		return nil, err
 	}
 	if originals, err = document.AddOriginal(originals, key, service); err != nil {
 		return nil, err
-	}
-	if next, isWritten := permit.GetValues()[key]; isWritten {
-		var pushedIDs, revertedIDs []string
-		for _, stage := range permit.GetStages() {
-			if stage.GetReverse() {
-				revertedIDs = append(revertedIDs, stage.GetRollout())
-			} else {
-				pushedIDs = append(pushedIDs, stage.GetRollout())
-			}
-		}
-		originals = document.RecordReplacement(originals, key, next, pushedIDs, revertedIDs)
 	}
 	return originals, s.saveJSON(spellingKeyPrefix+key, originals)
 }

@@ -148,7 +148,7 @@ func (t *standInTarget) hasHealthCheck() bool { return true }
 func (t *standInTarget) readCPU() (time.Duration, bool) { return 0, false }
 
 // prepareWrite and finishWrite do nothing, because a stand-in has no file.
-func (t *standInTarget) prepareWrite(*twinv1.Permit) error { return nil }
+func (t *standInTarget) prepareWrite(*twinv1.Permit, revision.SourceLookup) error { return nil }
 
 func (t *standInTarget) finishWrite() error { return nil }
 

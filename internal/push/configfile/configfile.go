@@ -18,6 +18,8 @@ import (
 	"unicode/utf8"
 
 	"go.yaml.in/yaml/v4"
+
+	"github.com/kobaltline/twin/internal/push/revision"
 )
 
 // Document is the parsed content of a config file.
@@ -30,6 +32,8 @@ type Document struct {
 	DottedNames map[string]uint64
 	// Styles holds the revision.Styles of leaves that the next write sets.
 	Styles map[string]string
+	// FindHeldSource applies to the leaves of the file, and FindNextSource to those of the next write. Both may be nil.
+	FindHeldSource, FindNextSource revision.SourceLookup
 	// Outline is the result of UpdateOutline before the previous write.
 	Outline Outline
 	// IsRevert is true if the next write undoes earlier ones. It then removes no dotted name beside a key's value.
@@ -240,6 +244,7 @@ func (d *Document) setValue(key, text string) error {
 		copyMemberOrder(value, previous)
 		keepEqualMembers(value, previous)
 		value = addItemComments(value, previous)
+		d.restyleEqualLeaves(key, value, previous)
 	}
 	d.applyStyles(key, value)
 	if err := d.setMember(d.root.Content[0], d.resolvePath(key), value); err != nil || value.Kind != yaml.MappingNode {

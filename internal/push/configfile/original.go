@@ -23,8 +23,8 @@ type Original struct {
 	Entries []originalEntry `json:"entries"`
 	// Service is that of the host when the spelling was saved.
 	Service string `json:"service,omitempty"`
-	// ReplacedBy holds the rollouts of the earliest write that has replaced this spelling and is not reverted.
-	ReplacedBy []string `json:"replaced_by,omitempty"`
+	// Sources holds the rollout of each leaf that is not the host's own. It is nil if they are unknown, as after an older release.
+	Sources map[revision.Path]string `json:"sources,omitzero"`
 }
 
 // originalEntry is an entry of the file that held the key or one of its members.
@@ -53,7 +53,7 @@ type entryComments struct {
 }
 
 // AddOriginal adds the current spelling of a result of ListOriginalKeys to originals, which all belong to that key. Beyond
-// maxOriginalCount it drops the second, because the first is the host's own value. It keeps an equal value of another type, such as off beside "off".
+// maxOriginalCount it drops the second, because the first is the host's own value. It keeps an equal value from another source, such as off beside "off".
 func (d *Document) AddOriginal(originals []Original, key, service string) ([]Original, error) {
 	if section, isSection := strings.CutSuffix(key, sectionSuffix); isSection {
 		return d.updateEmptySection(originals, section)
@@ -62,7 +62,7 @@ func (d *Document) AddOriginal(originals []Original, key, service string) ([]Ori
 	if err != nil || value == "" {
 		return originals, err
 	}
-	original := Original{Key: key, Value: value, Service: service}
+	original := Original{Key: key, Value: value, Service: service, Sources: d.indexHeldSources(key, value)}
 	for _, path := range d.listPaths(key) {
 		entry, err := d.describeEntry(path)
 		if err != nil {
@@ -70,48 +70,16 @@ func (d *Document) AddOriginal(originals []Original, key, service string) ([]Ori
 		}
 		original.Entries = append(original.Entries, entry)
 	}
-	if index := findOriginal(originals, key, value); index >= 0 && !original.isRespelled(originals[index]) {
-		original.ReplacedBy = originals[index].ReplacedBy
+	isSame := func(other Original) bool {
+		return reflect.DeepEqual(other.Sources, original.Sources) && isEqualValue(other.Value, value)
+	}
+	if index := slices.IndexFunc(originals, isSame); index >= 0 {
 		return slices.Concat(originals[:index], []Original{original}, originals[index+1:]), nil
 	}
 	if len(originals) >= maxOriginalCount {
 		originals = slices.Concat(originals[:1], originals[2:])
 	}
 	return append(originals, original), nil
-}
-
-// isRespelled reports whether other, whose value has the same JSON text, has another type for some reader.
-func (o Original) isRespelled(other Original) bool {
-	for index := range min(len(o.Entries), len(other.Entries)) {
-		own, err := o.Entries[index].parseText()
-		earlier, otherError := other.Entries[index].parseText()
-		if err == nil && otherError == nil && len(listRespelledKeys(own.Content[0], earlier.Content[0], "")) > 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// RecordReplacement follows AddOriginal if the next write gives key the JSON text next, for the rollouts of pushedIDs and revertedIDs.
-// A revert that replaces the current value removes its spelling if an earlier one has the same JSON text, so that the revert of the
-// earlier rollout restores that. A spelling stays while the revert of a rollout that has replaced it needs it.
-func (d *Document) RecordReplacement(originals []Original, key, next string, pushedIDs, revertedIDs []string) []Original {
-	originals = slices.Clone(originals)
-	for index, original := range originals {
-		if slices.ContainsFunc(original.ReplacedBy, func(id string) bool { return slices.Contains(revertedIDs, id) }) {
-			originals[index].ReplacedBy = nil
-		}
-	}
-	current, err := d.GetValue(key)
-	index := findOriginal(originals, key, current)
-	if err != nil || index < 0 || isEqualValue(current, next) || len(originals[index].ReplacedBy) > 0 {
-		return originals
-	}
-	originals[index].ReplacedBy = pushedIDs
-	if len(pushedIDs) > 0 || !d.IsRevert || findOriginal(originals[:index], key, current) < 0 {
-		return originals
-	}
-	return slices.Delete(originals, index, index+1)
 }
 
 func (d *Document) describeEntry(path []string) (originalEntry, error) {

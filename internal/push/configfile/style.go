@@ -59,6 +59,26 @@ func applyStyle(node *yaml.Node, style string) {
 	}
 }
 
+// replaceStyle is applyStyle for a node that may have another style.
+func replaceStyle(node *yaml.Node, style string, isName bool) {
+	if describeStyle(node, isName) == style {
+		return
+	}
+	if node.Tag, node.Style = "", node.Style&^yaml.TaggedStyle; node.Kind == yaml.ScalarNode {
+		node.Tag, node.Style = stringTag, yaml.DoubleQuotedStyle
+	}
+	applyStyle(node, style)
+}
+
+// replaceStyles gives leaf a result of parseStyles, unless that changes its JSON text.
+func replaceStyles(leaf *yaml.Node, styles map[string]string) {
+	styled := copyNode(leaf)
+	visitIndexedNodes(styled, func(index string, node *yaml.Node, isName bool) { replaceStyle(node, styles[index], isName) })
+	if hasEqualJSON(styled, leaf) {
+		*leaf = *styled
+	}
+}
+
 // visitLeaves calls visit for the values within node, which is that of key, that are no mappings with members.
 // parentTags holds the fields of revision.Styles for the mappings that contain a value.
 func visitLeaves(node *yaml.Node, key string, parentTags []string, visit func(key string, value *yaml.Node, parentTags []string)) {
@@ -114,6 +134,16 @@ func visitIndexedNodes(leaf *yaml.Node, visit func(index string, node *yaml.Node
 	visitNode(leaf, false)
 }
 
+// listStyleFields returns the fields of the revision.Styles of leaf, without the tags of its parents.
+func listStyleFields(leaf *yaml.Node) (fields []string) {
+	visitIndexedNodes(leaf, func(index string, node *yaml.Node, isName bool) {
+		if style := describeStyle(node, isName); style != "" {
+			fields = append(fields, index+"="+style)
+		}
+	})
+	return fields
+}
+
 // IndexStyles returns the revision.Styles of the leaves within keys that have any.
 func (d *Document) IndexStyles(keys []string) map[string]string {
 	styles := map[string]string{}
@@ -121,13 +151,7 @@ func (d *Document) IndexStyles(keys []string) map[string]string {
 		return styles
 	}
 	addLeaf := func(key string, leaf *yaml.Node, parentTags []string) {
-		var fields []string
-		visitIndexedNodes(leaf, func(index string, node *yaml.Node, isName bool) {
-			if style := describeStyle(node, isName); style != "" {
-				fields = append(fields, index+"="+style)
-			}
-		})
-		if fields = append(fields, parentTags...); len(fields) > 0 {
+		if fields := append(listStyleFields(leaf), parentTags...); len(fields) > 0 {
 			styles[key] = strings.Join(fields, " ")
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/revision"
+	"github.com/kobaltline/twin/internal/push/rollout"
 )
 
 // These bound the memory of decodedReports.
@@ -63,6 +64,7 @@ func convertHeldValues(values map[string]*twinv1.HeldValue) *plan.Report {
 			report.Secrets = append(report.Secrets, revision.Path(key))
 		}
 	}
+	report.FindSource = rollout.NewHeldSourceLookup(values)
 	report.Secrets, report.Edited = slices.Clip(report.Secrets), slices.Clip(report.Edited)
 	return report
 }

@@ -111,12 +111,20 @@ func listKeys(paths revision.Paths) (keys []string) {
 	return keys
 }
 
+func listSources(rolloutIDs map[revision.Path]string) (sources []*twinv1.ValueSource) {
+	for _, path := range slices.Sorted(maps.Keys(rolloutIDs)) {
+		sources = append(sources, &twinv1.ValueSource{Path: string(path), Rollout: rolloutIDs[path]})
+	}
+	return sources
+}
+
 // newPermit returns nil if one of halts stops a source of the write.
 func newPermit(mirror *records.Mirror, view *ledger.View, answer *plan.Answer, halts []heldHalt, wallTime time.Time) *twinv1.Permit {
 	permit := &twinv1.Permit{Values: make(map[string]string, len(answer.Values)), IssuedUnixMs: wallTime.UnixMilli(), DottedNames: answer.DottedNames, Styles: answer.Styles}
 	for _, path := range slices.Sorted(maps.Keys(answer.Values)) {
 		permit.Values[string(path)] = answer.Values[path]
 	}
+	permit.Sources, permit.ReplacedSources = listSources(answer.Sources), listSources(answer.ReplacedSources)
 	// A rollback restores the positions that the agent has stored.
 	if permit.NestedKeys = listKeys(answer.Layout.NestedPaths); !answer.Write.IsReverse && len(answer.Layout.Orders) > 0 {
 		permit.Orders = map[string]*twinv1.NameList{}

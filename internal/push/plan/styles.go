@@ -59,32 +59,74 @@ func (s *State) checkStyles(target *Target) error {
 	return nil
 }
 
-// omitRestyledLeaves returns host.Observed without the pushed values that a new file has in other styles than the hosts of their rollout.
-// The host thus gets a write of them, and they stay omitted until then.
-func (s *State) omitRestyledLeaves(service *serviceState, host, previous *Host, written revision.Paths, isNewFile bool) revision.Values {
-	if host.IsController || !slices.ContainsFunc(host.Observed, func(leaf revision.Leaf) bool { return leaf.Styles != "" }) {
-		return host.Observed
-	}
-	committed := service.Committed.SelectConfig(host.GetScope())
-	values, findStyles := committed.ListValues(), s.newStyleLookup(service, host.GetScope())
-	return host.Observed.Select(func(path revision.Path) bool {
-		held, pushed, earlier := host.Observed.GetLeaf(path), values.GetLeaf(path), previous.Observed.GetLeaf(path)
-		isUnseen := isNewFile && earlier != held || earlier.Value == "" && previous.ReportedPaths.Covers(path)
-		if held.Styles == "" || held.Value != pushed.Value || !isUnseen || written.Covers(path) || committed.FindSource(path).Rollout == "" {
-			return true
-		}
-		styles, isKnown := findStyles(pushed)
-		return !isKnown || !held.Styles.Contradicts(styles)
-	})
-}
-
 // indexStyles returns Answer.Styles.
 func (s *State) indexStyles(service *serviceState, write *Write) map[string]string {
 	styles, findStyles := map[string]string{}, s.newStyleLookup(service, write.Scope)
 	for _, change := range write.Changes {
-		if style, _ := findStyles(write.Target.GetLeaf(change.Path)); style != "" {
+		if style, _ := findStyles(write.Target.GetLeaf(change.Path)); style != "" || change.From == "" {
 			styles[string(change.Path)] = string(style)
 		}
 	}
 	return styles
+}
+
+// indexSources returns Answer.Sources.
+func (v *hostView) indexSources(write *Write, keys revision.Paths) map[revision.Path]string {
+	var configs []revision.Config
+	for _, l := range v.service.locks {
+		if l.rollout.Status == StatusForward && !v.holdsRollout(l.rollout) && write.HasRollout(l.rollout.ID) {
+			configs = append(configs, v.selectAfter(l.Target))
+		}
+	}
+	configs = append(configs, v.desired, v.committed)
+	findRollout := func(path revision.Path) string {
+		for _, config := range configs {
+			if id := config.FindSource(path).Rollout; id != "" && config.GetValue(path) == write.Target.GetValue(path) {
+				return id
+			}
+		}
+		return ""
+	}
+	sources := make(map[revision.Path]string, len(keys))
+	for _, key := range keys {
+		sources[key] = findRollout(key)
+	}
+	for _, leaf := range write.Target.SelectPaths(keys) {
+		key := leaf.Path
+		for !keys.Has(key) {
+			key = key.GetParent()
+		}
+		if key != leaf.Path && findRollout(leaf.Path) != sources[key] {
+			sources[leaf.Path] = findRollout(leaf.Path)
+		}
+	}
+	return sources
+}
+
+// indexReplacedSources returns Answer.ReplacedSources.
+func (v *hostView) indexReplacedSources(write *Write, report *Report) map[revision.Path]string {
+	sources := map[revision.Path]string{}
+	for _, change := range write.Changes {
+		if restyled := v.Restyled.FindSource(change.Path).Rollout; change.From == "" && restyled != "" {
+			sources[change.Path] = restyled
+		}
+		if change.From == "" || report.FindSource == nil {
+			continue
+		}
+		held, config := v.observed.GetLeaf(change.Path), v.desired
+		if reversing := v.findReversingRollout(change); reversing != nil {
+			config = v.selectAfter(v.service.findLock(reversing.ID).Target)
+		}
+		expected, id := config.GetLeaf(change.Path), config.FindSource(change.Path).Rollout
+		switch heldID, isKnown := report.FindSource(held); {
+		case !isKnown:
+		case held.Value == expected.Value && (heldID != "" || !held.Styles.Contradicts(expected.Styles)):
+			if id != heldID {
+				sources[change.Path] = id
+			}
+		case heldID == "" && v.JoinNumber != 0 && held.Value != v.committed.GetValue(change.Path) && revision.Values(v.own).GetValue(change.Path) != held.Value:
+			sources[change.Path] = revision.ImageSource
+		}
+	}
+	return sources
 }

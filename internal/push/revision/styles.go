@@ -22,6 +22,13 @@ func (s Styles) omitParentTags() Styles {
 	return Styles(strings.TrimPrefix(own, " "))
 }
 
+// HasOtherParentTags reports whether the mappings that contain the leaf have other tags in other.
+func (s Styles) HasOtherParentTags(other Styles) bool {
+	_, tags, _ := strings.Cut(" "+string(s), " "+ParentTagPrefix)
+	_, otherTags, _ := strings.Cut(" "+string(other), " "+ParentTagPrefix)
+	return tags != otherTags
+}
+
 // HasOtherType reports whether some reader takes a part of the leaf for another type than a push of its JSON text would give it.
 func (s Styles) HasOtherType() bool {
 	s = s.omitParentTags()
@@ -45,6 +52,12 @@ func (v Values) AddStyles(styles map[string]string) Values {
 	}
 	return styled
 }
+
+// SourceLookup returns the rollout that has given leaf its value, or "" for a host's own value. Equal JSON texts from two sources can differ in type.
+type SourceLookup func(leaf Leaf) (rolloutID string, isKnown bool)
+
+// ImageSource takes the place of a rollout for the value of a managed key in a new host's image. The image may have it from any earlier rollout.
+const ImageSource = "(image)"
 
 // HostFile holds the values that the host of Scope has reported.
 type HostFile struct {
