@@ -101,6 +101,7 @@ func (v *hostView) hasWithdrawnValue(withdrawn []revision.Leaf, change revision.
 // AddRevert returns the push of path with the revert of rollout, which had given the hosts the values of after.
 func (d *Decision) AddRevert(push LastPush, rollout *Rollout, after revision.Revision, path revision.Path) LastPush {
 	push.Reverted, push.Withdrawn = newReverseSource(rollout.ID), listOwnedLeaves(after, rollout.ID, path)
+	push.FirstStagePosition = rollout.FirstStagePosition
 	push.Reverted.Limits, push.RestoreCount = d.state.computeReverseLimits(rollout), rollout.RevertRestoreCount
 	return push
 }

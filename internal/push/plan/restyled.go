@@ -81,9 +81,9 @@ func (d *Decision) markRestyledLeaves(rollout *Rollout, target *Target, previous
 			if !service.isRestyled(held, committed.GetLeaf(held.Path)) || previous.SelectConfig(host.GetScope()).GetValue(held.Path) == held.Value {
 				continue
 			}
-			isWritten := slices.ContainsFunc(host.LastChanges, func(change revision.Change) bool { return change.Path == held.Path })
+			isWritten := host.hasWritten(held.Path)
 			// The image of a host that is younger than the rollout may have a later one's value.
-			if isRevert && host.Incarnation > rollout.FirstStagePosition && !isWritten {
+			if isRevert && host.hasJoinedAfter(rollout.FirstStagePosition) && !isWritten {
 				added = append(added, revision.Setting{Leaf: held, Source: revision.Source{Rollout: revision.ImageSource}})
 			} else if isWritten || committed.FindSource(held.Path).Rollout != "" {
 				added = append(added, revision.Setting{Leaf: held})

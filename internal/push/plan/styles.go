@@ -124,9 +124,24 @@ func (v *hostView) indexReplacedSources(write *Write, report *Report) map[revisi
 			if id != heldID {
 				sources[change.Path] = id
 			}
-		case heldID == "" && v.JoinNumber != 0 && held.Value != v.committed.GetValue(change.Path) && revision.Values(v.own).GetValue(change.Path) != held.Value:
+		case heldID == "" && v.hasImageValue(held):
 			sources[change.Path] = revision.ImageSource
 		}
 	}
 	return sources
 }
+
+// hasImageValue reports whether the host has joined with held after its key became managed, so that it is not the host's own value.
+func (v *hostView) hasImageValue(held revision.Leaf) bool {
+	if held.Value == v.committed.GetValue(held.Path) || held.Value == revision.Values(v.own).GetValue(held.Path) || v.hasWritten(held.Path) {
+		return false
+	}
+	return v.JoinNumber != 0 || slices.ContainsFunc(v.service.findLastPush(held.Path).listReverts(), func(revert Revert) bool { return v.hasJoinedAfter(revert.FirstStagePosition) })
+}
+
+func (h *Host) hasWritten(path revision.Path) bool {
+	return slices.ContainsFunc(h.LastChanges, func(change revision.Change) bool { return change.Path == path })
+}
+
+// hasJoinedAfter takes a Rollout.FirstStagePosition, which is 0 without a stage.
+func (h *Host) hasJoinedAfter(position uint64) bool { return position != 0 && h.Incarnation > position }
