@@ -56,7 +56,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K40 | An aborted rollout's values become defaults (`start-makes-aborted-value-default`, `adoption-makes-aborted-value-default`) | Fixed | `TestRulesOfVotes` |
 | K41 | After an agent's data is erased, a revert nests a dotted name (`erased-agent-data-nests-dotted-name`) | Fixed | `TestRollbackRestoresADottedNameAfterTheAgentsDataWasErased` |
 | K42 | A moved host that lost its agent's data keeps its previous service's values (`moved-host-with-erased-data-keeps-values`) | Fixed | The values show as drift, except secret ones: `TestHostThatMovesAndLosesItsAgentsDataShowsDrift` |
-| K43 | A placeholder stays unquoted on a host that skipped two pushes (`catch-up-removes-quotes-of-placeholder`) | Fixed | `TestPlaceholderHasTheSameQuotesOnAHostWithAnOlderImage`. [A limit](bugs/catch-up-removes-quotes-of-placeholder.md) remains for a host that was away. |
+| K43 | A placeholder stays unquoted on a host that skipped two pushes (`catch-up-removes-quotes-of-placeholder`) | Fixed | `TestPlaceholderHasTheSameQuotesOnAHostWithAnOlderImage`. `TestAbsentHostGetsThePlaceholderQuotesOfTheStagedHosts` has a host that was away. |
 | K44 | A revert appends a name that a host's image lacked, and order is no drift (`push-changes-order-of-mapping`) | Not reached | XF for the first |
 | K45 | After a restore, an erased agent's lost write passes for an image's value (`lost-write-forgotten-with-agent-data`); a revert that ran at the migration counts for all hosts | Fixed | `TestErasedAgentThatReportsFirstAfterARestoreKeepsItsLostWrite`, `TestRevertThatRunsAtTheMigrationHasReachedOnlyItsHosts`. One host with that value must have kept its agent's data; otherwise nothing knows the write. |
 | K46 | A revert misses a new host after a pure unset (`revert-leaves-new-host-without-unset-key`), and an empty mapping beside a dotted member | Partly fixed | The mapping: `TestRemovalOfTheLastMemberKeepsASectionThatWasEmpty`. The unset shows only for a key without a default: XF. |

@@ -16,4 +16,4 @@ No comparison of values reads a style, so an upgrade changes no host, and an edi
    the style of a sample of 64 hosts' current reports, because [the stored one gets stale](bugs/new-host-gets-corrected-plain-value.md).
    A count over all hosts would cost each join time in the size of its service (on paper only).
 2. A start refuses a value that a host has with another type. A write would be invisible in its reports, and so would the revert.
-3. A pushed value that a new file has in another style counts as missing until the agent has written it.
+3. A pushed value that a new file has in another style counts as missing until the agent has written it. [Sources](value-sources.md) extend this to hosts that were away.

@@ -15,4 +15,5 @@
 - Remainder: The refusal needs a staged host whose agent replaced the unquoted spelling. Without one, a host with an older image kept other quotes than the rest.
 - Fix: A completion stores the [styles](../value-styles.md) of its hosts. A new or reimaged host gets those, also if its image has the value in other quotes.
 - Tests: `TestPlaceholderHasTheSameQuotesOnAHostWithAnOlderImage` of `test/gate`, and `TestNewHostGetsThePlaceholderQuotesOfTheStagedHosts` of `test/pushsim`.
-- Limit: A host that was away for both pushes, while every staged host was reimaged between them, keeps its quotes.
+- Remainder: A host that was away for both pushes, while every staged host was reimaged between them, kept its quotes.
+- Fix: The completion marks that host's leaf as [restyled](../value-sources.md), and it gets a catch-up. Test: `TestAbsentHostGetsThePlaceholderQuotesOfTheStagedHosts` of `test/pushsim`.

@@ -6,5 +6,7 @@
 - Fix: It saves both if their types differ. A revert restores the later one, and drops that when it replaces it. The permit's style cannot decide this, because it is that of most hosts.
 - Test: `TestEachRevertRestoresTheQuotesThatItsRolloutHasReplaced` of `test/pushsim`.
 - Cost: None.
-- Open: a host that misses both reverts has a value of equal JSON text, and so gets no write. If it has missed a third one too, it restores the later spelling.
-  The expected failure is `TestHostThatMissesSeveralRevertsGetsItsPlainValue`. A fix needs comparisons of values that read styles, which [the design](../value-styles.md) rejects.
+- Remainder: a host that missed both reverts had a value of equal JSON text, and so got no write.
+- Fix: [a spelling belongs to a source](../value-sources.md), which replaces the first fix. The revert marks that host's leaf, and it gets a catch-up.
+- Open: the ledger knows only the styles of most hosts, so it marks no host that alone had the plain value. Expected failure: `TestHostThatMissesSeveralRevertsGetsAPlainValueThatOnlyItHad`.
+- Test: `TestHostThatMissesSeveralRevertsGetsItsPlainValue`.

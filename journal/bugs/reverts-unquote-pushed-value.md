@@ -5,4 +5,4 @@
 - Cause: Both pushes of `"off"` share one saved spelling, which the first revert dropped although the second needed it.
 - Fix: A saved spelling names the earliest rollout that has replaced it, and stays until that is reverted. A count of uses would be wrong after a retried write.
 - Test: `TestEachRevertRestoresTheQuotesThatItsRolloutHasReplaced` of `test/pushsim`.
-- Cost: The optional field `replaced_by` in the agent's saved spellings.
+- Later: [sources](../value-sources.md) have replaced this fix and its field `replaced_by`, which no release had.

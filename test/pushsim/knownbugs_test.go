@@ -81,3 +81,18 @@ func TestNewHostLosesTheDottedNamesThatARolloutHasRemoved(t *testing.T) {
 	added := f.addHostWithContent("new", image)
 	knownbug.Expect(t, "new-host-keeps-removed-dotted-names", hasKnownResult(t, added.readContent(), first.readContent(), image+"  org: \"error\"\n"), "org.spring stays")
 }
+
+func TestHostThatMissesSeveralRevertsGetsAPlainValueThatOnlyItHad(t *testing.T) {
+	const content, quoted = "mode: off\n", "mode: \"off\"\n"
+	f := newFleet(t, "", 0)
+	f.addHostWithContent("h0", quoted)
+	f.addHostWithContent("h1", quoted)
+	absent := f.addHostWithContent("h2", content)
+	f.pushValues("A", "mode=on", atOnce)
+	f.pushValues("B", "mode=off", atOnce)
+	f.setHostsConnected(false, "h2")
+	f.revertRollouts("B", "A")
+	f.setHostsConnected(true, "h2")
+	f.advanceTime(4 * pollInterval)
+	knownbug.Expect(t, "reverts-quote-own-plain-value", hasKnownResult(t, absent.readContent(), content, quoted), "the absent host keeps the quotes")
+}

@@ -223,3 +223,20 @@ func TestHostThatMissesSeveralRevertsGetsItsPlainValue(t *testing.T) {
 	testsupport.AssertEqual(t, "file of h0", f.findAgent("h0").readContent(), content)
 	testsupport.AssertEqual(t, "file of the absent host", absent.readContent(), content)
 }
+
+func TestAbsentHostGetsThePlaceholderQuotesOfTheStagedHosts(t *testing.T) {
+	const image = "mode: ${MODE}\n"
+	f := newFleet(t, "", 0)
+	a, absent := f.addHostWithContent("h0", image), f.addHostWithContent("h1", image)
+	f.pushValues("A", "mode=first", atOnce)
+	f.revertRollouts("A")
+	f.setHostsConnected(false, "h1")
+	f.pushValues("B", "mode=second", atOnce)
+	a.eraseDataDirectory()
+	f.advanceTime(2 * pollInterval)
+	f.pushValues("C", "mode=${MODE}", atOnce)
+	f.setHostsConnected(true, "h1")
+	f.advanceTime(4 * pollInterval)
+	testsupport.AssertEqual(t, "files", []string{a.readContent(), absent.readContent()}, slices.Repeat([]string{"mode: \"${MODE}\"\n"}, 2))
+	f.requireDriftedHosts("")
+}
