@@ -15,8 +15,8 @@ If they are outdated, the gate checks the start again.
 |---|---|---|
 | Harm | The service | The digest has the `accept`. |
 | An unverified key | Service, key, and the stated risk without amounts and scenario | Each recording gives other amounts, so the exact text would void nearly every approval before its start. |
-| Drift in an edited key | Service, key and value | A record for each host would have 40,000 entries, and the same value on a further host is the same loss. |
-| Other drift, missing signals, a stale recording | The service | The start overwrites nothing there. |
+| Drift | Service, key and value | A record for each host would have 40,000 entries, and the same value on a further host is the same loss. |
+| Missing signals, a stale recording | The service | The start overwrites nothing there. |
 
 ## Options that were not taken
 

@@ -69,7 +69,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K53 | A write error stays in `twin status` after the revert (`write-error-outlasts-revert`) | Fixed | `TestWriteErrorEndsWithTheRevertOfItsRollout` |
 | K54 | Later edits are rehearsed on an admission that was never stored (`unstored-edit-refuses-its-correction`) | Partly fixed | `TestAnEditIsNotRehearsedOnOneThatWasNeverStored`, `TestReversedTemplateDoesNotCountForOtherChanges`. A write that the API server refuses after the webhook still counts for other edits, until the next recording. |
 | K55 | A restored server counts one halt's confirmations for the next (`halt-id-ignored-after-restore`) | Fixed | `TestAConfirmationEndsOnceItsHostHasDroppedTheHalt` |
-| K56 | The console checks a rollout's state before an action's commit, not in it (`key-of-start-disables-expected-state`) | Partly fixed | `TestExpectedStateHoldsWithTheKeyOfAStart`. It remains for a resume. |
+| K56 | The console checks a rollout's state before an action's commit, not in it (`key-of-start-disables-expected-state`) | Fixed | `TestExpectedStateHoldsWithTheKeyOfAStart`, `TestAResumeChecksItsExpectedStateInItsOwnCommit` |
 | K57 | Outcomes take retries for demand, blame the last rollout, ignore callers, and can stay `pending` (`retries-pass-as-demand`) | Partly fixed | Retries of recorded callers: `TestRetriesOfStableCallersAreNoDemand`. Of outside clients, from the completion on: `TestRetriesOfOutsideClientsSinceTheRolloutAreNoDemand`. XF for a later onset. Harm also names the earlier rollouts that may be its cause: `TestHarmAlsoNamesThePredecessorsThatTheBaselineLacks`. Callers and `pending` remain. |
 | K58 | An explanation lacks the chain through two controllers (`explanation-lacks-joint-chain`) | Failed attempt | XF. For 0.6.0, naming a joint cause gained nothing. 54 of 55 new failures have the chain. The trace has no record of an overload that only deepens. |
 | K59 | The import confuses a removed crashed host with a scale-down (`known-19`) | No fix | Both give the same series. `--up-query` with a lifecycle metric decides exactly. |
@@ -81,7 +81,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K65 | Without its recording, a server trusts any agent's service (`lost-recording-blocks-revert`) | Fixed | `TestNoNewClaimIsTrustedWhileTheRecordingIsLost` |
 | K66 | Only servers store certificate revocations (`restart-forgets-revocations`) | Partly fixed | Relays, workers and agents: `TestRevocationsOutlastARestartAndTheirSigner`. The CLI and browsers learn none. |
 | K67 | A restore revives revoked credentials (`restore-revives-revoked-credentials`, `revoked-token-works-after-restore`) | Partly fixed | `TestRevocationsAfterTheBackupOutlastItsRestore`, `TestTokenThatWasRevokedAfterTheBackupIsRefusedBeforeARelayConnects`. For a backup without relays, or of 0.5.0, they work until a relay or a worker connects: XF `restore-without-relays-accepts-revoked-token`. |
-| K68 | A script in an operator's console can create a token (`console-token-is-in-local-storage`) | Not reached | |
+| K68 | A script in an operator's console can create a token (`console-token-is-in-local-storage`) | Fixed | `TestNeitherAScriptNorTheCookieAloneHasTheToken` |
 | K69 | A ledger or backup reveals all secrets, and a replay runs a snapshot's executable | Not reached | |
 | K70 | Restarting one of three servers while another is down stops the ledger (`known-23-restart-with-one-down`) | Failed attempt | XF |
 | K71 | With an fsync above 1.5 s every request fails (`slow-fsync-no-leader`) | Fixed | `TestTimeoutGrowsAfterACallThatTheSameLeaderWasTooSlowFor` |
@@ -124,7 +124,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K108 | Leads: a slow peer holds chunks; a large task fails on small workers; a preloading worker blocks a group; scans starve | Partly fixed | `TestPeerThatHoldsItsRequestsIsReplaced`, `TestTaskThatFitsOnlyALargeWorkerReachesIt`, `TestRetryDoesNotWaitForAWorkerThatStillLoads`, `TestStepOfAScanEndsUnderSustainedLoad`, `TestGroupDoesNotWaitForAMemberThatStillLoads`. A divided fleet without a further worker still waits for one that loads. |
 | K109 | Leads: workers idled beside queued tasks; seven rehearsals timed out under load | Partly fixed | [The idle cores are fixed, and the repeated runs explained](repeated-controls.md#on-three-workers-of-two-cores). The timeouts were not reproduced on idle cores (`conservative-rehearsals-stay-unfinished`). |
 | K110 | Leads: the inert push excuses restarts; bundles clear a load ramp; a return ignores `startup_time`; a pair stays bound to a pruned snapshot | Partly fixed | The first: `TestTheInertPushRestartsOnlyTheHostsThatTheChangeRestarts`. Parts address the second, but those bundles were not rerun. The third: `TestAReturnHasItsStartupTimeAfterAPushOfAShorterOne`. The fourth: `TestSharedPairOutlivesTheSnapshotOfItsFirstRequester`. |
-| K111 | Leads: a failover timeout never resets; decisions on stale recordings; halts without an author; retried approvals; a late approval or `fit_rehearsal` | Partly fixed | `TestFailoverTimeoutStartsAgainAfterALongAttempt`, `TestADecisionOnAReplacedRecordingIsMadeAgain`, `TestAHaltKeepsItsAuthorIfARelaysReportCommitsFirst`, `TestEveryMutatingRouteBindsItsKeyAndActsOnce`. An approval without `expected_state` covers the risks at its arrival. The late fit is untested. |
+| K111 | Leads: a failover timeout never resets; decisions on stale recordings; halts without an author; retried approvals; a late approval or `fit_rehearsal` | Fixed | `TestFailoverTimeoutStartsAgainAfterALongAttempt`, `TestADecisionOnAReplacedRecordingIsMadeAgain`, `TestAHaltKeepsItsAuthorIfARelaysReportCommitsFirst`, `TestEveryMutatingRouteBindsItsKeyAndActsOnce`, `TestAnApprovalNamesTheStateThatItHasRead`, `TestALateFitChangesNoEndedRehearsal` |
 | K112 | Leads: a moved host keeps an unreported write; the sweep forgets an absent host; no judge watches hosts after a halt; a host that joins under a halt keeps its image | Partly fixed | The first: `TestRulesOfMoves`. The second: `TestHostCatchesUpAfterItsRecordWasRemoved`, with the XF `removed-record-makes-missed-values-drift` after a restore. The last is promise 4: no host writes under a halt. The third remains. |
 | K113 | Leads: the previous version is no return after seven days; an owner cannot follow the incident guide; one unhealthy host stalls a small service | Partly fixed | `TestThePreviousVersionIsAReturnAfterAFortnightAndALaterFlag`, `TestAnOwnerFollowsTheIncidentGuideOverAManualFix`, `TestOneUnhealthyHostOfSixStallsNoRollout`. Fewer than six hosts still wait. |
 | K114 | Leads: a resumed rollout overwrites a lost value; a revert waits silently on full disks; old rollouts cannot be halted; old importers are refused; the upgrade erases a new host's drift | Fixed | `TestRolloutsOfABackupOverwriteNoLostValue`, `TestRollbackMayUseMostOfTheReservedSpace`, `TestOmittedRolloutCanBeHaltedAndReverted`, `TestRevertIsRehearsedAndImportsContinueDuringARollingUpgrade`, `TestPushedValueOfAnImageIsNoOwnValue` |
@@ -143,8 +143,6 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Access | Each token's revocation signs the list for all relays again. | Tester |
 | Config files | A `set` that is three flat names deep gave false drift. `twin rollout show` lists the removal of a pushed dotted name that stays. | Tester, developer |
 | Config files | Reproduced: the comments of a section that removals emptied can be duplicated. An edit of only quotes or a tag is no drift, and the sample of 64 hosts for a new host's quotes can miss a narrow majority. | Developer |
-| Console | The origin `found` has no description. | Developer |
-| Console | The table of workers does not show `disk_stalled`. | Developer |
 | Kubernetes | The check of a stage's hold reaches only one of several API servers. | Developer |
 | Kubernetes | While no replica of the controller runs, a scale-up gets only the old ReplicaSet's share, or waits. | Developer |
 | Kubernetes | Twice, a rollout showed `reverted` during a controller's restart while updated pods still ran. The ledger cannot tell the replicas of an absent controller from removed ones. | Tester |

@@ -4,6 +4,8 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/kobaltline/twin/api"
@@ -66,4 +68,28 @@ func TestRetriedRevertDoesNotUndoAnAbort(t *testing.T) {
 	c.runCommand("rollout", "abort", id)
 	c.postWithKey("revert", "/v1/rollouts/"+id+"/revert", "")
 	testsupport.AssertEqual(t, "status", c.getRollout(id).Status, api.RolloutAborted)
+}
+
+func TestRetryOfARefusalIsDecidedAgain(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	assertStatus := func(method, path, body string, expected int) {
+		t.Helper()
+		status, response := c.sendWithKey("build-4711", method, path, body)
+		testsupport.AssertEqual(t, "status of "+response, status, expected)
+	}
+	// Without a relay, the start waits for the hosts' reports until the halt refuses it.
+	body, relay := `{"rehearsal": "`+member{c, nil}.rehearseFile("services: [api], set: {banner: new}, "+fastPlan)+`"}`, c.ListProcesses(pki.RoleRelay)[0]
+	relay.Signal(syscall.SIGSTOP)
+	var start sync.WaitGroup
+	start.Go(func() { assertStatus(http.MethodPost, "/v1/rollouts", body, http.StatusPreconditionFailed) })
+	c.waitUntil("the start is queued", func() bool { return strings.Contains(c.runCommand("rollout", "list", "--json"), `"id"`) })
+	c.sendWithKey("halt", http.MethodPost, "/v1/halts", `{"id": "first", "all": true}`)
+	start.Wait()
+	relay.Signal(syscall.SIGCONT)
+	c.runCommand("rollout", "resume", "--all")
+	assertStatus(http.MethodPost, "/v1/rollouts", body, http.StatusOK)
+
+	assertStatus(http.MethodDelete, "/v1/tokens/operator", "", http.StatusConflict)
+	c.newMember("successor", "--role", "operator")
+	assertStatus(http.MethodDelete, "/v1/tokens/operator", "", http.StatusOK)
 }

@@ -1,8 +1,6 @@
 package gate
 
 import (
-	"bufio"
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -19,7 +17,6 @@ import (
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
-	"github.com/kobaltline/twin/test/testsupport/providertest"
 )
 
 const teamsPolicy = ", teams: {backend: {services: [api], groups: [backend-engineers]}, frontend: {services: ['w*']}}, urgent: [frontend]"
@@ -232,28 +229,9 @@ func TestHistoryNamesWhoQueuedAStart(t *testing.T) {
 }
 
 func TestLoginSignsTheCLIInUntilLogout(t *testing.T) {
-	provider := providertest.Start(t)
 	c := startCluster(t, localcluster.Options{}, "api")
-	server := c.ListProcesses(pki.RoleServer)[0]
-	server.Kill()
-	server.Argv = append([]string{"/usr/bin/env", "TWIN_OIDC_CLIENT_SECRET=" + provider.ClientSecret}, server.Argv...)
-	testsupport.RequireNoError(t, server.Start())
-	c.applyPolicy(teamsPolicy + ", " + provider.FormatPolicy())
-	ann := member{c, []string{"XDG_CONFIG_HOME=" + t.TempDir()}}
-	provider.QueueMember("ann@example.com", "backend-engineers")
-	login := ann.newCommand("login")
-	var output bytes.Buffer
-	login.Stdout = &output
-	lines := bufio.NewScanner(testsupport.RequireValue(login.StderrPipe()))
-	testsupport.RequireNoError(t, login.Start())
-	for lines.Scan() && !strings.HasPrefix(lines.Text(), "http") {
-		t.Log(lines.Text())
-	}
-	response, err := http.Get(lines.Text())
-	testsupport.RequireNoError(t, err)
-	defer response.Body.Close()
-	testsupport.RequireNoError(t, login.Wait())
-	assertContains(t, output.String(), "ann@example.com (proposer, backend)")
+	ann, output := c.signIn(c.startProvider(t), "ann@example.com")
+	assertContains(t, output, "ann@example.com (proposer, backend)")
 
 	ann.expectExit(4, "token", "list")
 	rollout := ann.readID("rollout", "start", ann.rehearseFile(fmt.Sprint("services: [api], set: {mode: fast}, ", fastPlan)))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
 // WholeFleet is the service of a change to all services, and of a check of the whole fleet. Only the pattern "*" selects it.
@@ -20,6 +21,8 @@ type Caller struct {
 	Name  string   `json:"name"`
 	Role  api.Role `json:"role"`
 	Teams []string `json:"teams,omitempty"`
+	// Credential lets ResolveCaller and the ledger check a stored caller again.
+	Credential ledger.Credential `json:"credential,omitzero"`
 }
 
 // Rules applies one revision of the policy.
@@ -50,6 +53,21 @@ func (r Rules) ResolveGroups(groups []string) (role api.Role, teams []string) {
 		role = api.RoleViewer
 	}
 	return role, teams
+}
+
+// HasProvider reports whether the policy lets people sign in at issuer.
+func (r Rules) HasProvider(issuer string) bool {
+	return r.SignIn != nil && slices.ContainsFunc(r.SignIn.Providers, func(provider spec.IdentityProvider) bool { return provider.Issuer == issuer })
+}
+
+// ResolveCaller returns a stored caller with the role and the teams that its credential has under r. The role is empty if it has none.
+func (r Rules) ResolveCaller(caller Caller) Caller {
+	if issuer := caller.Credential.Issuer; r.HasProvider(issuer) {
+		caller.Role, caller.Teams = r.ResolveGroups(caller.Credential.Groups)
+	} else if issuer != "" {
+		caller.Role, caller.Teams = "", nil
+	}
+	return caller
 }
 
 // OwnsService reports whether caller may decide for service. An operator may for all.

@@ -34,16 +34,18 @@ func (r Rules) isOwnChange(p *Proposal, name string) bool {
 	return r.HasTeams() && slices.ContainsFunc(p.Proposers, func(proposer string) bool { return strings.EqualFold(name, proposer) })
 }
 
-// ListValidConsents omits those of the change's proposers, who may have submitted it after their approval.
+// ListValidConsents omits those of the change's proposers, who may have submitted it after their approval, and of those who can no longer propose.
 func (r Rules) ListValidConsents(p *Proposal) []ledger.Consent {
-	return slices.DeleteFunc(slices.Clone(p.Consents), func(consent ledger.Consent) bool { return r.isOwnChange(p, consent.Name) })
+	return slices.DeleteFunc(slices.Clone(p.Consents), func(consent ledger.Consent) bool {
+		return r.isOwnChange(p, consent.Name) || !r.resolveApprover(consent).Role.Includes(api.RoleProposer)
+	})
 }
 
 // listUnapprovedChanges returns the changed services that neither starter nor an approver owns.
 func (r Rules) listUnapprovedChanges(p *Proposal, starter Caller) []string {
 	callers := []Caller{starter}
 	for _, consent := range r.ListValidConsents(p) {
-		callers = append(callers, getApprover(consent))
+		callers = append(callers, r.resolveApprover(consent))
 	}
 	return r.listForeignServices(p.ChangedServices, callers...)
 }
@@ -68,6 +70,14 @@ func (r Rules) mayStart(p *Proposal, caller Caller) bool {
 func (r Rules) CheckStarter(p *Proposal, caller Caller) error {
 	if r.HasTeams() && !r.mayStart(p, caller) {
 		return r.newRefusal(caller, "start this change", p.ChangedServices)
+	}
+	return nil
+}
+
+// CheckIncident refuses a caller who may declare no incident. With teams, CheckStarter decides.
+func (r Rules) CheckIncident(caller Caller) error {
+	if !r.HasTeams() && caller.Role != api.RoleOperator {
+		return api.Errorf(api.CodeForbidden, "%q may not declare an incident: that needs an operator, or a team of the policy that owns the service", caller.Name)
 	}
 	return nil
 }

@@ -39,8 +39,8 @@ func ListRiskedServices(risks []ledger.Risk) (services []string) {
 	return slices.Compact(services)
 }
 
-func getApprover(consent ledger.Consent) Caller {
-	return Caller{Name: consent.Name, Role: api.Role(consent.Role), Teams: consent.Teams}
+func (r Rules) resolveApprover(consent ledger.Consent) Caller {
+	return r.ResolveCaller(Caller{Name: consent.Name, Role: api.Role(consent.Role), Teams: consent.Teams, Credential: consent.Credential})
 }
 
 // RemoveCoveredRisks returns those of risks that named lacks. In named, an empty service, key or detail stands for any.
@@ -60,8 +60,9 @@ func RemoveCoveredRisks(risks, named []ledger.Risk) []ledger.Risk {
 // ListApprovedRisks returns the risks that were shown to an approver of p who owns their service.
 func (r Rules) ListApprovedRisks(p *Proposal) (approved []ledger.Risk) {
 	for _, consent := range r.ListValidConsents(p) {
+		approver := r.resolveApprover(consent)
 		for _, risk := range consent.Risks {
-			if r.OwnsService(getApprover(consent), risk.Service) {
+			if r.OwnsService(approver, risk.Service) {
 				approved = append(approved, risk)
 			}
 		}

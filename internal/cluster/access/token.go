@@ -23,5 +23,6 @@ func GetToken(ctx context.Context) ledger.Token {
 // GetCaller returns the caller for which the token of ctx stands.
 func GetCaller(ctx context.Context) Caller {
 	token := GetToken(ctx)
-	return Caller{Name: token.Name, Role: api.Role(token.Role), Teams: token.Teams}
+	credential := ledger.Credential{TokenID: token.ID, Issuer: token.Issuer, Groups: token.Groups}
+	return Caller{Name: token.Name, Role: api.Role(token.Role), Teams: token.Teams, Credential: credential}
 }

@@ -28,8 +28,8 @@ const (
 	maxReasonBytes = 2000
 	// cachedEvidenceCount exceeds the changes that are started or admitted at about the same time.
 	cachedEvidenceCount = 64
-	// otherKeysDetail marks drift that the start does not overwrite.
-	otherKeysDetail = "other keys"
+	// maxDriftRiskCount bounds the risks of one service's drift in an approval.
+	maxDriftRiskCount = 1000
 )
 
 // readProposal fills in the risks of the start and the valid approvals. The ledger checks those and the policy again when the start commits.
@@ -44,7 +44,8 @@ func (a *startAttempt) readProposal(reader *document.Reader) error {
 	}
 	proposal := *a.proposal
 	a.rules, a.proposal = access.Rules{Access: policy.Access}, &proposal
-	proposal.Proposers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(proposal.Proposers, view.ListProposers(a.details.ChangeDigest)))))
+	rehearsal, _ := view.GetRehearsal(a.details.Rehearsal)
+	proposal.Proposers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(proposal.Proposers, view.ListProposers(&rehearsal)))))
 	proposal.Consents = view.ListConsents(a.details.ApprovalKey, time.Now())
 	proposal.Risks = append(a.listDriftRisks(reader), access.ListRisks(a.change, a.unverified)...)
 	for _, service := range a.details.UnmonitoredServices {
@@ -64,10 +65,9 @@ func (a *startAttempt) readProposal(reader *document.Reader) error {
 	return nil
 }
 
-// listDriftRisks fills in the drift. Each value that the start would overwrite is a risk of its own, so no approval covers a later manual edit.
+// listDriftRisks fills in the drift. Each drifted value is a risk of its own, so no approval covers a later manual edit.
 func (a *startAttempt) listDriftRisks(reader *document.Reader) (risks []ledger.Risk) {
 	a.drift, a.judgedDrift, a.queued.ApprovedDrift = map[string]string{}, map[string][]plan.Difference{}, nil
-	isListed := map[ledger.Risk]bool{}
 	for _, target := range a.targets {
 		drift := reader.Mirror.State.ListDrift(target.Service)
 		if target.Service == "" || len(drift) == 0 {
@@ -81,15 +81,19 @@ func (a *startAttempt) listDriftRisks(reader *document.Reader) (risks []ledger.R
 			continue
 		}
 		a.drift[target.Service] = differences.Drift[0].String()
-		for _, difference := range drift {
-			risk := ledger.Risk{Service: target.Service, Kind: ledger.RiskDrift, Detail: otherKeysDetail}
-			if slices.ContainsFunc(target.Edits, func(edit plan.Edit) bool { return edit.Path.Overlaps(difference.Path) }) {
-				risk.Key, risk.Detail = string(difference.Path), fmt.Sprintf("%.8x", sha256.Sum256([]byte(difference.From)))
-			}
-			if !isListed[risk] {
-				isListed[risk], risks = true, append(risks, risk)
-			}
-		}
+		risks = append(risks, convertDrift(target.Service, drift)...)
+	}
+	return risks
+}
+
+// convertDrift returns a risk for each distinct value of each key. Above maxDriftRiskCount, it returns one for exactly that set of values.
+func convertDrift(service string, drift []plan.Difference) (risks []ledger.Risk) {
+	for _, difference := range drift {
+		risks = append(risks, ledger.Risk{Service: service, Kind: ledger.RiskDrift, Key: string(difference.Path), Detail: fmt.Sprintf("%.8x", sha256.Sum256([]byte(difference.From)))})
+	}
+	slices.SortFunc(risks, func(a, b ledger.Risk) int { return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Detail, b.Detail)) })
+	if risks = slices.Compact(risks); len(risks) > maxDriftRiskCount {
+		return []ledger.Risk{{Service: service, Kind: ledger.RiskDrift, Detail: document.ComputeState(risks)}}
 	}
 	return risks
 }
@@ -147,12 +151,27 @@ func (a *startAttempt) listUnverifiedKeys(view *ledger.View, policy *replica.Pol
 	return unverified, err
 }
 
-// checkOwners refuses unless the policy's teams let the starter start. A description of the admission has no starter.
-func (a *startAttempt) checkOwners() error {
+// checkOwners refuses unless the starter's credential and the policy still let it start. A description of the admission has no starter.
+func (a *startAttempt) checkOwners(view *ledger.View) error {
 	if a.details.Starter == nil {
 		return nil
 	}
-	return a.rules.CheckOtherOwners(a.proposal, access.Caller(*a.details.Starter))
+	starter := a.rules.ResolveCaller(access.Caller(*a.details.Starter))
+	if a.details.Premises.TokenID = starter.Credential.TokenID; view.IsTokenWithdrawn(starter.Credential.TokenID) {
+		return api.Errorf(api.CodeForbidden, "the token with which %q requested this start was revoked", starter.Name)
+	}
+	if starter.Credential.Issuer != "" {
+		if !starter.Role.Includes(api.RoleProposer) {
+			return api.Errorf(api.CodeForbidden, "the policy no longer gives %q the role proposer", starter.Name)
+		}
+		a.details.IsProposer = starter.Role != api.RoleOperator
+	}
+	if a.queued.Incident != nil {
+		if err := a.rules.CheckIncident(starter); err != nil {
+			return err
+		}
+	}
+	return a.rules.CheckOtherOwners(a.proposal, starter)
 }
 
 // checkApproval refuses unless an owner has approved each risk that is not of ignoredKind.

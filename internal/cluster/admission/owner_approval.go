@@ -74,7 +74,7 @@ func (s *Service) saveConsent(
 	}
 	consent := ledger.Consent{
 		Key: described.approvalKey, Name: caller.Name, Role: string(caller.Role), Teams: caller.Teams, ExpiresAt: time.Now().Add(approvalLifetime).UTC(),
-		ID: rand.Text(), Rehearsal: id, Reason: request.Reason, Risks: described.proposal.Risks,
+		ID: rand.Text(), Rehearsal: id, Reason: request.Reason, Credential: caller.Credential, Risks: described.proposal.Risks,
 	}
 	isReplaced := func(earlier ledger.Consent) bool { return earlier.Name == caller.Name }
 	described.proposal.Consents = append(slices.DeleteFunc(described.proposal.Consents, isReplaced), consent)

@@ -97,8 +97,8 @@ func (s *Service) GetAdmission(ctx context.Context, id string) (*api.Admission, 
 func (s *Service) checkStarter(ctx context.Context, request api.RolloutRequest) error {
 	caller := access.GetCaller(ctx)
 	rules, err := s.ledger.ReadRules()
-	if err == nil && request.Incident != "" && !rules.HasTeams() && caller.Role != api.RoleOperator {
-		return api.Errorf(api.CodeForbidden, "%q may not declare an incident: that needs an operator, or a team of the policy that owns the service", caller.Name)
+	if err == nil && request.Incident != "" {
+		err = rules.CheckIncident(caller)
 	}
 	if err != nil || !rules.HasTeams() {
 		return err

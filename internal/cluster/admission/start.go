@@ -3,7 +3,9 @@ package admission
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/kobaltline/twin/api"
@@ -29,7 +31,11 @@ func (s *Service) StartRollout(ctx context.Context, call rollouts.Call, request 
 	if err := checkIncidentText(request); err != nil {
 		return api.Rollout{}, err
 	}
-	id := call.RolloutID
+	id, err := s.skipRefusedStarts(ctx, call.RolloutID)
+	if err != nil {
+		return api.Rollout{}, err
+	}
+	call.RolloutID = id
 	previous, err := s.rollouts.DescribeRollout(ctx, id, rollouts.DocumentOptions{})
 	if err == nil && (previous.Rehearsal != request.Rehearsal || request.DryRun) {
 		return api.Rollout{}, api.Errorf(api.CodeConflict, "the %s was already used for rollout %s", api.RequestIDHeader, id)
@@ -52,6 +58,20 @@ func (s *Service) StartRollout(ctx context.Context, call rollouts.Call, request 
 		return api.Rollout{}, err
 	}
 	return s.rollouts.DescribeRollout(ctx, id, rollouts.DocumentOptions{})
+}
+
+// skipRefusedStarts returns the rollout ID of a request's current attempt. An attempt that the gate has answered with a refusal
+// determines the ID of the next, so a retry is decided again, and concurrent retries select the same one.
+func (s *Service) skipRefusedStarts(ctx context.Context, firstID string) (id string, err error) {
+	err = s.ledger.ReadWithTimeout(ctx, func(view *ledger.View) error {
+		for id = firstID; ; id = fmt.Sprintf("%x", sha256.Sum256([]byte(id)))[:len(firstID)] {
+			// The caller reads the record again, and reports an error.
+			if record, err := records.ReadRollout(view, id); err != nil || record.Status != plan.StatusRefused || record.Refusal == "" || record.WaitsForLocks {
+				return nil
+			}
+		}
+	})
+	return id, err
 }
 
 func (s *Service) admitRequest(ctx context.Context, call rollouts.Call, request api.RolloutRequest) (*startAttempt, error) {

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -172,4 +173,19 @@ func TestFailoverTimeoutStartsAgainAfterALongAttempt(t *testing.T) {
 		})
 		testsupport.RequireNoError(t, err)
 	})
+}
+
+func TestAnApprovalNamesTheStateThatItHasRead(t *testing.T) {
+	var readCount atomic.Int32
+	c := testsupport.RequireValue(New(startServers(t, func(w http.ResponseWriter, r *http.Request) {
+		switch state := r.URL.Query().Get(api.ExpectedStateParameter); {
+		case r.Method == http.MethodGet:
+			_ = json.NewEncoder(w).Encode(api.Admission{State: fmt.Sprint("state", readCount.Add(1))})
+		case state == "state1":
+			respondWithError(api.CodeConflict, make(chan string, 1))(w, r)
+		default:
+			_ = json.NewEncoder(w).Encode(api.ApprovalResult{Scope: []string{state}})
+		}
+	})))
+	testsupport.AssertEqual(t, "approved state", testsupport.RequireValue(c.ApproveRehearsal(t.Context(), "id", "reason")).Scope, []string{"state2"})
 }

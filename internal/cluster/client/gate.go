@@ -25,9 +25,21 @@ func (c *Client) AdoptConfig(ctx context.Context, service string) (api.Adoption,
 	return Call[api.Adoption](ctx, c, http.MethodPost, "/v1/config/adopt", api.AdoptionRequest{Service: service})
 }
 
-// ApproveRehearsal records an operator's approval of one start of a rehearsed change.
-func (c *Client) ApproveRehearsal(ctx context.Context, id, reason string) (api.ApprovalResult, error) {
-	return Call[api.ApprovalResult](ctx, c, http.MethodPost, "/v1/rehearsals/"+EscapeSegment(id)+"/approve", api.ApprovalRequest{Reason: reason})
+// ApproveRehearsal records the caller's approval of one start of a rehearsed change. Each request names the state of the admission,
+// so one that reaches a server after the caller has given up covers no later risk.
+func (c *Client) ApproveRehearsal(ctx context.Context, id, reason string) (result api.ApprovalResult, err error) {
+	const maxAttemptCount = 3
+	for range maxAttemptCount {
+		var admission api.Admission
+		if admission, err = c.GetAdmission(ctx, id); err != nil {
+			break
+		}
+		path := "/v1/rehearsals/" + EscapeSegment(id) + "/approve?" + url.Values{api.ExpectedStateParameter: {admission.State}}.Encode()
+		if result, err = Call[api.ApprovalResult](ctx, c, http.MethodPost, path, api.ApprovalRequest{Reason: reason}); !api.HasCode(err, api.CodeConflict) {
+			break
+		}
+	}
+	return result, err
 }
 
 // ListPendingApprovals returns the changes that wait for the caller's approval, or with includesAll for anyone's.

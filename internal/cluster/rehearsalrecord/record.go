@@ -21,7 +21,7 @@ import (
 func NewProposal(view *ledger.View, record *Record) *access.Proposal {
 	proposal := &access.Proposal{
 		Submitter:       record.GetSubmitter(),
-		Proposers:       append(view.ListProposers(record.Change), record.Submission.ListProposers(record.Submitter)...),
+		Proposers:       append(view.ListProposers(&record.Rehearsal), record.Submission.ListProposers(record.Submitter)...),
 		ChangedServices: []string{access.WholeFleet},
 	}
 	if change, err := record.DecodeChange(); err == nil {

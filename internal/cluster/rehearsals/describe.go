@@ -96,7 +96,7 @@ func (s *Service) findApprovedChanges() map[string]bool {
 		for _, consents := range view.MapConsents(time.Now()) {
 			latest := slices.MaxFunc(consents, func(a, b ledger.Consent) int { return a.ExpiresAt.Compare(b.ExpiresAt) })
 			rehearsal, _ := view.GetRehearsal(latest.Rehearsal)
-			proposal := &access.Proposal{Proposers: view.ListProposers(rehearsal.Change), Risks: latest.Risks, Consents: consents}
+			proposal := &access.Proposal{Proposers: view.ListProposers(&rehearsal), Risks: latest.Risks, Consents: consents}
 			isApproved[rehearsal.Change] = isApproved[rehearsal.Change] || len(rules.ListUnapprovedRisks(proposal)) == 0
 		}
 		for _, open := range mirror.State.ListRollouts() {

@@ -133,6 +133,8 @@ func (s *Service) SubmitRefit(ctx context.Context, id string, previous *rehearsa
 	if err := normalizeGateRequest(&request); err != nil {
 		return err
 	}
-	refit := submission{RehearsalRequest: request, isSealed: true, canFit: true, teams: previous.Submission.Teams, reviewed: &previous.Submission}
+	refit := submission{
+		RehearsalRequest: request, isSealed: true, canFit: true, teams: previous.Submission.Teams, reviewed: &previous.Submission, statedChange: previous.StatedChange,
+	}
 	return s.acceptNormalizedRehearsal(ctx, id, previous.Submitter, refit)
 }

@@ -82,6 +82,8 @@ type submission struct {
 	teams []string
 	// reviewed is the rehearsal whose bindings, and whose submitter's role, a new fit of its change keeps. It may be nil.
 	reviewed *rehearsalrecord.Request
+	// statedChange, unless it is empty, is the ledger.Rehearsal.StatedChange that a new fit keeps, also if a key has since become secret.
+	statedChange string
 }
 
 // SubmitRehearsal accepts the caller's request as rehearsal id. It is idempotent by id.
@@ -268,6 +270,7 @@ func (s *Service) buildRehearsal(ctx context.Context, submitter string, request 
 		stored.Bindings, stored.Role = request.reviewed.Bindings, request.reviewed.Role
 	}
 	record = ledger.Rehearsal{Submitter: submitter, Change: request.Change.Digest(), Snapshot: target.ID}
+	record.StatedChange = cmp.Or(request.statedChange, request.Change.RemoveFit().Digest())
 	if !request.isForGate {
 		record.Proposers = stored.ListProposers(submitter)
 	}

@@ -1,10 +1,7 @@
 package rollouts
 
 import (
-	"context"
-
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/internal/push/records"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
@@ -23,16 +20,6 @@ func (s *Service) checkRolloutState(view *ledger.View, mirror *records.Mirror, c
 		return api.Errorf(api.CodeConflict, "nothing was done, because rollout %s has changed since it was shown; it is now: %s", summary.ID, summary.Phase)
 	}
 	return err
-}
-
-// requireRolloutState commits an empty decision for a conditional call whose command is no decision. Its retry skips the check.
-func (s *Service) requireRolloutState(ctx context.Context, call Call, id string) error {
-	if call.ExpectedState == "" || id == "" {
-		return nil
-	}
-	return s.CommitDecision(ctx, ledger.FormatStepID(call.RequestID, "state"), func(view *ledger.View, mirror *records.Mirror, _ *plan.Decision) error {
-		return s.checkRolloutState(view, mirror, call, id)
-	})
 }
 
 // Call identifies a client's request, and holds its precondition.

@@ -71,6 +71,9 @@ func (s *Server) authorizeToken(r *http.Request, required routeAccess) (ledger.T
 	if secret == "" {
 		return ledger.Token{}, api.Errorf(api.CodeUnauthenticated, "the request has no bearer token; the CLI takes it from TWIN_TOKEN or client.yaml")
 	}
+	if required.needsBearerToken && readBearerToken(r) == "" {
+		return ledger.Token{}, api.Errorf(api.CodeForbidden, "this request needs a bearer token, not the console's cookie")
+	}
 	token, err := s.authenticateSecret(r.Context(), secret, required, required.checkRole)
 	// Routes that work without a majority are for emergencies, so no flood may close them.
 	if err != nil || required.allowsStaleToken {

@@ -47,3 +47,22 @@ func TestExpectedStateHoldsWithTheKeyOfAStart(t *testing.T) {
 		c.requireCode(c.sendRequest(request).Error, api.CodeConflict)
 	}
 }
+
+func TestAResumeChecksItsExpectedStateInItsOwnCommit(t *testing.T) {
+	c := startRehearsalCluster(t, 1, Config{})
+	testsupport.RequireValue(c.operator.UploadSnapshot(t.Context(), newTestSnapshot(t, snapshottest.Fleet{End: time.Now().Truncate(time.Minute)})))
+	c.startWorker(reportPass)
+	rehearsal := c.waitForStatus(c.submitRehearsal(newRequest(1)), api.StatusPass)
+	rollout := testsupport.RequireValue(c.operator.StartRollout(t.Context(), api.RolloutRequest{Rehearsal: rehearsal.ID}))
+	newResume := func(state string) rawRequest {
+		path := "/v1/rollouts/" + rollout.ID + "/resume?expected_state=" + state
+		return rawRequest{method: http.MethodPost, path: path, token: c.clientConfig.Token, requestID: state, body: `{"halts": ["late"]}`}
+	}
+	// The first attempt passes the check, and fails for the unknown halt.
+	c.requireCode(c.sendRequest(newResume(rollout.State)).Error, api.CodeNotFound)
+	c.sendWithKey(http.MethodPost, "/v1/halts", `{"id": "late", "rollout": "`+rollout.ID+`"}`)
+	c.requireCode(c.sendRequest(newResume(rollout.State)).Error, api.CodeConflict)
+	halted := testsupport.RequireValue(c.operator.GetRollout(t.Context(), rollout.ID, false))
+	testsupport.AssertEqual(t, "status of the resume", c.sendRequest(newResume(halted.State)).statusCode, http.StatusOK)
+	testsupport.AssertEqual(t, "halt count", len(testsupport.RequireValue(c.operator.GetRollout(t.Context(), rollout.ID, false)).Halts), 0)
+}

@@ -36,25 +36,30 @@ type routeAccess struct {
 	// allowsStaleToken checks the token against the local replica, so the route works
 	// without a majority. A cut-off or recovering server may then accept a token that was revoked since.
 	allowsStaleToken bool
+	// needsBearerToken refuses the console's cookie, so that a script in its page can neither get a credential or a secret, nor grant itself a right.
+	needsBearerToken bool
 	// certificateRole is the role that the client certificate must have.
 	certificateRole pki.Role
 }
 
 var (
-	publicAccess   = routeAccess{isPublic: true}
-	viewerAccess   = routeAccess{tokenRole: api.RoleViewer}
-	proposerAccess = routeAccess{tokenRole: api.RoleProposer}
-	operatorAccess = routeAccess{tokenRole: api.RoleOperator}
-	ownerAccess    = routeAccess{tokenRole: api.RoleProposer, needsOwner: true}
-	importerAccess = routeAccess{tokenRole: api.RoleOperator, programRole: api.RoleImporter}
-	admitterAccess = routeAccess{tokenRole: api.RoleProposer, programRole: api.RoleAdmitter}
-	progressAccess = routeAccess{tokenRole: api.RoleViewer, programRole: api.RoleAdmitter}
-	identityAccess = routeAccess{tokenRole: api.RoleViewer, programRole: api.RoleImporter, allowsStaleToken: true}
-	monitorAccess  = routeAccess{tokenRole: api.RoleViewer, allowsStaleToken: true}
-	haltAccess     = routeAccess{tokenRole: api.RoleProposer, allowsStaleToken: true}
-	relayAccess    = routeAccess{certificateRole: pki.RoleRelay}
-	serverAccess   = routeAccess{certificateRole: pki.RoleServer}
-	workerAccess   = routeAccess{certificateRole: pki.RoleWorker}
+	publicAccess     = routeAccess{isPublic: true}
+	viewerAccess     = routeAccess{tokenRole: api.RoleViewer}
+	proposerAccess   = routeAccess{tokenRole: api.RoleProposer}
+	operatorAccess   = routeAccess{tokenRole: api.RoleOperator, needsBearerToken: true}
+	resumeAccess     = routeAccess{tokenRole: api.RoleOperator}
+	ownerAccess      = routeAccess{tokenRole: api.RoleProposer, needsOwner: true}
+	enrollmentAccess = routeAccess{tokenRole: api.RoleProposer, needsOwner: true, needsBearerToken: true}
+	importerAccess   = routeAccess{tokenRole: api.RoleOperator, programRole: api.RoleImporter, needsBearerToken: true}
+	admitterAccess   = routeAccess{tokenRole: api.RoleProposer, programRole: api.RoleAdmitter}
+	progressAccess   = routeAccess{tokenRole: api.RoleViewer, programRole: api.RoleAdmitter}
+	identityAccess   = routeAccess{tokenRole: api.RoleViewer, programRole: api.RoleImporter, allowsStaleToken: true}
+	monitorAccess    = routeAccess{tokenRole: api.RoleViewer, allowsStaleToken: true}
+	signInCodeAccess = routeAccess{tokenRole: api.RoleViewer, allowsStaleToken: true, needsBearerToken: true}
+	haltAccess       = routeAccess{tokenRole: api.RoleProposer, allowsStaleToken: true}
+	relayAccess      = routeAccess{certificateRole: pki.RoleRelay}
+	serverAccess     = routeAccess{certificateRole: pki.RoleServer}
+	workerAccess     = routeAccess{certificateRole: pki.RoleWorker}
 )
 
 // listRoutes returns everything that the server's port serves.
@@ -78,7 +83,7 @@ func (s *Server) listGateRoutes() []route {
 
 		{"POST /v1/rollouts", proposerAccess, serveOnLeader(s, (*leaderState).startRollout)},
 		{"GET /v1/rollouts", viewerAccess, serveJSON(s.listRollouts)},
-		{"POST /v1/rollouts/resume", operatorAccess, serveDecision(s, s.resumeAllRollouts)},
+		{"POST /v1/rollouts/resume", resumeAccess, serveDecision(s, s.resumeAllRollouts)},
 		{"GET /v1/rollouts/{id}", progressAccess, serveJSON(s.getRollout)},
 		{"GET /v1/rollouts/{id}/ownership", viewerAccess, serveJSON(s.getRolloutOwnership)},
 		{"POST /v1/rollouts/{id}/resume", ownerAccess, s.requireRolloutOwner(s.serveIntervention(s.rollouts.ResumeRollout))},
@@ -131,14 +136,14 @@ func (s *Server) listClientRoutes() []route {
 		{"GET /v1/tokens", operatorAccess, serveJSON(s.listTokens)},
 		{"DELETE /v1/tokens/{id}", operatorAccess, serveJSON(s.revokeTokens)},
 
-		{"POST /v1/enrollment-tokens", ownerAccess, unstoredResponseHandler{serveJSON(s.createEnrollmentToken)}},
+		{"POST /v1/enrollment-tokens", enrollmentAccess, unstoredResponseHandler{serveJSON(s.createEnrollmentToken)}},
 		{"POST /v1/revocations", operatorAccess, serveOnLeader(s, (*leaderState).revokeCertificate)},
 		{"POST /v1/leadership", operatorAccess, serveOnLeader(s, (*leaderState).transferLeadership)},
 		{"GET /v1/backup", operatorAccess, http.HandlerFunc(s.serveBackup)},
 
 		{"GET /{$}", publicAccess, web.NewHandler()},
 		{"GET /assets/{name}", publicAccess, web.NewHandler()},
-		{"POST /v1/sign-in-codes", monitorAccess, serveJSON(s.createSignInCode)},
+		{"POST /v1/sign-in-codes", signInCodeAccess, serveJSON(s.createSignInCode)},
 		{"POST /v1/sign-in", publicAccess, limitPublicRequest(http.HandlerFunc(s.serveSignIn))},
 		{"GET /v1/sign-in", publicAccess, serveJSON(s.describeSignIn)},
 		{"POST /v1/sign-in/authorizations", publicAccess, limitPublicRequest(serveJSON(s.beginAuthorization))},

@@ -70,9 +70,7 @@ func (c *signInCodes) redeemCode(now time.Time, code string) (api.Token, error) 
 // createSignInCode returns a code that stands for the caller's own token.
 func (s *Server) createSignInCode(r *http.Request) (api.SignInCode, error) {
 	token := describeToken(getCaller(r))
-	if token.Token = readBearerToken(r); token.Token == "" {
-		return api.SignInCode{}, api.Errorf(api.CodeForbidden, "a sign-in link needs a bearer token, because it would reveal that of a cookie")
-	}
+	token.Token = readBearerToken(r)
 	code, err := s.signInCodes.issueCode(time.Now(), token)
 	if err != nil {
 		return code, err

@@ -3,13 +3,11 @@ package server
 import (
 	"context"
 	"net/http"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/kobaltline/twin/api"
-	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/signin"
 	"github.com/kobaltline/twin/internal/store/ledger"
@@ -51,8 +49,7 @@ func convertUser(user signin.User) ledger.Token {
 
 // resolveGroups gives a provider's user the role and the teams of the current policy.
 func resolveGroups(rules access.Rules, token *ledger.Token) error {
-	isIssuer := func(provider spec.IdentityProvider) bool { return provider.Issuer == token.Issuer }
-	if rules.SignIn == nil || !slices.ContainsFunc(rules.SignIn.Providers, isIssuer) {
+	if !rules.HasProvider(token.Issuer) {
 		return api.Errorf(api.CodeUnauthenticated, "the policy no longer has the identity provider %s", token.Issuer)
 	}
 	if err := checkCallerName(token.Name, signin.MaxNameBytes); err != nil {

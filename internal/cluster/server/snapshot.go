@@ -56,9 +56,9 @@ func (s *Server) deleteSnapshot(r *http.Request) (api.Snapshot, error) {
 }
 
 // authorizeChunk refuses a chunk with a value that has become secret since it was stored. Its digest rules out
-// a redaction. An operator may read it, as in a backup.
+// a redaction. An operator may read it, as in a backup, but not with the cookie of the console.
 func (s *Server) authorizeChunk(r *http.Request, chunk io.Reader) error {
-	if api.Role(getCaller(r).Role).Includes(api.RoleOperator) {
+	if api.Role(getCaller(r).Role).Includes(api.RoleOperator) && readBearerToken(r) != "" {
 		return nil
 	}
 	fleet, err := s.catalog.GetRedactionConfig(r.Context())

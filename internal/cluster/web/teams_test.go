@@ -25,10 +25,15 @@ func TestNeitherAScriptNorTheCookieAloneHasTheToken(t *testing.T) {
 			fetch("/v1/identity", { headers, credentials: "omit" }),
 			fetch("/v1/identity", { headers: { Authorization: "Bearer " + key } }),
 			fetch("/v1/sign-in-codes", { headers, method: "POST" }),
+			fetch("/v1/tokens", { headers, method: "POST", body: '{"name": "script", "role": "operator"}' }),
+			fetch("/v1/enrollment-tokens", { headers, method: "POST", body: '{"service": "catalog"}' }),
+			fetch("/v1/policy", { headers, method: "PUT", body: "{}" }),
+			fetch("/v1/snapshots", { headers, method: "POST", body: "{}" }),
+			fetch("/v1/backup", { headers }),
 		];
 		return (await Promise.all(requests)).map(({ status }) => status).join(" ");
 	}`).Str()
-	testsupport.AssertEqual(t, "statuses", statuses, "200 401 401 401 403")
+	testsupport.AssertEqual(t, "statuses", statuses, "200 401 401 401 403 403 403 403 403 403")
 	c.clickText("Sign out")
 	testsupport.WaitUntil(t, "the cookie is deleted", func() bool { return len(c.MustCookies()) == 0 })
 }

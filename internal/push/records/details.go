@@ -91,4 +91,6 @@ type Starter struct {
 	Name  string   `json:"name"`
 	Role  api.Role `json:"role"`
 	Teams []string `json:"teams,omitempty"`
+
+	Credential ledger.Credential `json:"credential,omitzero"`
 }

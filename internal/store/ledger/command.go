@@ -94,7 +94,7 @@ func decodeStrictly(encoded []byte, input any) error {
 }
 
 // execute commits the command and returns its output. Commands of one kind with the same requestID
-// act once and return the first outcome. Replication can deliver a proposal more than once, so an
+// act once and return the first success. Replication can deliver a proposal more than once, so an
 // empty requestID is replaced with a random one.
 func (c command[Input, Output]) execute(ctx context.Context, l *Ledger, requestID string, input Input) (Output, error) {
 	attemptID, err := l.selectAttemptID(c.kind, requestID)

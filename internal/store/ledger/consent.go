@@ -47,6 +47,8 @@ type Consent struct {
 	ID        string `json:"id,omitempty"`
 	Rehearsal string `json:"rehearsal,omitempty"`
 	Reason    string `json:"reason,omitempty"`
+	// Credential is the approver's. Role and Teams are those that it gave at the time.
+	Credential Credential `json:"credential,omitzero"`
 	// EventSequence is that of its event in the history. The ledger sets it.
 	EventSequence uint64 `json:"event_sequence,omitempty"`
 	// Risks holds all that were shown, also those of other owners.
@@ -158,7 +160,7 @@ func (v *View) ListConsents(key string, now time.Time) []Consent {
 	if approval, found := v.GetApproval(key); found {
 		consents = append(consents, convertApproval(key, approval))
 	}
-	return removeInvalidConsents(consents, now)
+	return v.removeInvalidConsents(consents, now)
 }
 
 // MapConsents returns the result of ListConsents for every key that has one.
@@ -167,12 +169,14 @@ func (v *View) MapConsents(now time.Time) map[string][]Consent {
 	for key, encoded := range v.reader.Scan(tableApprovals, "") {
 		consents = append(consents, convertApproval(key, decodeRecord[Approval](v, encoded)))
 	}
-	for _, consent := range removeInvalidConsents(consents, now) {
+	for _, consent := range v.removeInvalidConsents(consents, now) {
 		byKey[consent.Key] = append(byKey[consent.Key], consent)
 	}
 	return byKey
 }
 
-func removeInvalidConsents(consents []Consent, now time.Time) []Consent {
-	return slices.DeleteFunc(consents, func(consent Consent) bool { return consent.ID == "" || now.After(consent.ExpiresAt) })
+func (v *View) removeInvalidConsents(consents []Consent, now time.Time) []Consent {
+	return slices.DeleteFunc(consents, func(consent Consent) bool {
+		return consent.ID == "" || now.After(consent.ExpiresAt) || v.IsTokenWithdrawn(consent.Credential.TokenID)
+	})
 }

@@ -13,6 +13,8 @@ type Premises struct {
 	// Consents holds the IDs of those of ApprovalKey that must still be valid.
 	ApprovalKey string   `json:"approval_key,omitempty"`
 	Consents    []string `json:"consents,omitempty"`
+	// TokenID, unless it is empty, is that of the requester, which must not have been withdrawn.
+	TokenID string `json:"token_id,omitempty"`
 }
 
 // selectPremises returns nil while a replica may be unable to decode premises.
@@ -36,9 +38,12 @@ func (tx *transaction) checkPremises(premises *Premises) error {
 			return newRefusal(ErrOutdated, "the decision rests on recording %.12s; the latest one is %.12s", premises.Recording, latest.ID)
 		}
 	}
+	if tx.IsTokenWithdrawn(premises.TokenID) {
+		return newRefusal(ErrOutdated, "token %s was revoked", premises.TokenID)
+	}
 	for _, id := range premises.Consents {
 		if !slices.ContainsFunc(tx.ListConsents(premises.ApprovalKey, tx.now), func(consent Consent) bool { return consent.ID == id }) {
-			return newRefusal(ErrOutdated, "approval %s was consumed or replaced, or has expired", id)
+			return newRefusal(ErrOutdated, "approval %s was consumed, replaced or revoked, or has expired", id)
 		}
 	}
 	return nil

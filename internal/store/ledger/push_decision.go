@@ -52,7 +52,9 @@ type Decision struct {
 	GateHalts       []HaltReference `json:"gate_halts,omitempty"`
 	// IncidentHalts stop neither direction of their Rollout from now on.
 	IncidentHalts []HaltReference `json:"incident_halts,omitempty"`
-	Events        []Event         `json:"events,omitempty"`
+	// Resume, unless it is nil, has the effect of ResumeRollouts. It needs version5.
+	Resume *Intervention `json:"resume,omitempty"`
+	Events []Event       `json:"events,omitempty"`
 }
 
 // RecordList is compressed in a command, because a fleet-wide decision writes a similar record for each service.
@@ -128,7 +130,7 @@ func (l *RecordList) UnmarshalJSON(data []byte) error {
 var commitDecisionCommand = defineCommand("commit_decision", version4, applyCommitDecision)
 
 // CommitDecision applies decision, or refuses it with ErrConflict for a version, ErrOutdated, ErrNeedsVerdicts, or ErrGateRefused for a halt
-// or a host count. A retry with the same requestID returns the first outcome.
+// or a host count. A retry with the same requestID returns the first success.
 func (l *Ledger) CommitDecision(ctx context.Context, requestID string, decision Decision) error {
 	decision.Premises = l.selectPremises(decision.Premises)
 	_, err := commitDecisionCommand.execute(ctx, l, requestID, decision)
@@ -215,6 +217,11 @@ func (v *View) isHaltable(rolloutID string) bool {
 }
 
 func (tx *transaction) updateHalts(decision *Decision) error {
+	if decision.Resume != nil {
+		if _, err := applyResume(tx, *decision.Resume); err != nil {
+			return err
+		}
+	}
 	for _, id := range decision.ClosedRollouts {
 		if err := checkIdentifiers("rollout ID", id); err != nil {
 			return err

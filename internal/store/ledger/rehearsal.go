@@ -29,6 +29,8 @@ type Rehearsal struct {
 	Request json.RawMessage `json:"request,omitempty"`
 	// Proposers holds the names of those whose own change this is. It is empty before version5, and for a rehearsal that the gate needs.
 	Proposers []string `json:"proposers,omitempty"`
+	// StatedChange is the digest of the change without the values that twin has fitted. It is empty before version5.
+	StatedChange string `json:"stated_change,omitempty"`
 
 	// The ledger sets the remaining fields.
 	Sequence   uint64    `json:"sequence"`
@@ -73,7 +75,7 @@ var (
 // another request has used rehearsal.ID.
 func (l *Ledger) AcceptRehearsal(ctx context.Context, requestID string, rehearsal Rehearsal) (Rehearsal, error) {
 	if !l.hasVersion(version5) {
-		rehearsal.Proposers = nil
+		rehearsal.Proposers, rehearsal.StatedChange = nil, ""
 	}
 	id, err := acceptRehearsalCommand.execute(ctx, l, rehearsal.Submitter+keySeparator+ensureRequestID(requestID), rehearsal)
 	if err != nil {
@@ -117,7 +119,7 @@ func applyAcceptRehearsal(tx *transaction, input Rehearsal) (string, error) {
 	tx.anticipateVerdicts(&input)
 	rehearsal := Rehearsal{
 		ID: input.ID, Submitter: input.Submitter, Change: input.Change, Snapshot: input.Snapshot,
-		Scenarios: input.Scenarios, Request: input.Request, Proposers: input.Proposers,
+		Scenarios: input.Scenarios, Request: input.Request, Proposers: input.Proposers, StatedChange: input.StatedChange,
 		Sequence: tx.incrementCounter("rehearsals"), Status: StatusAccepted, AcceptedAt: tx.now,
 	}
 	indexKey := formatIndexKey(rehearsal.Sequence)

@@ -3,26 +3,12 @@ package ledger
 import (
 	"context"
 	"encoding/json"
-	"errors"
-	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 )
 
 // requestIDSeparator joins the two parts of FormatRequestID.
 const requestIDSeparator = "#"
-
-// replanRefusals tell the proposer to plan the command again, so they are not the outcome of its request.
-var replanRefusals = map[string][]error{
-	"add_snapshot":    {errStaleEpoch},
-	"adopt_config":    {ErrConflict},
-	"commit_decision": {ErrConflict, ErrOutdated},
-	"save_admission":  {ErrOutdated},
-	"set_policy":      {ErrOutdated},
-	"revert_rollout":  {legacy.ErrRevertNeedsVerdicts},
-}
 
 // FormatRequestID returns the ID of a request that is identified by requestDigest. keyDigest ignores its content, and identifies a created token.
 func FormatRequestID(requestDigest, keyDigest string) string {
@@ -38,21 +24,17 @@ func FormatStepID(requestID, step string) string {
 }
 
 // findAttempt returns the ID under which a request's command is stored or is to be proposed, and the stored outcome
-// or nil. Each attempt that ended with one of replanRefusals is skipped, so concurrent retries select the same next ID.
+// or nil. A refused attempt has changed nothing and is skipped, so a retry is decided again, and concurrent retries select the same next ID.
 func (v *View) findAttempt(kind, requestID string) (attemptID string, encoded []byte) {
 	requestID, _, _ = strings.Cut(requestID, requestIDSeparator)
 	attemptID = requestID
 	for attempt := 1; ; attempt++ {
 		encoded, _ = v.reader.Get(tableRequestOutcomes, kind+keySeparator+attemptID)
-		if encoded == nil || !needsReplan(kind, decodeRecord[outcome[json.RawMessage]](v, encoded).Refusal) {
+		if encoded == nil || decodeRecord[outcome[json.RawMessage]](v, encoded).Refusal == nil {
 			return attemptID, encoded
 		}
 		attemptID = requestID + "/" + strconv.Itoa(attempt)
 	}
-}
-
-func needsReplan(kind string, refusal *RefusalError) bool {
-	return refusal != nil && slices.ContainsFunc(replanRefusals[kind], func(class error) bool { return errors.Is(refusal, class) })
 }
 
 // selectAttemptID is findAttempt on the local replica. A stale view gives an earlier attempt, whose outcome is then returned.
@@ -99,7 +81,7 @@ func (v *View) FindDeletedSnapshot(requestID string) (deleted Snapshot, found bo
 	return deleteSnapshotCommand.findOutcome(v, requestID)
 }
 
-// FindDecision returns the outcome of CommitDecision for requestID, unless that was a conflict.
+// FindDecision returns the outcome of CommitDecision for requestID, unless that was a refusal.
 func (v *View) FindDecision(requestID string) (found bool, err error) {
 	_, found, err = commitDecisionCommand.findOutcome(v, requestID)
 	return found, err

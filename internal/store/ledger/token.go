@@ -64,6 +64,8 @@ type Token struct {
 	Role      string    `json:"role"`
 	CreatedAt time.Time `json:"created_at,omitzero"`
 	Revoked   bool      `json:"revoked"`
+	// IsSignedOut is true if only its own user has revoked the token of a sign-in. It needs version5.
+	IsSignedOut bool `json:"signed_out,omitempty"`
 	// ExpiresAt is zero for a token that is valid until it is revoked.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	TokenOrigin
@@ -80,6 +82,22 @@ type TokenOrigin struct {
 	// Issuer is the identity provider of a sign-in. Such a token has the role and the teams that the current policy gives to Groups.
 	Issuer string   `json:"issuer,omitempty"`
 	Groups []string `json:"groups,omitempty"`
+}
+
+// Credential is what has authenticated the author of an approval or a start. It is zero in the records of earlier releases.
+type Credential struct {
+	// TokenID is empty for a provider's identity token, which the ledger does not store.
+	TokenID string `json:"token_id,omitempty"`
+	// Issuer and Groups are those of TokenOrigin.
+	Issuer string   `json:"issuer,omitempty"`
+	Groups []string `json:"groups,omitempty"`
+}
+
+// IsTokenWithdrawn reports whether what was approved or requested with the token no longer counts. A sign-out or an expiry ends only its further use.
+// It is false for an empty id.
+func (v *View) IsTokenWithdrawn(id string) bool {
+	token, found := getRecord[Token](v, TableTokens, id)
+	return id != "" && (!found || token.Revoked && !token.IsSignedOut)
 }
 
 func (t Token) describe() string {
@@ -225,15 +243,20 @@ func applyRevocation(tx *transaction, input revocation) ([]Token, error) {
 			tx.recordEvent(Event{Kind: EventTokenRevoked, Actor: input.RevokedBy, Detail: token.describe()})
 		}
 	}
-	return applyRevokeTokens(tx, input.IDOrName)
+	return tx.revokeTokens(input.IDOrName, input.RevokedBy)
 }
 
 func applyRevokeTokens(tx *transaction, idOrName string) ([]Token, error) {
+	return tx.revokeTokens(idOrName, "")
+}
+
+func (tx *transaction) revokeTokens(idOrName, revokedBy string) ([]Token, error) {
 	var revoked []Token
 	operatorRemains := false
 	for _, token := range tx.ListTokens() {
 		if token.ID == idOrName || token.Name == idOrName {
-			token.Revoked = true
+			isSignOut := tx.HasVersion5() && token.Issuer != "" && token.ID == idOrName && token.Name == revokedBy
+			token.Revoked, token.IsSignedOut = true, isSignOut && !tx.IsTokenWithdrawn(token.ID)
 			tx.putRecord(TableTokens, token.ID, token)
 			revoked = append(revoked, token)
 		}

@@ -33,6 +33,8 @@ export interface Worker {
   memory_bytes: number;
   slowdown: number;
   draining?: boolean;
+  disk_stalled?: boolean;
+  incompatible?: boolean;
 }
 
 export interface Activity {

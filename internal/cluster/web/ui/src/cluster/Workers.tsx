@@ -8,7 +8,11 @@ import { useFilterParameter, useUrlParameter } from "../routing";
 
 const PAGE_SIZE = 15;
 
-const getState = (worker: Worker) => (worker.draining ? "draining" : "ready");
+function getState(worker: Worker) {
+  if (worker.disk_stalled) return "disk_stalled";
+  if (worker.incompatible) return "incompatible";
+  return worker.draining ? "draining" : "ready";
+}
 
 const COLUMNS: Column<Worker>[] = [
   { title: "Address", renderCell: (row) => row.address },

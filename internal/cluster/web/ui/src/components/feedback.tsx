@@ -41,6 +41,8 @@ const STATUS_SEVERITIES: Record<string, Severity> = {
   unreachable: "error",
   stopped: "error",
   disk_full: "error",
+  disk_stalled: "error",
+  incompatible: "error",
 };
 
 export function Badge({ status, severity = STATUS_SEVERITIES[status] ?? "neutral" }: { status: string; severity?: Severity }) {

@@ -10,6 +10,7 @@ import { getRolloutUrl, useFilterParameter } from "../routing";
 /** The origins in display order. */
 const ORIGIN_DESCRIPTIONS: Record<string, string> = {
   pushed: "by a rollout or an adoption",
+  found: "on the hosts, when a rollout started",
   given: "in fleet.yaml",
   imported: "by twin fleet import",
   inferred: "from the recording",
