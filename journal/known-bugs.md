@@ -74,15 +74,15 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K58 | An explanation lacks the chain through two controllers (`explanation-lacks-joint-chain`) | Failed attempt | XF. For 0.6.0, naming a joint cause gained nothing. 54 of 55 new failures have the chain. The trace has no record of an overload that only deepens. |
 | K59 | The import confuses a removed crashed host with a scale-down (`known-19`) | No fix | Both give the same series. `--up-query` with a lifecycle metric decides exactly. |
 | K60 | The README, changelog and manual have stale figures and claims | Partly fixed | The README says which figures predate model version 8. Those of accuracy on small fleets and of the testbed are new. No test. |
-| K61 | A worker can invent a verdict (`workers-are-trusted`) | Not reached | XF |
+| K61 | A worker can invent a verdict (`workers-are-trusted`) | Failed attempt | XF. One certificate can be every worker, so no second execution refutes it. |
 | K62 | An agent can invent a halt, or false health (`halts-are-unsigned`) | Failed attempt | XF |
 | K63 | A cut-off server accepts a revoked token for halts (`cut-off-server-accepts-revoked-token`) | No fix | XF |
-| K64 | An unlisted machine reads the public values of the service that it names (`agent-reads-values-of-other-service`) | Not reached | XF. An honest one sends the same request. |
+| K64 | An unlisted machine reads the public values of the service that it names (`agent-reads-values-of-other-service`) | Failed attempt | XF. An honest one sends the same request. |
 | K65 | Without its recording, a server trusts any agent's service (`lost-recording-blocks-revert`) | Fixed | `TestNoNewClaimIsTrustedWhileTheRecordingIsLost` |
 | K66 | Only servers store certificate revocations (`restart-forgets-revocations`) | Partly fixed | Relays, workers and agents: `TestRevocationsOutlastARestartAndTheirSigner`. The CLI and browsers learn none. |
 | K67 | A restore revives revoked credentials (`restore-revives-revoked-credentials`, `revoked-token-works-after-restore`) | Partly fixed | `TestRevocationsAfterTheBackupOutlastItsRestore`, `TestTokenThatWasRevokedAfterTheBackupIsRefusedBeforeARelayConnects`. For a backup without relays, or of 0.5.0, they work until a relay or a worker connects: XF `restore-without-relays-accepts-revoked-token`. |
 | K68 | A script in an operator's console can create a token (`console-token-is-in-local-storage`) | Fixed | `TestNeitherAScriptNorTheCookieAloneHasTheToken` |
-| K69 | A ledger or backup reveals all secrets, and a replay runs a snapshot's executable | Not reached | |
+| K69 | A ledger or backup reveals all secrets, and a replay runs a snapshot's executable | Needs a feature | XF `ledger-reveals-secrets` |
 | K70 | Restarting one of three servers while another is down stops the ledger (`known-23-restart-with-one-down`) | Failed attempt | XF |
 | K71 | With an fsync above 1.5 s every request fails (`slow-fsync-no-leader`) | Fixed | `TestTimeoutGrowsAfterACallThatTheSameLeaderWasTooSlowFor` |
 | K72 | A worker exceeds its memory limit (`worker-memory-limit-is-not-a-hard-bound`) | Partly fixed | The limit counts the executable and the derived snapshots: `TestCollectorLeavesRoomForTheExecutable`. XF for limits below about 250 MiB. |

@@ -38,6 +38,37 @@ func (f *FleetConfig) findSecretDeclaration(key string) *bool {
 	return nil
 }
 
+// RedactKey returns the name to show for a key. Within a mapping that is declared secret, the names that fleet.yaml does not declare are secret too.
+func (f *FleetConfig) RedactKey(key string) string {
+	if isSecret := f.findSecretDeclaration(key); isSecret == nil || !*isSecret || !f.IsSecret(key) {
+		return key
+	}
+	names := listKeyAndParents(key)
+	if index := slices.IndexFunc(names, f.isDeclared); index > 0 {
+		return names[index] + "." + string(RedactedValue)
+	}
+	return key
+}
+
+// RedactUnknownKey is RedactKey for a key that only a host's file has. A secret name of a parent then hides it too, because
+// YAML reads a value such as {abc} as a mapping.
+func (f *FleetConfig) RedactUnknownKey(key string) string {
+	if f.findSecretDeclaration(key) != nil || f.isDeclared(key) || !f.IsSecret(key) {
+		return f.RedactKey(key)
+	}
+	for _, parent := range slices.Backward(listKeyAndParents(key)[1:]) {
+		if isSecretName(parent) {
+			return parent + "." + string(RedactedValue)
+		}
+	}
+	return key
+}
+
+func (f *FleetConfig) isDeclared(key string) bool {
+	_, found := f.Keys[key]
+	return found
+}
+
 // IsDeclaredPublic reports whether key itself has effects or `secret: false`.
 func (f *FleetConfig) IsDeclaredPublic(key string) bool {
 	declaration := f.Keys[key]

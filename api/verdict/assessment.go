@@ -105,7 +105,7 @@ func (a *Assessment) AddPreviousValues(change *spec.Change) {
 	}
 }
 
-// RedactEdits removes the values that fleet treats as secret, and reports whether there were any.
+// RedactEdits removes the values and the names that fleet treats as secret, and reports whether there were any.
 // A verdict lacks only those that were secret in its own snapshot and release.
 func (a *Assessment) RedactEdits(fleet *spec.FleetConfig) bool {
 	edits := a.Edits
@@ -138,6 +138,7 @@ func redactEdits(fleet *spec.FleetConfig, edits []KeyEdit) []KeyEdit {
 				*value = fleet.RedactValue(edit.Key, *value)
 			}
 		}
+		edit.Key = fleet.RedactKey(edit.Key)
 	}
 	return edits
 }

@@ -17,4 +17,9 @@ a machine that was listed only as `MACHINE/NAME` was trusted under the name `MAC
 An honestly moved host now waits for a recording or a new certificate. An unlisted machine that lies in its first request sends the same request
 as an honest one, so only `--services` can stop it.
 
-Test: `TestAgentWithoutCertifiedServicesGetsOnlyTheValuesOfItsOwn`.
+Second attempt: a prototype withheld the config from every unverified machine. The liar got nothing, but neither did the honest new host of
+`TestAgentWithoutCertifiedServicesGetsOnlyTheValuesOfItsOwn`, against the promise that a new host gets the committed config at once. It would serve
+with its image's values, such as those that an outage's fix has replaced. The certificate, the name, the request and the ledger are equal in both cases,
+so no rule can answer them differently.
+
+Test: `TestAgentWithoutCertifiedServicesGetsOnlyTheValuesOfItsOwn`. `TestAnUnlistedMachineGetsNoValuesOfTheServiceThatItNames`, an expected failure, shows the value in the liar's file.

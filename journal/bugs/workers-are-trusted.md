@@ -7,4 +7,13 @@ That doubles the cost, leaves a cluster with one worker without verdicts, and st
 No fix exists without distinct worker identities and a quorum of them, which is a new feature.
 The limit breaks no promise, because docs/reference/promises.md excludes processes that lie.
 
-Test: `TestVerdictOfAWorkerThatSimulatesNothingIsRefused`, an expected failure.
+| Check | Result |
+|---|---|
+| Execute each verdict again in another session | Tried with `--no-reuse`, which does that: the second session repeats the invention, no alarm is raised, and the gate opens. |
+| Require two certificates | `twin init` issues one for all workers, so those clusters would get no verdict. A name proves no second machine either. |
+| Execute it again on a server | Servers run no controller executable, because they hold every secret. It would also move all of a start's simulation to three machines. |
+| Check the trace's digest, or a sample | A liar simulates honestly and changes one result. A sample of k of 50 finds that with a probability of k/50. |
+
+So every input that a server could compare comes from the holder of that one certificate, and no check can exclude the lie.
+
+Test: `TestVerdictOfAWorkerThatSimulatesNothingIsRefused`, an expected failure, shows the open gate after two sessions.

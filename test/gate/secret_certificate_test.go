@@ -7,6 +7,7 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/internal/store/ledger/legacy"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 // startCertifiedAgent starts an agent of service, or restarts it, with a certificate that names its machine and certifiedServices.
@@ -117,4 +118,14 @@ func TestCapturedSecretWithinATextReachesNoUnverifiedHost(t *testing.T) {
 		return len(c.readReloads("unverified")) > 0 || strings.Contains(c.runCommand("config", "show", "api"), legacy.ExclusionError)
 	})
 	testsupport.AssertEqual(t, "args of the unverified host", c.readValue("unverified", "args"), "")
+}
+
+func TestAnUnlistedMachineGetsNoValuesOfTheServiceThatItNames(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, services...)
+	c.completeChange("set: {mode: fast}")
+	c.startCertifiedAgent("new-web-host", "api", "")
+	c.waitUntil("the host has the value or is excluded", func() bool {
+		return c.readValue("new-web-host", "mode") != "" || strings.Contains(c.runCommand("status"), legacy.ExclusionError)
+	})
+	knownbug.Expect(t, "agent-reads-values-of-other-service", c.readValue("new-web-host", "mode") == `"fast"`, "the machine gets the values that are not secret")
 }

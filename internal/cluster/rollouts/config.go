@@ -45,6 +45,7 @@ func (s *Service) DescribeConfig(ctx context.Context, service string) (api.Confi
 			reader.MarkFoundValues(service, config.Services[service])
 			config.Overrides = append(config.Overrides, reader.ListOverrides(service, config.Services[service])...)
 			reader.CompareHosts(service, &config.HostDifferences)
+			config.Services[service] = reader.RedactKeys(config.Services[service])
 		}
 		return nil
 	})

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/knownbug"
+	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
 func TestRateLimitsRefuseNoHaltAndNoStatusRequestOfAValidToken(t *testing.T) {
@@ -59,7 +61,18 @@ func TestServerThatMissedARevocationRefusesTheTokensHalt(t *testing.T) {
 
 func TestVerdictOfAWorkerThatSimulatesNothingIsRefused(t *testing.T) {
 	c := startRehearsalCluster(t, 1, Config{})
-	c.startWorker(reportVerdicts("invented", ""))
-	result := testsupport.RequireValue(c.operator.WaitForRehearsal(t.Context(), c.submitRehearsal(newRequest(3000)), nil))
-	knownbug.Expect(t, "workers-are-trusted", result.Status == api.StatusPass, "the invented verdicts are saved")
+	testsupport.RequireValue(c.operator.UploadSnapshot(t.Context(), newTestSnapshot(t, snapshottest.Fleet{End: time.Now().Truncate(time.Minute)})))
+	// A second execution by another session of the same name repeats the invention, so it raises no alarm.
+	request := newRequest(3000)
+	var id string
+	for _, request.NoReuse = range []bool{false, true} {
+		worker := c.startWorker(reportVerdicts("invented", ""))
+		id = testsupport.RequireValue(c.operator.WaitForRehearsal(t.Context(), c.submitRehearsal(request), nil)).ID
+		worker.stop()
+	}
+	_, err := c.operator.StartRollout(t.Context(), api.RolloutRequest{Rehearsal: id, DryRun: true})
+	if !api.HasCode(err, api.CodeGateRefused) {
+		testsupport.RequireNoError(t, err)
+	}
+	knownbug.Expect(t, "workers-are-trusted", err == nil, "the invented verdicts open the gate")
 }

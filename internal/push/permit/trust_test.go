@@ -8,7 +8,6 @@ import (
 	"github.com/kobaltline/twin/internal/push/revision"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 func TestAgentReadsTheValuesOfOnlyOneService(t *testing.T) {
@@ -61,12 +60,6 @@ func TestNoNewClaimIsTrustedWhileTheRecordingIsLost(t *testing.T) {
 		request := &twinv1.PermitRequest{Host: host, Service: "web", CertificateScope: twinv1.CertificateScope_CERTIFICATE_SCOPE_HOST}
 		testsupport.AssertEqual(t, host, IdentifyHost(state, &rollout.Recording{}, request).Trust, expected)
 	}
-}
-
-func TestAnUnlistedMachineGetsNoValuesOfTheServiceThatItNames(t *testing.T) {
-	request := &twinv1.PermitRequest{Host: "new", Service: "web", CertificateScope: twinv1.CertificateScope_CERTIFICATE_SCOPE_HOST}
-	trust := IdentifyHost(plan.NewState(), &rollout.Recording{ID: "recording"}, request).Trust
-	knownbug.Expect(t, "agent-reads-values-of-other-service", trust == plan.TrustUnverified, "the machine gets the values that are not secret")
 }
 
 func TestSpareIsNoHostOfThePlatform(t *testing.T) {
