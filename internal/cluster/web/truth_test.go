@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -81,4 +82,33 @@ func TestDialogsAndBadgesFollowARolloutsState(t *testing.T) {
 	tab.waitForCount(".page-header button", 0)
 	tab.loadURL(serverURL + "/#/services/web")
 	tab.waitForText(".badge", "harmed")
+}
+
+func TestTablesExplainIdleWorkersOriginsAndMeasurements(t *testing.T) {
+	rollout := api.Rollout{Stages: []api.RolloutStage{}, RolloutSummary: api.RolloutSummary{ID: "live", Status: api.RolloutRunning, Halts: []api.Halt{}}}
+	rollout.Health = []api.HealthCheck{{Check: "cpu_cost", Measured: 1.31, Allowed: 1.2}}
+	tab := openBrowser(t)
+	serverURL := signInToMockAPI(tab, map[string]any{
+		"status":        api.Status{Replicas: []api.Replica{}, Workers: []api.Worker{{Address: "a:1", DiskStalled: true}, {Address: "b:1", Incompatible: true}}},
+		"services/web":  api.Service{Callers: []api.ServiceCall{}, Callees: []api.ServiceCall{}, Changes: []api.ServiceChange{}},
+		"config":        api.Config{Services: map[string]map[string]api.ConfigValue{"web": {"threads": {Value: "16", Origin: spec.OriginFound}}}},
+		"rollouts/live": rollout,
+	})
+	tab.loadURL(serverURL + "/#/cluster")
+	tab.waitForText("[aria-label=Workers] .badge.error", "disk_stalled")
+	tab.waitForText("[aria-label=Workers] .badge.error", "incompatible")
+	tab.loadURL(serverURL + "/#/services/web")
+	tab.waitForText("[aria-label='Current config']", "on the hosts, when a rollout started")
+	tab.loadURL(serverURL + "/#/rollouts/live")
+	tab.waitForText("[aria-label=Measurements] .error", "1.31×")
+}
+
+func TestTheQueueButtonAbortsNoRollout(t *testing.T) {
+	c := startConsoleWithAgents(t)
+	holder := c.runRolloutCommand("start", c.rehearseStagedChange("more-threads", "87600h").ID).ID
+	c.writeFleetFile("changes/other.yaml", "{services: [catalog], set: {worker_threads: 17}}")
+	c.openPage("rehearsals/" + c.rehearseSample("other", 0).ID)
+	c.confirmAction("^Queue$")
+	c.waitForText(".page-header .badge", "queued")
+	testsupport.AssertEqual(t, "status", c.runRolloutCommand("show", holder).Status, api.RolloutRunning)
 }
