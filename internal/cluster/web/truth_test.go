@@ -85,11 +85,14 @@ func TestDialogsAndBadgesFollowARolloutsState(t *testing.T) {
 }
 
 func TestTablesExplainIdleWorkersOriginsAndMeasurements(t *testing.T) {
-	rollout := api.Rollout{Stages: []api.RolloutStage{}, RolloutSummary: api.RolloutSummary{ID: "live", Status: api.RolloutRunning, Halts: []api.Halt{}}}
-	rollout.Health = []api.HealthCheck{{Check: "cpu_cost", Measured: 1.31, Allowed: 1.2}}
+	rollout := api.Rollout{Stages: []api.RolloutStage{}, RolloutSummary: api.RolloutSummary{ID: "live", Status: api.RolloutRunning, StartedAt: time.Now(), Halts: []api.Halt{}}}
+	rollout.Health, rollout.Phase, rollout.NextStep = []api.HealthCheck{{Check: "cpu_cost", Measured: 1.31, Allowed: 1.2}}, "baking", "in 5s"
+	status := api.Status{Leader: "server:1", Replicas: []api.Replica{{Address: "server:1", State: "leader"}}, Alarms: []api.Alarm{}, Quarantines: []api.Quarantine{}}
+	status.Workers = []api.Worker{{Address: "a:1", DiskStalled: true}, {Address: "b:1", Incompatible: true}}
 	tab := openBrowser(t)
 	serverURL := signInToMockAPI(tab, map[string]any{
-		"status":        api.Status{Replicas: []api.Replica{}, Workers: []api.Worker{{Address: "a:1", DiskStalled: true}, {Address: "b:1", Incompatible: true}}},
+		"status":        status,
+		"activity":      api.Activity{Tasks: []api.RunningTask{}},
 		"services/web":  api.Service{Callers: []api.ServiceCall{}, Callees: []api.ServiceCall{}, Changes: []api.ServiceChange{}},
 		"config":        api.Config{Services: map[string]map[string]api.ConfigValue{"web": {"threads": {Value: "16", Origin: spec.OriginFound}}}},
 		"rollouts/live": rollout,
