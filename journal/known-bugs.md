@@ -150,7 +150,6 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Kubernetes | A Deployment may drop `replicas` for an autoscaler that never comes, and ungated objects count as applied. An automatic rollback is refused for lack of a review, and a reviewed one can fail on top of the admitted edits. | Developer |
 | Outcomes | By reading: once `prune --ended-rollouts` has deleted a rollout's recording, a new leader cannot continue its outcome unless the newest recording has the baseline. The prune must not keep it, because it also purges secrets. | Tester |
 | Push | `TestEveryForwardStage…` failed once from seed 9111, and has passed 20 later runs. It does not read the further mix of an unconfirmed write. | Developer |
-| Push | Reproduced at d6b33358, not diagnosed: in seed 9300248 of `test/pushsim`, the checker calls a rollback's config unrehearsed. Its host had changed its zone and lost its record. It was the one failure in 3,800 new seeds. | Developer |
 | Push | A rollout needs no stage if every connected host already has its values, although disconnected ones lack them. Those catch up in rehearsed stages. | Tester |
 | Restore | Reproduced: an agent of 0.5.0 or earlier to which the lost ledger had named no key sends the request of a new host, and gets the backup's config (XF `earlier-agent-without-keys-counts-as-new`). | Developer |
 | Restore | With an agent of 0.5.0, a new host whose file is invalid at the agent's start still gets no committed config after a restore. | Developer |

@@ -105,3 +105,31 @@ func TestLostValueOfADepartedHostRefusesNoRevert(t *testing.T) {
 	f.storeRecording(nil)
 	f.revertRollouts("C")
 }
+
+func TestHostWithoutARecordTakesNoPushedValueForItsOwn(t *testing.T) {
+	runCases(t, map[string]func(t *testing.T){
+		"replaced value": func(t *testing.T) {
+			f := newFleet(t, "mode=old", 3)
+			f.pushValues("A", "mode=first", atOnce)
+			f.addWebHost("copied", "mode=first")
+			f.pushValues("B", "mode=second", atOnce)
+			f.removeRecords("copied")
+			f.pushValues("C", "mode=third", atOnce)
+			f.connectAgents()
+			f.requireFiles("mode=third")
+			f.revertRollouts("C", "B", "A")
+			f.requireFiles("mode=old")
+		},
+		"value of another zone": func(t *testing.T) {
+			f := newFleet(t, "mode=old", 4)
+			f.pushToZone("A", "mode=first", zones[1])
+			f.addWebHost("copied", "mode=first")
+			f.requireFiles("mode=old", "h1 h3", "mode=first")
+			f.pushToZone("B", "mode=second", zones[0])
+			f.removeRecords("copied")
+			f.revertRollouts("B")
+			f.connectAgents()
+			f.requireFiles("mode=old", "h1 h3", "mode=first")
+		},
+	})
+}
