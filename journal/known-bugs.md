@@ -141,8 +141,8 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 |---|---|---|
 | Access | Of the serial numbers that 0.5.0 issued, only an enrollment's latest identifies its key, for 48 hours. | Developer |
 | Access | Each token's revocation signs the list for all relays again. | Tester |
-| Config files | A `set` that is three flat names deep gave false drift. `twin rollout show` lists the removal of a pushed dotted name that stays. | Tester, developer |
-| Config files | Reproduced: the comments of a section that removals emptied can be duplicated. An edit of only quotes or a tag is no drift, and the sample of 64 hosts for a new host's quotes can miss a narrow majority. | Developer |
+| Config files | Three flat names deep: reproduced as [a bug](bugs/deep-dotted-names-block-revert.md), XF. Not tried: `twin rollout show` lists the removal of a pushed dotted name that stays. | Tester, developer |
+| Config files | An edit of only quotes or a tag is no drift, and the sample of 64 hosts for a new host's quotes can miss a narrow majority. | Developer |
 | Kubernetes | The check of a stage's hold reaches only one of several API servers. | Developer |
 | Kubernetes | While no replica of the controller runs, a scale-up gets only the old ReplicaSet's share, or waits. | Developer |
 | Kubernetes | Twice, a rollout showed `reverted` during a controller's restart while updated pods still ran. The ledger cannot tell the replicas of an absent controller from removed ones. | Tester |

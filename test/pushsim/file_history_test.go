@@ -14,8 +14,10 @@ import (
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
-// yamlSections holds parts of a file as the agent's encoder writes them, each with the keys that a history edits in it.
-var yamlSections = []struct{ text, keys string }{
+// yamlSection is a part of a file as the agent's encoder writes it, with the keys that a history edits in it.
+type yamlSection struct{ text, keys string }
+
+var yamlSections = []yamlSection{
 	{"rules:\n  # Probes.\n  health: allow\n  metrics: allow\n  admin: deny # Audited.\n  # Staff only.\n  debug: deny\n  # Keep this last.\n  default: allow\n", "rules.health rules.admin rules.debug rules.default"},
 	{"level:\n  org.hibernate: warn\n  org.spring: info\n  root: info\n", "level level.org level.org.hibernate level.org.spring level.root"},
 	{"mode: &shared old\nsize: *shared # Follows mode.\n", "mode size"},
@@ -77,8 +79,11 @@ func (h *specifiedHistory) pushAndCheck(a *agent, values string) {
 
 // runFileHistory edits one section of a YAML file, and reverts all rollouts in random order.
 func runFileHistory(t *testing.T, seed uint64) *specifiedHistory {
+	return runSectionHistory(t, seed, yamlSections[seed%uint64(len(yamlSections))])
+}
+
+func runSectionHistory(t *testing.T, seed uint64, section yamlSection) *specifiedHistory {
 	h := newSpecifiedHistory(t, seed)
-	section := yamlSections[seed%uint64(len(yamlSections))]
 	content, keys := "first: 1\n"+section.text+"last: 1\n", strings.Fields(section.keys)
 	a := fleet{h.world}.addHostWithContent("h0", content)
 	var steps []string
@@ -97,8 +102,7 @@ func runFileHistory(t *testing.T, seed uint64) *specifiedHistory {
 	}
 	// A host that joins skips all versions but the last.
 	added := fleet{h.world}.addHostWithContent("new", content)
-	// TestNewHostLosesTheDottedNamesThatARolloutHasRemoved has the exception.
-	if !maps.Equal(added.parseFile(), a.parseFile()) && (a.parseFile()["level.org"] == "" || !slices.Contains(steps, "level.org=")) {
+	if !maps.Equal(added.parseFile(), a.parseFile()) {
 		h.recordFailure("a new host has %q; expected the values of %q", added.readContent(), a.readContent())
 	}
 	for previousCount := -1; previousCount != len(h.listUnrevertedRollouts()) && h.failure == ""; {

@@ -2,6 +2,7 @@ package pushsim
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -93,4 +94,30 @@ func TestPushOfADottedNameWaitsForNoOtherNameOfItsMapping(t *testing.T) {
 	f.haltRollout("B")
 	f.advanceTime(2 * pollInterval)
 	f.requireStatus("C", plan.StatusComplete)
+}
+
+func TestHostThatMissesTheRemovalOfDottedNamesLosesThem(t *testing.T) {
+	for _, image := range []string{"level:\n  org.spring: info\n", "level:\n  org:\n    spring: info\n"} {
+		for _, steps := range []string{"level.org= level.org=error", "level.org={} level.org=warn level.org=error", `level.org={"a":"b"} level.org=error`} {
+			f := newFleet(t, "", 0)
+			f.addHostWithContent("h0", image)
+			f.addHostWithContent("absent", image)
+			f.setHostsConnected(false, "absent")
+			var ids []string
+			for step := range strings.FieldsSeq(steps) {
+				ids = slices.Insert(ids, 0, f.allocateName("r"))
+				f.pushValues(ids[0], step, atOnce)
+			}
+			f.setHostsConnected(true, "absent")
+			f.addHostWithContent("new", image)
+			for _, a := range f.agents {
+				testsupport.AssertEqual(t, "values of "+a.Name+" after "+steps, a.parseFile(), parseDocument("level.org=error"))
+			}
+			f.revertRollouts(ids...)
+			for _, a := range f.agents {
+				testsupport.AssertEqual(t, "file of "+a.Name+" after the reverts of "+steps, a.readContent(), image)
+			}
+			f.requireDriftedHosts("")
+		}
+	}
 }

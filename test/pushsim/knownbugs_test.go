@@ -72,14 +72,14 @@ func TestRollbackKeepsTheValuesOfAnotherRunningRollout(t *testing.T) {
 	knownbug.Expect(t, "rollback-withdraws-other-rollout", f.countHolders("size=new") == 0, "the host of B has lost its value")
 }
 
-func TestNewHostLosesTheDottedNamesThatARolloutHasRemoved(t *testing.T) {
-	const image = "level:\n  org.spring: info\n"
+func TestNewHostLosesTheRemovedDottedNamesBesideAValueOfItsImage(t *testing.T) {
+	const image = "level:\n  org: warn\n  org.spring: info\n"
 	f := newFleet(t, "", 0)
 	first := f.addHostWithContent("h0", image)
 	f.pushValues("A", "level.org=", atOnce)
 	f.pushValues("B", "level.org=error", atOnce)
-	added := f.addHostWithContent("new", image)
-	knownbug.Expect(t, "new-host-keeps-removed-dotted-names", hasKnownResult(t, added.readContent(), first.readContent(), image+"  org: \"error\"\n"), "org.spring stays")
+	actual := f.addHostWithContent("new", image).parseFile()["level.org.spring"]
+	knownbug.Expect(t, "new-host-keeps-removed-dotted-names", hasKnownResult(t, actual, first.parseFile()["level.org.spring"], "info"), "org.spring stays")
 }
 
 func TestHostThatMissesSeveralRevertsGetsAPlainValueThatOnlyItHad(t *testing.T) {

@@ -273,7 +273,11 @@ func (d *Document) restoreMemberOriginals(key string, originals []Original, prev
 		}
 	}
 	for _, original := range restored {
-		err = cmp.Or(err, d.removePaths([][]string{d.resolvePath(original.Key)}))
+		paths := [][]string{d.resolvePath(original.Key)}
+		if strings.HasPrefix(original.Value, "{") {
+			paths = d.listPaths(original.Key)
+		}
+		err = cmp.Or(err, d.removePaths(paths))
 	}
 	for _, original := range restored {
 		if strings.HasPrefix(original.Value, "{") || len(original.Entries) != 1 {

@@ -43,7 +43,9 @@ func (v *hostView) listAssignments(write *Write) (keys revision.Paths, values ma
 // the dotted names beside it. A rollback that only takes back added members leaves it to the agent whether the file had the empty mapping.
 func (v *hostView) isRemovedAsMapping(write *Write, path, parent revision.Path) bool {
 	if value := write.Target.GetValue(parent); value != "" {
-		return !v.observed.GetLeaf(path).StaysBeside(parent, value)
+		// A host that has missed the removal of parent may have path as a dotted name. Only the report of their mapping would show that.
+		isMissed := v.committed.HasReplacedNames(parent) && v.committed.GetValue(path) == ""
+		return !isMissed && !v.observed.GetLeaf(path).StaysBeside(parent, value)
 	}
 	return !write.IsReverse || v.committed.FindSource(parent).Rollout != ""
 }

@@ -32,6 +32,10 @@ func (s *State) listFlatNameParents(target *Target) (parents revision.Paths) {
 			}
 		}
 	}
+	for _, leaf := range service.listRemovedFlatNames() {
+		leaf.DottedNames |= dotted[leaf.Path].DottedNames
+		dotted[leaf.Path] = leaf
+	}
 	leaves := slices.SortedFunc(maps.Values(dotted), func(a, b revision.Leaf) int { return cmp.Compare(a.Path, b.Path) })
 	extended := target.listEditedPaths().ListAncestors()
 	for _, edit := range target.Edits {
@@ -47,6 +51,22 @@ func (s *State) listFlatNameParents(target *Target) (parents revision.Paths) {
 		}
 	}
 	return parents
+}
+
+// listRemovedFlatNames returns the dotted names that rollouts have removed, and that an image or an absent host still has. It returns none
+// if one of them had names beside it: only the agents have saved those, so the capture of their mapping would keep a revert from restoring them.
+func (service *Service) listRemovedFlatNames() (removed []revision.Leaf) {
+	for _, setting := range service.Committed.SelectConfig(revision.Scope{}) {
+		leaf := revision.Leaf{Path: setting.Path, Value: "0", DottedNames: service.LastPushes[setting.Path].DottedNames}
+		if setting.Source.Rollout == "" || setting.Value != "" && !setting.ReplacesNames || leaf.DottedNames == 0 {
+			continue
+		}
+		if leaf.HasNamesBeside() {
+			return nil
+		}
+		removed = append(removed, leaf)
+	}
+	return removed
 }
 
 // omitWatchedPaths returns the targets of a queued rollout without the results of listFlatNameParents, whose locks it does not need.

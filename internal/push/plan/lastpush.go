@@ -20,6 +20,7 @@ func (d *Decision) recordLastPush(target *Target, rollout *Rollout, status Statu
 	}
 	for _, path := range paths {
 		push := LastPush{Limits: rollout.Limits, EndedAt: d.WallTime}
+		push.DottedNames = service.LastPushes[path].DottedNames | target.Before.SelectConfig(revision.Scope{}).GetLeaf(path).DottedNames
 		if status == StatusReverted {
 			push = d.AddRevert(push, rollout, target.After, path)
 		}

@@ -42,6 +42,12 @@ func (l Leaf) StaysBeside(path Path, value Value) bool {
 	return value.keepsDottedNames() && l.liesBeside(path)
 }
 
+// HasReplacedNames reports whether a rollout has removed the dotted names that extend path, by its removal or by a mapping.
+func (c Config) HasReplacedNames(path Path) bool {
+	setting, _ := c.findSetting(path)
+	return setting.ReplacesNames || setting.Source.Rollout != "" && !setting.Value.keepsDottedNames()
+}
+
 // hasNameBeside reports whether c has a value under a dotted name that extends path.
 func (c Config) hasNameBeside(path Path) bool {
 	return slices.ContainsFunc(c, func(other Setting) bool { return other.Value != "" && other.liesBeside(path) })
