@@ -106,7 +106,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K90 | Other load, a caller's outage or a scale-down reverses a harmless rollout (`sustained-machine-load-reverses-rollout`, `known-16`) | Failed attempt | XF for the first |
 | K91 | After any restore, one host's drift refuses every revert (`old-disk-blocks-revert-after-any-restore`) | Fixed | `TestOldDiskBlocksNoRevertAfterAnEarlierRestore` |
 | K92 | An incident's fix skips hosts that are behind, and can wait for `min_bake`; a halt withholds values; two zones cannot roll out one key (`incident-skips-hosts-that-are-behind`) | Partly fixed | The first: `TestIncidentRules`. `min_bake` and the halt are promises 3 and 4. XF `zones-share-lock-of-key`. |
-| K93 | `order` is refused beside a key that was once removed (`catch-up-keeps-position-of-removed-name`) | Not reached | |
+| K93 | `order` is refused beside a key that was once removed (`catch-up-keeps-position-of-removed-name`) | Not reached | XF |
 | K94 | Two examples' fixes fail, and one gets no suggestion (`backoff-fix-fails-on-some-recordings`, `slack-2022-fix-fails-zone-loss`, `no-suggested-probe-threshold`) | Failed attempt | XF for all |
 | K95 | Only 14 of 20 ordinary pull requests pass without a person; a renamed ConfigMap fails an upgrade once (`pruned-configmap-breaks-reversal`) | Not reached | A webhook can only refuse the deletion or lose the ConfigMap. Helm's `resource-policy: keep` should avoid it; that was not run. |
 | K96 | A service that can spare no host waits without a deadline (`known-25`); a rollout whose key becomes opaque stops | No fix | Either stage would break promise 3. The rollout names the cause, and can be reverted. |

@@ -14,6 +14,7 @@ import (
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 // completeDiff pushes the difference between two versions of api's file, as a pipeline does.
@@ -67,6 +68,8 @@ func TestNoHostKeepsTheOldPositionOfANameThatReturns(t *testing.T) {
 	if result.ExitCode != 1 || !strings.Contains(result.Stderr, "rollout "+removal+" removed key lint") {
 		t.Errorf("the start gives %+v; expected a refusal that names the removal", result)
 	}
+	// The refusal is safe, but blocks a harmless change.
+	knownbug.Expect(t, "catch-up-keeps-position-of-removed-name", result.ExitCode == 1, "the start is refused, however old the removal is")
 }
 
 func TestNewImageGetsTheRepairTimeoutOfAControllerNested(t *testing.T) {
