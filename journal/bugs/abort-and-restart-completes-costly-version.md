@@ -5,4 +5,9 @@
 - Cause: A rollout whose hosts all have its values needs no stage, so nothing compared the envelope with the measurement.
 - Fix: Such a start is refused if the aborted rollout's last `cpu_cost` check had failed, and exceeds the new envelope by more than the tolerance of that check.
 - Test: `TestStartWithoutAStageNeedsAnEnvelopeForTheMeasuredCost`
-- Cost: None. Another version of the same cost is still measured against the held one.
+- Cost: None.
+- Variant: With `--supersede`, or after an abort, another version of the same cost measured 0.99 against the held one, and completed. Its verdicts assume the recording's CPU, because they omit the cost of the values that it replaces.
+- Its fix: A rollout stores where its agents find the CPU from before the outage (`CPUBaseline`). An abort leaves that with the service while hosts have its values, and a rollout that replaces them must fit its envelope against it. That also covers a fix that is superseded halfway, and chains of them.
+- Rejected: multiplying the two measured factors. A cheap replacement without a CPU measurement would wait for good.
+- Its test: `TestReplacementOfACostlyFixKeepsItsBaseline` of `test/stagesim`.
+- Its cost: For a day, the completion of such a replacement also waits while the demand is over 15% above that before the outage, as the first fix's would.

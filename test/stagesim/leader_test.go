@@ -155,14 +155,18 @@ func (l *leader) commitDecision(decision *plan.Decision) {
 	for name, host := range decision.Hosts {
 		l.storeHost(name, host)
 	}
-	if record := decision.Rollouts[rolloutID]; record != nil {
-		if l.Rollout = record; decision.Targets[rolloutID] != nil {
-			l.targets = decision.Targets[rolloutID]
+	// A superseding rollout has a later ID, and becomes l.Rollout.
+	for _, id := range slices.Sorted(maps.Keys(decision.Rollouts)) {
+		record := decision.Rollouts[id]
+		if id >= l.Rollout.ID {
+			if l.Rollout = record; decision.Targets[id] != nil {
+				l.targets = decision.Targets[id]
+			}
 		}
 		if !record.Status.IsOpen() {
 			record = nil
 		}
-		l.state.SetRollout(rolloutID, record, decision.Targets[rolloutID])
+		l.state.SetRollout(id, record, decision.Targets[id])
 	}
 	for _, stage := range decision.Stages {
 		l.state.SetStage(stage.ID, stage)

@@ -84,6 +84,7 @@ func (a *assessment) addOutage(service *watchedService, limits *ServiceLimits) {
 		return
 	}
 	added := outage{service: service.name}
+	_, isInherited := a.InheritedBaselines[service.name]
 	// With no host outside the stage, only the rate just before it shows whether the errors had ended without the value.
 	hasOnlyStageHosts := a.Signals != nil && !slices.ContainsFunc(a.entries, func(entry health.Host) bool {
 		return entry.Cohort == health.CohortEarlier || entry.Cohort == health.CohortOther && entry.ErrorRate.IsKnown
@@ -101,14 +102,36 @@ func (a *assessment) addOutage(service *watchedService, limits *ServiceLimits) {
 			Host: entry, Past: host.getPast(), IsOriginal: isOriginal, HealthyCPU: cpu,
 			IsCrashLooping: host.report.GetCrashLooping(), IsStarting: host.report.GetStarting(),
 		})
-		if pastCPU := host.report.GetPastCpuMillicores(); entry.Cohort == health.CohortStage && host.getPast() == health.PastUp && cpu.IsKnown && pastCPU > 0 {
+		// An inherited baseline has an earlier value than the old one, so their difference is not that of the demand.
+		if pastCPU := host.report.GetPastCpuMillicores(); entry.Cohort == health.CohortStage && host.getPast() == health.PastUp && cpu.IsKnown && pastCPU > 0 && !isInherited {
 			added.AddOldValueCPU(cpu.Before, pastCPU)
 		}
 	}
 	// Among many services, the recovery of a single host is ordinary.
-	if added.HasMostHosts(min(2, int64(a.TargetCount))) {
+	hasOutage := added.HasMostHosts(min(2, int64(a.TargetCount)))
+	if hasOutage {
 		a.outages = append(a.outages, added)
 	}
+	if hasOutage && added.HasRepairedHost() || isInherited {
+		a.repairs = append(a.repairs, added)
+	}
+}
+
+// collectCPUBaselines returns plan.Health.CPUBaselines.
+func (a *assessment) collectCPUBaselines() map[string]plan.CPUBaseline {
+	baselines := make(map[string]plan.CPUBaseline, len(a.repairs))
+	for _, repair := range a.repairs {
+		baseline, isInherited := a.InheritedBaselines[repair.service]
+		if !isInherited {
+			baseline.Clock = a.getHealthyClock()
+		}
+		if demandFactor := repair.MeasureDemandFactor(); demandFactor > health.DemandTolerance {
+			// The CPU of saturated hosts lacks the demand that they failed. A later rollout sees no such loss.
+			baseline.DemandFactor = demandFactor * spec.One / max(spec.One/10, spec.One-spec.Ratio(repair.GetLoss()))
+		}
+		baselines[repair.service] = baseline
+	}
+	return baselines
 }
 
 // omitOutageEffects removes from entries what the outages in excused can explain.
@@ -184,7 +207,7 @@ func (a *assessment) describeOutageHold() string {
 
 // selectHold returns the judgement of a stage that waits. A host that has joined has the failing value until a stage or the completion replaces it.
 func (a *assessment) selectHold() plan.Judgement {
-	if !a.HasRequiredHost && slices.ContainsFunc(a.outages, func(o outage) bool { return o.HasRepairedHost() && a.hasUnlistedHost(o.service) }) {
+	if !a.HasRequiredHost && slices.ContainsFunc(a.repairs, func(o outage) bool { return a.hasUnlistedHost(o.service) }) {
 		return plan.JudgementInconclusive
 	}
 	return plan.JudgementPending
@@ -193,12 +216,12 @@ func (a *assessment) selectHold() plan.Judgement {
 // checkEndedOutages returns what the completion waits for, or "". The repaired hosts have had no CPU before their stages to compare with.
 // An excess that it has found ends only within the envelope itself, or repeated readings would soon pass by chance.
 func (m *Monitor) checkEndedOutages(a *assessment) string {
-	for _, outage := range a.outages {
-		if !outage.HasRepairedHost() || !a.hasHostKey() {
+	for _, outage := range a.repairs {
+		if !a.hasHostKey() {
 			continue
 		}
 		allowed, cpuFactor := a.Limits.Services[outage.service].Envelope.CPUCost, outage.MeasureCPUFactor()
-		if demandFactor := outage.MeasureDemandFactor(); demandFactor > health.DemandTolerance {
+		if demandFactor := max(outage.MeasureDemandFactor(), a.InheritedBaselines[outage.service].DemandFactor); demandFactor > health.DemandTolerance {
 			allowed = allowed * demandFactor / spec.One
 		} else if outage.service != m.costlyService {
 			allowed = allowed * health.DemandTolerance / spec.One

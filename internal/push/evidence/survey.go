@@ -69,10 +69,7 @@ func (s *surveyor) planSurvey(o *Observation, watched []*watchedService) *twinv1
 		return nil
 	}
 	s.lastSentAt, s.pending = o.Clock, append(s.pending, pendingSurvey{sentAt: o.Clock})
-	healthyAt := o.FirstStage.StartClock
-	if o.Signals != nil {
-		healthyAt = min(healthyAt, o.Signals.ReadAt-o.Signals.OutageAge)
-	}
+	healthyAt := o.getHealthyClock()
 	survey := &twinv1.Invitation{
 		Hosts: make([]string, 0, hostCount),
 		Survey: &twinv1.Survey{

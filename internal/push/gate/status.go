@@ -30,6 +30,7 @@ func (g *Gate) describeRollouts(decision *plan.Decision, checkInterval time.Dura
 			continue
 		}
 		decision.SetStatus(rollout, waitingFor, health.Checks)
+		decision.AddCPUBaselines(rollout, health.CPUBaselines)
 	}
 	return g.describeCatchUps(decision, areChecksDue) || !decision.IsEmpty()
 }

@@ -41,6 +41,8 @@ type Health struct {
 	// Findings and Measurements replace the rollout's once the next step follows the stage.
 	Findings     Findings
 	Measurements map[string]Measurement
+	// CPUBaselines is added to the rollout's.
+	CPUBaselines map[string]CPUBaseline
 }
 
 // Check is the worst result of one health check.

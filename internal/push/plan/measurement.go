@@ -87,6 +87,7 @@ func (d *Decision) addMeasurement(rollout *Rollout, target *Target, isAborted bo
 	costs := d.state.computeCPUCost(rollout, d.state.services[target.Service], d.WallTime, func(host *hostState) bool {
 		return target.After.SelectConfig(host.GetScope()).HasRollout(rollout.ID)
 	})
+	service.updateAbortedBaselines(rollout, isAborted)
 	if isAborted && len(costs) > 0 {
 		costs[0].AbortedPaths = target.Paths
 	}
