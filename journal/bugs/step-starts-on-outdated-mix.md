@@ -7,5 +7,8 @@
 - Test: `TestRulesOfInterventionsDuringARehearsal` and `TestLiveMixesHaveTheValuesOfTheFiles` of `test/pushsim`.
 - Later, by a developer: a step could start on the previous recording while the leader loaded a new one. A pass now waits for that load, unless the recording is lost, and the ledger checks the latest recording at the step's commit.
   That delays a step by the load and one rehearsal. Test of the wait: `TestPassWaitsWhileTheLeaderLoadsANewRecording`.
-- Cost: A step can wait for the end of a related rollback, if its rehearsal outlasts the reverse bakes. So an incident's steps keep the single repetition. A recording with the same `fleet.yaml` also voids only one pass.
-- Expected failure of what remains: `TestEveryRelatedRollbackVoidsThePassOfAnIncident`. No further fix was built: each one lets a rollback delay an emergency.
+- Cost: A step can wait for the end of a related rollback, if its rehearsal outlasts the reverse bakes. A recording with the same `fleet.yaml` voids only one pass, because it changes no mix.
+- Incidents first kept the single repetition, so that no rollback could delay them. Their passes are now void as well, and the checker of `test/pushsim` has lost its excuse for them.
+  After a reverse stage has voided one, the related reverse stages wait for the repetition: for twice the duration of the voided rehearsal, and at most 2 minutes.
+- Tests: `TestEveryRelatedRollbackVoidsThePassOfAnIncident`, `TestIncidentDoesNotWaitForTheEndOfARelatedRollback` and `TestStalledRehearsalOfAnIncidentDoesNotStopARollback`.
+- Cost of that: During a related rollback, an incident's step can take two rehearsals, and delay one reverse stage by one.

@@ -1,31 +1,11 @@
 package pushsim
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/kobaltline/twin/internal/push/plan"
-	"github.com/kobaltline/twin/test/pushsim/checker"
-	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
-
-func TestEveryRelatedRollbackVoidsThePassOfAnIncident(t *testing.T) {
-	const rehearsalDuration = 20
-	f := newFleet(t, "mode=old", 3)
-	f.addHost(checker.Host{Name: "caller", Service: "api"}, nil)
-	f.pushValues("A", "mode=new", atOnce)
-	values, change := f.watchLiveValues("h0", rehearsalDuration), newChange("B", "version=2", serial, "")
-	change.Services, change.IsIncident = []string{"api"}, true
-	f.startChange(change)
-	f.advanceTime(2)
-	f.storeRecording(nil)
-	f.advanceTime(rehearsalDuration + 2)
-	testsupport.RequireNoError(t, f.revertRollout("A"))
-	f.waitForHolders("version=2", 1)
-	f.requireHolders("mode=old", 3)
-	knownbug.Expect(t, "step-starts-on-outdated-mix", slices.Equal(*values, []string{"new"}), "the stage was rehearsed with a value that its hosts have lost since")
-}
 
 func TestNewHostGetsTheValueOfItsZoneBeforeARecording(t *testing.T) {
 	f := newFleet(t, "mode=old", 4)

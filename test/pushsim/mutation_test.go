@@ -70,7 +70,7 @@ var mutations = []mutation{
 	newMutation("stages-start-without-rehearsed-hosts", "plan/stage.go", "if len(builder.writes) < len(step.Writes) {", "if len(builder.writes) == 0 {"),
 	newMutation("mixes-omit-unconfirmed-writes", "plan/live.go", "len(hosts) > 0 && s.canAffectStep(", "false && s.canAffectStep(").requireCase("abort"),
 	newMutation("rollbacks-void-no-rehearsal", "gate/queue.go", "e.rehearsal.hasMissedRollback = true", "").requireCase("rollback"),
-	newMutation("adoptions-void-one-rehearsal", "gate/queue.go", " || done.modelDigest != g.state.DigestModel(e.step)", "").requireCase("adoption"),
+	newMutation("adoptions-void-one-rehearsal", "gate/queue.go", "case done.modelDigest != g.state.DigestModel(e.step):", "case false:").requireCase("adoption"),
 	newMutation("mixes-omit-earlier-stages", "gate/queue.go", "e.rehearsal.listAssumedSteps()...)", "e.rehearsal.listAssumedSteps()[:0]...)"),
 	newMutation("steps-rely-on-stages-that-never-started", "gate/pipeline.go", "return !predecessor.hasStartedStage })", "return false })").
 		addEdit("gate/pipeline.go", "return !predecessor.hasStartedStage && ", "return false && "),

@@ -194,7 +194,7 @@ func (g *Gate) planDecision() *plan.Decision {
 	if g.recordRollbacks(stages); slices.ContainsFunc(stages, decision.RepeatRestoredStage) {
 		return decision
 	}
-	if g.advanceStages(decision, stages); !decision.IsEmpty() || decision.StartRollback() {
+	if g.advanceStages(decision, stages); !decision.IsEmpty() || decision.StartRollback(g.listProtectedSteps()) {
 		return decision
 	}
 	decision.FinishReverts()

@@ -2,9 +2,24 @@ package gate
 
 import (
 	"sync"
+	"time"
 
 	"github.com/kobaltline/twin/internal/push/plan"
 )
+
+// maxRollbackDelay bounds entry.rollbackDelay.
+const maxRollbackDelay = 2 * time.Minute
+
+// listProtectedSteps returns the steps of incidents whose rehearsals no reverse stage may void now. A rollback whose bakes are
+// shorter than a rehearsal would otherwise delay the incident until its end.
+func (g *Gate) listProtectedSteps() (steps []*plan.Step) {
+	for _, e := range g.queue {
+		if e.isIncident && e.rehearsal != nil && !e.rehearsal.hasMissedRollback && g.clock-e.rehearsal.startedAt < e.rollbackDelay {
+			steps = append(steps, e.rehearsal.step)
+		}
+	}
+	return steps
+}
 
 // moveIncidentsForward puts the entries of incidents before all others, and keeps the order within both groups.
 func (g *Gate) moveIncidentsForward() {

@@ -10,7 +10,7 @@ import (
 )
 
 // maxRepeatCount bounds the passed rehearsals of one step that any new recording or intervention voids, because those never stop in
-// a large fleet. Unless the step is an incident's, a change of the modelled values that can affect it voids every pass.
+// a large fleet. A change of the modelled values that can affect it voids every pass.
 const maxRepeatCount = 1
 
 // maxStepRehearsalCount bounds the rehearsals that one Step starts, so that building their mixes delays no rollback.
@@ -55,6 +55,8 @@ type entry struct {
 	rehearsal *rehearsal
 	// repeatCount counts the voided passes, and recordingRepeatCount those that a new recording has voided.
 	repeatCount, recordingRepeatCount int
+	// rollbackDelay is 0 until a reverse stage has voided a pass. It is how long a later rehearsal of an incident defers such stages.
+	rollbackDelay time.Duration
 	// isReduced is true once a rehearsed stage has lost a write.
 	isReduced bool
 	// The entry waits until retryAt, unless the newest recording differs from retryRecording.
@@ -260,7 +262,9 @@ func (g *Gate) concludeRehearsal(e *entry) *plan.Decision {
 		g.deferEntry(e)
 	case g.countSuperseded(e) < done.supersededCount: // Its completion may have replaced the old values of the start.
 		e.rehearsal = nil
-	case !e.isIncident && (done.hasMissedRollback || done.modelDigest != g.state.DigestModel(e.step)):
+	case done.hasMissedRollback:
+		e.rehearsal, e.rollbackDelay = nil, min(2*(g.clock-done.startedAt), maxRollbackDelay)
+	case done.modelDigest != g.state.DigestModel(e.step):
 		e.rehearsal = nil
 	case done.recording != g.state.GetRecordingID() && e.recordingRepeatCount < maxRepeatCount:
 		e.rehearsal, e.repeatCount, e.recordingRepeatCount = nil, e.repeatCount+1, e.recordingRepeatCount+1

@@ -108,13 +108,17 @@ func (d *Decision) RejectStep(step *Step, recordingID, message string, isFinal b
 }
 
 // StartRollback starts a stage of the writes that need no verdict, if one fits, and reports whether it did. Hosts that are down go first.
-func (d *Decision) StartRollback() bool {
+// It omits the writes that can affect one of protectedSteps.
+func (d *Decision) StartRollback(protectedSteps []*Step) bool {
 	// The services take turns, because each can spare only some of its hosts in every stage.
 	var rounds [][]*Write
 	for _, service := range d.state.listUnsettledServices() {
 		roundIndex := 0
 		for _, write := range service.summary.pending {
-			if !write.IsReverse {
+			isAffected := func(step *Step) bool {
+				return d.state.ComputeStageFootprint(&Stage{Writes: []Write{*write}}).CanAffect(step.Footprint)
+			}
+			if !write.IsReverse || slices.ContainsFunc(protectedSteps, isAffected) {
 				continue
 			}
 			if roundIndex == len(rounds) {

@@ -75,7 +75,6 @@ func (c *Checker) checkHeldValues(taken Step, readGroups []string) {
 type step struct {
 	readGroups, writtenGroups []string
 	written                   map[string]Document
-	isRollback                bool
 }
 
 // CountSteps returns the number of steps so far.
@@ -97,18 +96,15 @@ func (c *Checker) newStep(paths map[string][]string) (created step) {
 
 // RecordRollback follows the start of a reverse stage, which has no rehearsal.
 func (c *Checker) RecordRollback(paths map[string][]string) {
-	c.steps = append(c.steps, step{writtenGroups: c.newStep(paths).writtenGroups, isRollback: true})
+	c.steps = append(c.steps, step{writtenGroups: c.newStep(paths).writtenGroups})
 }
 
 // RecordStep checks that the rehearsal of a step has included every earlier step that can affect it, and no stage that has not started.
 func (c *Checker) RecordStep(taken Step) {
-	current, change := c.newStep(taken.Paths), c.changes[taken.Rollout]
+	current := c.newStep(taken.Paths)
 	current.written = taken.Written
 	c.checkHeldValues(taken, current.readGroups)
 	for _, earlier := range c.steps[taken.PrecedingCount:] {
-		if earlier.isRollback && change != nil && change.IsIncident {
-			continue
-		}
 		if (earlier.affectsStep(current) || current.affectsStep(earlier)) && !earlier.isIncludedIn(taken.Rehearsed) {
 			c.Failf("gate: a step of %v was rehearsed without an earlier one that it depends on or affects", taken.Paths)
 		}
