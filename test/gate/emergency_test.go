@@ -9,7 +9,6 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/test/testsupport"
-	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
@@ -48,11 +47,14 @@ func TestAMultipleOfAnotherValueThanTheHostsHaveIsRefused(t *testing.T) {
 	c.startAgentsWithFile("config.json", `{"request_timeout": "5s"}`, listHosts("api")...)
 	id := c.rehearseChange("services: [api], multiply: {request_timeout: 2}", fastPlan).ID
 	c.runCommand("approve", id, "--reason", "test")
-	_, dryRunError := c.Client.StartRollout(t.Context(), api.RolloutRequest{Rehearsal: id, DryRun: true})
+	c.assertRefusal("its hosts have another value", "rollout", "start", id, "--dry-run")
 	c.assertRefusal("its hosts have another value", "rollout", "start", id)
-	t.Run("dry run", func(t *testing.T) {
-		knownbug.Expect(t, "dry-run-passes-multiple-of-other-value", dryRunError == nil, "the dry run passes a start that is refused")
-	})
+	// The hosts' reports are no drift, and stop no other change.
+	c.waitForDriftCount(0)
+	c.storeRecording(fleetConfig + "services: {api: {request_timeout: 5s}}")
+	id = c.rehearseChange("services: [api], multiply: {request_timeout: 2}", fastPlan).ID
+	c.runCommand("approve", id, "--reason", "test")
+	c.runCommand("rollout", "start", id, "--dry-run")
 }
 
 func TestARetiredHostAwaitsNoCatchUp(t *testing.T) {

@@ -96,6 +96,9 @@ func (s *Service) admitRequest(ctx context.Context, call rollouts.Call, request 
 	if err == nil && !request.DryRun {
 		err = a.checkHasHosts()
 	} else if err == nil && a.describeLockWait() == "" && len(a.targets) > 0 { // A review of unrecorded workloads has none.
+		if err := s.rollouts.CollectMultipliedValues(ctx, a.targets); err != nil {
+			return nil, err
+		}
 		err = s.rollouts.ReadDocuments(ctx, func(reader *document.Reader) error {
 			return reader.Mirror.State.CheckStart(a.buildRequest(), a.targets)
 		})

@@ -63,10 +63,10 @@ func (s *State) ListInvitations() (invitations []Invitation) {
 	return append(invitations, Invitation{Hosts: hosts}, Invitation{Hosts: append(unreported, s.listAwaitedNewHosts()...), IsReport: true})
 }
 
-// listAwaitedNewHosts returns the connected agents without any record in the services of the queued starts.
+// listAwaitedNewHosts returns the connected agents without any record in the services of the queued starts, and in those with RequestedPaths.
 func (s *State) listAwaitedNewHosts() (hosts []string) {
 	for _, service := range slices.Sorted(maps.Keys(s.unrecorded)) {
-		if s.findService(service).countQueuedTargets() == math.MaxInt {
+		if s.findService(service).countQueuedTargets() == math.MaxInt && len(s.GetService(service).RequestedPaths) == 0 {
 			continue
 		}
 		for _, name := range slices.Sorted(maps.Keys(s.unrecorded[service])) {
