@@ -175,6 +175,7 @@ func TestScenarioPageExplainsAFailure(t *testing.T) {
 	c := startConsole(t, generateSmallFleet(t), localcluster.Options{})
 	harmful := c.rehearseSample("slow-start", 1)
 	failures := report.ListFailures(harmful)
+	c.waitForText("[aria-label=Finished] a", harmful.ChangeName) // Until then, the link is in a row that is about to move.
 	c.clickText(harmful.ChangeName)
 	c.waitForText("[aria-label='Who is harmed']", failures[0].Violations[0].Service)
 	printed := string(report.RenderText(harmful))
