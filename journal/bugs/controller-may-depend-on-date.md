@@ -10,7 +10,9 @@
 - Fix: The check sends one batch to seven further processes with earlier dates, which cover every weekday. A timeout then expires early and never hangs, and only a valid decision
   that differs counts, so a process that breaks fails nothing. No rehearsal runs this way. The seccomp listener that answers `uname` answers the clock too. At the first `brk` or `arch_prctl`
   it renames the symbols in that process's copy of the vDSO, which needs neither `ptrace` nor machine code. `date`, Perl, Python, Java and static Go programs read the shifted date on amd64.
-- Later: One more process runs ten years ahead, which finds a rule that starts on a future date. It gets ten times the usual time and a second, because its absolute timeouts never expire.
+- Later: One more process runs ten years ahead, which finds a rule that starts on a future date. Its absolute timeouts never expire, so it may use up the timeout of a batch.
+  It first got only ten times the usual time and a second. CI found that a loaded machine then passed the controller: each read of its clock waits for twin, unlike in the timed process.
+  The case "slow reply" fails with that limit. Cost: the check of a controller with absolute timeouts takes 10 s longer.
   Test: TestCheckFindsADependencyOnAFutureDate, whose expected failure has a single future year.
 - Not covered: A future period that ends before then; a branch that needs a state; and Go on arm64, whose runtime looks up the vDSO before its first system call (from its source; not run). A worker keeps repeating a sample of earlier
   decisions, and audits and `--no-reuse` [ask the controller again](no-reuse-reuses-controller-decisions.md), which exposes those on a later day.

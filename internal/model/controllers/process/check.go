@@ -152,13 +152,12 @@ func (p *program) generateFirstRequests() [][]byte {
 func (p *program) probeDates(ctx context.Context) error {
 	// The multiples of dateStep have every day of the week, and differ in their hours, months and years.
 	const dateCount, dateStep, futureOffset = 7, 414*24*time.Hour + 3*time.Hour + 13*time.Minute, 10 * 365 * 24 * time.Hour
-	requests, startedAt := p.generateFirstRequests(), time.Now()
+	requests := p.generateFirstRequests()
 	expected, err := p.runOnce(ctx, standardIdentity, requests)
 	if err != nil {
 		return err
 	}
-	futureTimeout := time.Second + 10*time.Since(startedAt)
-	compareReplies := func(ctx context.Context, clockOffset time.Duration) (isAnswered bool, fault error) {
+	compareReplies := func(clockOffset time.Duration) (isAnswered bool, fault error) {
 		identity := standardIdentity
 		identity.clockOffset = clockOffset
 		replies, runError := p.runOnce(ctx, identity, requests)
@@ -171,13 +170,11 @@ func (p *program) probeDates(ctx context.Context) error {
 		return runError == nil, nil
 	}
 	for count, isAnswered := 1, true; isAnswered && count <= dateCount; count++ {
-		if isAnswered, err = compareReplies(ctx, -time.Duration(count)*dateStep); err != nil {
+		if isAnswered, err = compareReplies(-time.Duration(count) * dateStep); err != nil {
 			return err
 		}
 	}
-	futureContext, cancel := context.WithTimeout(ctx, futureTimeout)
-	defer cancel()
-	_, err = compareReplies(futureContext, futureOffset)
+	_, err = compareReplies(futureOffset)
 	return cmp.Or(err, context.Cause(ctx))
 }
 

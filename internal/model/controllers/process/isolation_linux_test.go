@@ -51,7 +51,7 @@ func checkWakeExpression(t *testing.T, expression string) CheckResult {
     batch = json.loads(line)
     decisions = [{"wake": {"at": request["now"] + 1 + `+expression+`}} for request in batch["autoscaler"]]
     print(json.dumps({"id": batch["id"], "decisions": decisions}), flush=True)`)
-	result := testsupport.RequireValue(Check(t.Context(), CheckOptions{Command: command, Roles: allRoles[:1], Codecs: allCodecs[:1], Timeout: DefaultTimeout}))[0]
+	result := testsupport.RequireValue(Check(t.Context(), CheckOptions{Command: command, Roles: allRoles[:1], Codecs: allCodecs[:1], Timeout: time.Minute}))[0]
 	if result.Fault != nil && result.Fault.Kind != FaultNondeterministic {
 		t.Fatal(result.Fault)
 	}
@@ -81,6 +81,11 @@ func TestCheckFindsADependencyOnAFutureDate(t *testing.T) {
 	t.Parallel()
 	nextYear := time.Now().UTC().Year() + 1
 	testsupport.AssertEqual(t, "status", checkWakeExpression(t, fmt.Sprintf("(time.gmtime().tm_year > %d)", nextYear)).Status, CheckFailed)
+	t.Run("slow reply", func(t *testing.T) {
+		// The delays add up to 2.6 s, as do those of forwarded reads of the clock on a loaded machine.
+		expression := fmt.Sprintf("(time.gmtime().tm_year > %d and not time.sleep(0.02))", nextYear)
+		testsupport.AssertEqual(t, "status", checkWakeExpression(t, expression).Status, CheckFailed)
+	})
 	t.Run("one year", func(t *testing.T) {
 		status := checkWakeExpression(t, fmt.Sprintf("(time.gmtime().tm_year == %d)", nextYear+1)).Status
 		knownbug.Expect(t, "controller-may-depend-on-date", status == CheckPassed, "a controller that decides otherwise in one future year passes")
