@@ -206,7 +206,7 @@ func TestInertEditsAreJudgedByContent(t *testing.T) {
 		"argument of a module": {files{"web/main.tf": release, "eu/main.tf": "source = \"../web\"\nsize = 6"}, files{"eu/main.tf": "source = \"../web\"\nsize = 1"}, "approval: eu/main.tf"},
 		"sourced variable": {files{"up.sh": ". ./env.sh\n" + command, "env.sh": "COUNT=6", "test.sh": "COUNT=6"},
 			files{"env.sh": "COUNT=1", "test.sh": "COUNT=1"}, "approval: env.sh"},
-		"unused variable":   {files{"up.sh": ". ./env.sh\n" + command, "env.sh": "COLOR=6"}, files{"env.sh": "COLOR=1"}, ""},
+		"unused variable":   {files{"up.sh": command, "Makefile": "COLOR=6\nup:\n\t./up.sh"}, files{"Makefile": "COLOR=1\nup:\n\t./up.sh"}, ""},
 		"indirect variable": {files{"up.sh": "n=6\nCOUNT=$n\n" + command}, files{"up.sh": "n=1\nCOUNT=$n\n" + command}, "approval: up.sh"},
 		"here-document":     {formatPipeline("v1", "6"), formatPipeline("v1", "1"), "approval: .github/workflows/up.yaml"},
 		"action beside it":  {formatPipeline("v1", "6"), formatPipeline("v2", "6"), ""},
@@ -215,6 +215,25 @@ func TestInertEditsAreJudgedByContent(t *testing.T) {
 		"version of a provider": {files{"main.tf": release, "a.tf": "required_providers { a = { version = 1 } }"}, files{"a.tf": "required_providers { a = { version = 2 } }"}, ""},
 		"argument of a script":  {files{"up.sh": "COUNT=$1\n" + command, "Makefile": "up:\n\t./up.sh 6"}, files{"Makefile": "up:\n\t./up.sh 1"}, "approval: Makefile"},
 	})
+}
+
+func TestEachLineOfADeployingScriptCounts(t *testing.T) {
+	const apply, upgrade = "kubectl apply -f - <<EOF\napiVersion: v1\nreplicas: $1\nEOF\n", "helm upgrade web -f /tmp/values.yaml"
+	cases := map[string]commitCase{"comment": {files{"up.sh": "# 6\n" + upgrade}, files{"up.sh": "# 1\n" + upgrade}, ""}}
+	for name, row := range map[string]struct {
+		script string
+		others files
+	}{
+		"argument of a function": {"up() {\n" + apply + "}\nup 6", nil},
+		"written values":         {"cat >/tmp/values.yaml <<EOF\ncount: 6\nEOF\n" + upgrade, nil},
+		"edited values":          {"sed -i s/COUNT/6/ /tmp/values.yaml\n" + upgrade, nil},
+		"sourced export":         {"export COUNT=6", files{"main.sh": ". ./up.sh\nenvsubst <web.tmpl | kubectl apply -f -"}},
+		"piped script":           {"echo count: 6", files{"main.sh": "./up.sh | helm upgrade web -f -"}},
+		"case of a caller":       {"case $1 in\neu) COUNT=6 ;;\nesac\n./main.sh $COUNT", files{"main.sh": apply}},
+	} {
+		cases[name] = commitCase{mergeFiles(row.others, files{"up.sh": row.script}), files{"up.sh": strings.Replace(row.script, "6", "1", 1)}, "approval: up.sh"}
+	}
+	checkCommits(t, cases)
 }
 
 func TestEditThatTheRenderingHidesNeedsAnApproval(t *testing.T) {
@@ -280,7 +299,11 @@ func TestDeployersOutsideTheReviewedDirectoryCount(t *testing.T) {
 		"script":           {mergeFiles(chartFiles, formatScript("charts/web --set a=1")), chartCut, changedWeb + "; approval: web"},
 		"edited script":    {mergeFiles(chartFiles, formatScript("charts/web --set a=1")), formatScript("charts/web --set a=2"), "approval: ../up.sh"},
 		"script's values":  {mergeFiles(chartFiles, formatScript("charts/web -f eu.yaml"), files{"eu.yaml": "count: 6"}), files{"eu.yaml": "count: 1"}, "approval: ../eu.yaml"},
-		"other script":     {mergeFiles(chartFiles, formatScript("remote/api --set a=1")), formatScript("remote/api --set a=2"), ""},
+		"variable root":    {mergeFiles(chartFiles, formatScript("$ROOT/charts/web --set a=1")), formatScript("$ROOT/charts/web --set a=2"), "approval: ../up.sh"},
+		"variable name":    {mergeFiles(chartFiles, formatScript("charts/${APP} --set a=1")), formatScript("charts/${APP} --set a=2"), "approval: ../up.sh"},
+		"variable of Terraform": {mergeFiles(chartFiles, files{"eu/main.tf": `resource "helm_release" "web" { chart = "../charts/web" }`, "eu/size.tf": "default = 6"}),
+			files{"eu/size.tf": "default = 1", "dns/main.tf": "ttl = 1"}, "approval: ../eu/size.tf"},
+		"other script": {mergeFiles(chartFiles, formatScript("remote/api --set a=1")), formatScript("remote/api --set a=2"), ""},
 	})
 }
 
@@ -293,6 +316,8 @@ func TestModulesOfADeployingProgramNeedAnApproval(t *testing.T) {
 		"JavaScript": {files{"up.js": "require('child_process')\nimport {\n COUNT\n} from './sizes'\n" + command}, files{"sizes/index.ts": "COUNT = 1", "a.js": "a"}, "approval: sizes/index.ts"},
 		"Go": {files{"go.mod": "module example.com/shop", "up/main.go": "import (\n\"os/exec\"\n\"example.com/shop/sizes\"\n)\n" + command},
 			files{"sizes/a.go": "a", "sizes/a_test.go": "a", "up/b.go": "b", "web/c.go": "c"}, "approval: sizes/a.go; approval: up/b.go"},
+		"option of a client":    {files{"pay.ts": "import './log'\nnew Stripe(key, {apiVersion: '2023-10-16'}).pay({kind: 'card'})"}, files{"log.ts": "a"}, ""},
+		"defined object":        {files{"web.ts": "import './sizes'\nprint({apiVersion: 'apps/v1', kind: 'Deployment'})"}, files{"sizes.ts": "a"}, "approval: sizes.ts"},
 		"help text":             {files{"main.py": "import sizes\nprint('Run helm upgrade')"}, files{"sizes.py": "COUNT = 1"}, ""},
 		"argument of a program": {mergeFiles(python, files{"Makefile": "up:\n\tpython3 tools/up.py 6"}), files{"Makefile": "up:\n\tpython3 tools/up.py 1"}, "approval: Makefile"},
 		"remote module of Terraform": {files{"main.tf": "module \"web\" {\n  size = var.size\n  source = \"git::https://example.com/web.git\"\n}", "size.tf": "default = 6"},

@@ -34,6 +34,8 @@ type tree struct {
 	missingDependencies map[string][]dependency
 	// dependencyBuilds holds the *dependencyBuild of each chart, by its path.
 	dependencyBuilds sync.Map
+	// programsByPath holds the program of each file, once deployingLines is set.
+	programsByPath map[string][]*programFile
 	// deployingLines caches listDeployingLines for all programs, by path.
 	deployingLines map[string][]string
 	// valueNames caches listValueNames.

@@ -14,18 +14,21 @@ type outsideFiles struct {
 	deployers []deployer
 	// objectsByPath holds the objects from which deployers were read.
 	objectsByPath map[string]string
-	// callers holds the programs and the inputs of tools such as Helmfile that name the directory, and arguments the files that they pass on.
+	// callers holds the programs and the inputs of tools such as Helmfile that name the directory, and arguments the files that they consist of or pass on.
 	callers, arguments []string
 }
 
 var (
-	wordPattern          = regexp.MustCompile(`[\w./-]+`)
-	deployerGroupDomains = []string{"argoproj.io/", "toolkit.fluxcd.io/"}
+	wordPattern = regexp.MustCompile(`[\w./-]+`)
+	// variablePrefixPattern's group is the part of a path that precedes a variable, and shellVariablePattern matches a variable without braces.
+	variablePrefixPattern = regexp.MustCompile(`([\w./-]*\w/)\$`)
+	shellVariablePattern  = regexp.MustCompile(`\$\w+`)
+	deployerGroupDomains  = []string{"argoproj.io/", "toolkit.fluxcd.io/"}
 )
 
 // listNamedPaths returns each word of text, which is of the file at path, as a path from that file and from the root of the repository.
 func (t *tree) listNamedPaths(path, text string) (paths []string) {
-	for _, word := range wordPattern.FindAllString(text, -1) {
+	for _, word := range wordPattern.FindAllString(shellVariablePattern.ReplaceAllString(text, " "), -1) {
 		paths = append(paths, t.normalizePath(filepath.Join(filepath.Dir(path), word)), t.normalizePath(filepath.Join(t.getRootPath(), word)))
 	}
 	return paths
@@ -33,6 +36,15 @@ func (t *tree) listNamedPaths(path, text string) (paths []string) {
 
 // isReviewed reports whether path is in the reviewed directory, or is a stated source.
 func (t *tree) isReviewed(path string) bool { return filepath.IsLocal(path) || t.isStated(path) }
+
+// namesDirectoryByVariable reports whether text has a path such as charts/$APP, which may be that of the reviewed directory or of a source.
+func (t *tree) namesDirectoryByVariable(path, text string) bool {
+	return slices.ContainsFunc(variablePrefixPattern.FindAllStringSubmatch(shellVariablePattern.ReplaceAllString(text, "$$"), -1), func(match []string) bool {
+		return slices.ContainsFunc(t.listNamedPaths(path, match[1]), func(named string) bool {
+			return named == ".." || slices.ContainsFunc(t.config.Sources, func(stated source) bool { return filepath.Dir(stated.Path) == named })
+		})
+	})
+}
 
 func (t *tree) findOutsideFiles() (found outsideFiles) {
 	if t.directory == t.root {
@@ -56,12 +68,16 @@ func (t *tree) findOutsideFiles() (found outsideFiles) {
 				continue
 			}
 		}
-		if !slices.ContainsFunc(names, isInText) || t.isInert(path) || !isProgram && !valuesOptionPattern.MatchString(text) ||
+		hasVariablePath := scriptPattern.MatchString(path) && t.namesDirectoryByVariable(path, text)
+		if !hasVariablePath && !slices.ContainsFunc(names, isInText) || t.isInert(path) || !isProgram && !valuesOptionPattern.MatchString(text) || !hasVariablePath &&
 			!slices.ContainsFunc(t.listNamedPaths(path, text), func(named string) bool { return t.isReviewed(named) && t.hasPath(named) }) {
 			continue
 		}
 		if found.callers = append(found.callers, path); isProgram {
 			text = strings.Join(t.listDeployingLines(path), "\n")
+			for _, file := range t.programsByPath[path] {
+				found.arguments = append(found.arguments, file.path)
+			}
 		}
 		for _, named := range t.listNamedPaths(path, text) {
 			if isWithin(t.locate(named), t.root) && t.hasFile(named) {

@@ -12,13 +12,18 @@ import (
 
 var (
 	// definitionPattern matches a program that defines objects, and commandPattern a command that deploys them.
-	definitionPattern = regexp.MustCompile(`\b(helm_release|kubectl_manifest|cdk8s|pulumi)|resource "kubernetes_|apiVersion"?:|\buses:.*\b(k8s-deploy|k8s-bake|/helm@)`)
+	definitionPattern = regexp.MustCompile(`\b(helm_release|kubectl_manifest|cdk8s|pulumi)|resource "kubernetes_|\buses:.*\b(k8s-deploy|k8s-bake|/helm@)`)
 	commandPattern    = regexp.MustCompile(`\b(helm\b.{0,80}\b(upgrade|install|template)|kubectl\b.{0,80}\b(apply|create|replace|patch|set|scale|delete)|` +
 		`kustomize\W+edit|argocd\W+app|helmfile|skaffold\W+(run|deploy))\b|\s--(set(-\w+)?|values)\b`)
-	commentPattern = regexp.MustCompile(`^\s*($|#|//)`)
+	// versionFieldPattern and kindFieldPattern match the fields of each object. The apiVersion of another API's client is usually a date.
+	versionFieldPattern = regexp.MustCompile(`apiVersion"?:\s*["'\x60]?[^\s"'\x60\d]`)
+	kindFieldPattern    = regexp.MustCompile(`\b[Kk]ind\b`)
+	// actionVersionPattern's group is a pipeline's use of an action, without its version.
+	actionVersionPattern = regexp.MustCompile(`^(\W*uses:[^@]*)@.*`)
+	commentPattern       = regexp.MustCompile(`^\s*($|#|//)`)
 	// variablePattern's group is the name of a variable that a command reads, and assignmentPattern's that of one which a line sets.
 	variablePattern   = regexp.MustCompile(`\$[{(\s]*(?:\w+\.)*(\w+)`)
-	assignmentPattern = regexp.MustCompile(`^\W*(?:(?:export|local|readonly|declare)\s+)?(\w+)\s*[:?+]?[:=]`)
+	assignmentPattern = regexp.MustCompile(`(\w+)["']?\s*[:?+]?[:=]`)
 	// scriptPattern matches the programs that share variables with the files that they name.
 	scriptPattern = regexp.MustCompile(`\.((ba|z)?sh|ps1|mk|tf)$|(^|/)(Makefile|[Jj]ustfile|Jenkinsfile|Taskfile\.ya?ml|\.gitlab-ci\.yml|\.travis\.yml|cloudbuild\.yaml)$|` +
 		`(^|/)\.(github|circleci)/.*\.ya?ml$`)
@@ -55,7 +60,14 @@ func (t *tree) readProgramFile(path string) *programFile {
 	hasCommand := slices.ContainsFunc(lines, isDeployingLine)
 	runsTool := !scriptPattern.MatchString(path) && (hasCommand || toolNamePattern.MatchString(text)) && executionPattern.MatchString(text)
 	hasRemoteModule := filepath.Ext(path) == ".tf" && remoteModulePattern.MatchString(strings.Join(lines, "\n"))
-	return &programFile{path, lines, definitionPattern.MatchString(text) || runsTool || hasRemoteModule || t.isInGenerator(path), hasCommand}
+	hasObject := versionFieldPattern.MatchString(text) && (scriptPattern.MatchString(path) || kindFieldPattern.MatchString(text))
+	definesObjects := hasObject || definitionPattern.MatchString(text) || runsTool || hasRemoteModule || t.isInGenerator(path)
+	if !definesObjects {
+		for index, line := range lines {
+			lines[index] = actionVersionPattern.ReplaceAllString(line, "$1")
+		}
+	}
+	return &programFile{path, lines, definesObjects, hasCommand}
 }
 
 // joinHereDocuments makes one line of each here-document and its command.
@@ -72,7 +84,7 @@ func joinHereDocuments(lines []string) (joined []string) {
 }
 
 func isDefiningHereDocument(line string) bool {
-	return strings.Contains(line, "\n") && definitionPattern.MatchString(line)
+	return strings.Contains(line, "\n") && (definitionPattern.MatchString(line) || versionFieldPattern.MatchString(line))
 }
 
 func isDeployingLine(line string) bool {
@@ -128,12 +140,12 @@ func (t *tree) listPrograms() (programs [][]*programFile) {
 // listDeployingLines returns the result of selectDeployingLines for a file of a program.
 func (t *tree) listDeployingLines(path string) []string {
 	if t.deployingLines == nil {
-		t.deployingLines = map[string][]string{}
+		t.deployingLines, t.programsByPath = map[string][]string{}, map[string][]*programFile{}
 		isVisited := map[string]bool{}
 		for _, program := range t.listPrograms() {
 			maps.Copy(t.deployingLines, selectDeployingLines(program))
 			for _, file := range program {
-				if moduleExtensionPattern.MatchString(file.path) {
+				if t.programsByPath[file.path] = program; moduleExtensionPattern.MatchString(file.path) {
 					t.addModules(file.path, isVisited)
 				}
 			}
@@ -145,7 +157,31 @@ func (t *tree) listDeployingLines(path string) []string {
 	return selectDeployingLines([]*programFile{t.readProgramFile(path)})[path]
 }
 
-// selectDeployingLines returns, by path, all the code of the files that define objects, and of Terraform's files in a program that deploys.
+// findCompleteFiles marks the files of a deploying program in which any line may decide what is deployed: Terraform's, those that define objects,
+// the scripts that deploy, and at any depth those that such a file includes, or names in a deploying command.
+func findCompleteFiles(program []*programFile) map[*programFile]bool {
+	queue := slices.DeleteFunc(slices.Clone(program), func(file *programFile) bool {
+		return !file.definesObjects && filepath.Ext(file.path) != ".tf" && (!file.hasCommand || !scriptPattern.MatchString(file.path))
+	})
+	filesByName, isComplete := map[string][]*programFile{}, map[*programFile]bool{}
+	for _, file := range program {
+		filesByName[filepath.Base(file.path)] = append(filesByName[filepath.Base(file.path)], file)
+	}
+	for ; len(queue) > 0; queue = queue[1:] {
+		isComplete[queue[0]] = true
+		for _, line := range queue[0].lines {
+			for _, name := range scriptNamePattern.FindAllString(line, -1) {
+				if includePattern.MatchString(line) || isDeployingLine(line) {
+					queue = append(queue, filesByName[name]...)
+					delete(filesByName, name)
+				}
+			}
+		}
+	}
+	return isComplete
+}
+
+// selectDeployingLines returns, by path, all the code of the files that findCompleteFiles marks.
 // Of any other file, it returns the lines that deploy, include a script or run one that deploys, and those that set their variables, at any depth.
 func selectDeployingLines(program []*programFile) map[string][]string {
 	isDeployingName := map[string]bool{}
@@ -158,13 +194,15 @@ func selectDeployingLines(program []*programFile) map[string][]string {
 		return nil
 	}
 	var queue []string
-	assignments := map[string][]string{}
+	assignments, isComplete := map[string][]string{}, findCompleteFiles(program)
 	for _, file := range program {
 		for _, line := range file.lines {
-			if file.definesObjects || filepath.Ext(file.path) == ".tf" || isDeployingLine(line) ||
+			if isComplete[file] || isDeployingLine(line) ||
 				slices.ContainsFunc(scriptNamePattern.FindAllString(line, -1), func(name string) bool { return isDeployingName[name] || includePattern.MatchString(line) }) {
 				queue = append(queue, line)
-			} else if match := assignmentPattern.FindStringSubmatch(line); match != nil {
+				continue
+			}
+			for _, match := range assignmentPattern.FindAllStringSubmatch(line, -1) {
 				assignments[match[1]] = append(assignments[match[1]], line)
 			}
 		}
