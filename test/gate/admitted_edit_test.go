@@ -20,6 +20,13 @@ func (c *testCluster) admitCPULimit(millicores int) {
 
 // requestCPULimit has addedObjects in its review, and does not apply them.
 func (c *testCluster) requestCPULimit(millicores int, isStaged bool, addedObjects ...string) api.ObjectDecision {
+	request := c.reviewCPULimit(millicores, addedObjects...)
+	request.IsStaged = isStaged
+	return c.requestAdmission(request)
+}
+
+// reviewCPULimit returns the request that applies the reviewed edit of the workload.
+func (c *testCluster) reviewCPULimit(millicores int, addedObjects ...string) api.ObjectAdmissionRequest {
 	formatDeployment := func(millicores int) string {
 		return fmt.Sprintf(`{"apiVersion": "apps/v1", "kind": "Deployment", "metadata": {"name": "api"},
 			"spec": {"template": {"spec": {"containers": [{"name": "api", "image": "api:1", "resources": {"limits": {"cpu": "%dm"}}}]}}}}`, millicores)
@@ -32,7 +39,7 @@ func (c *testCluster) requestCPULimit(millicores int, isStaged bool, addedObject
 	id := testsupport.RequireValue(c.Client.SubmitRehearsal(c.Context(), api.RehearsalRequest{Manifests: manifests})).ID
 	testsupport.RequireValue(c.Client.WaitForRehearsal(c.Context(), id, nil))
 	c.runCommand("approve", id, "--reason", "test")
-	return c.requestAdmission(api.ObjectAdmissionRequest{OldObject: before, NewObject: after, IsStaged: isStaged})
+	return api.ObjectAdmissionRequest{OldObject: before, NewObject: after}
 }
 
 func (c *testCluster) requestAdmission(request api.ObjectAdmissionRequest) (decision api.ObjectDecision) {
@@ -43,13 +50,14 @@ func (c *testCluster) requestAdmission(request api.ObjectAdmissionRequest) (deci
 	return decision
 }
 
+const reviewedAutoscaler = `{"apiVersion": "autoscaling/v2", "kind": "HorizontalPodAutoscaler", "metadata": {"name": "api"},
+	"spec": {"scaleTargetRef": {"apiVersion": "apps/v1", "kind": "Deployment", "name": "api"}, "minReplicas": 9, "maxReplicas": 9}}`
+
 func TestFirstStageWaitsForAnAutoscalerThatItsEditNeeds(t *testing.T) {
-	const autoscaler = `{"apiVersion": "autoscaling/v2", "kind": "HorizontalPodAutoscaler", "metadata": {"name": "api"},
-		"spec": {"scaleTargetRef": {"apiVersion": "apps/v1", "kind": "Deployment", "name": "api"}, "minReplicas": 9, "maxReplicas": 9}}`
 	for millicores, isExpectedToWait := range map[int]bool{950: false, 600: true} {
 		t.Run(fmt.Sprint(millicores), func(t *testing.T) {
 			c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.55}, "")
-			decision := c.requestCPULimit(millicores, true, autoscaler)
+			decision := c.requestCPULimit(millicores, true, reviewedAutoscaler)
 			if !decision.Allowed {
 				t.Fatalf("the edit is refused: %s", decision.Reason)
 			}
@@ -59,7 +67,7 @@ func TestFirstStageWaitsForAnAutoscalerThatItsEditNeeds(t *testing.T) {
 					return len(r.Stages) > 0 || strings.Contains(r.WaitingFor, "HorizontalPodAutoscaler/api")
 				})
 				testsupport.AssertEqual(t, "stages without the autoscaler", len(c.getRollout(decision.Rollout.ID).Stages), 0)
-				testsupport.AssertEqual(t, "refusal of the autoscaler", c.requestAdmission(api.ObjectAdmissionRequest{NewObject: autoscaler}).Reason, "")
+				testsupport.AssertEqual(t, "refusal of the autoscaler", c.requestAdmission(api.ObjectAdmissionRequest{NewObject: reviewedAutoscaler}).Reason, "")
 			}
 			c.waitUntil("the first stage has started", func() bool { return len(c.getRollout(decision.Rollout.ID).Stages) > 0 })
 		})
@@ -99,18 +107,80 @@ func TestHarmlessRevertPassesBesideAnAdmittedEdit(t *testing.T) {
 	c.waitForStatus(id, api.RolloutReverted)
 }
 
-func TestStageOfAnIncidentIsAlsoRehearsedWithTheAdmittedEdits(t *testing.T) {
+func TestStageOfAnIncidentIsAlsoRehearsedWithTheEditsThatHaveAStage(t *testing.T) {
+	c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.2}, "")
+	c.assertStageDecision(c.requestCPULimit(400, true).Rollout.ID, 0, true)
+	c.assertStageDecision(c.pushCallFactor("3", "--incident", "4711"), 0, false)
+}
+
+func TestEditThatMayNotBeStoredHoldsNoIncident(t *testing.T) {
 	c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.2}, "")
 	c.admitCPULimit(400)
-	c.assertStageDecision(c.pushCallFactor("3", "--incident", "4711"), 0, false)
+	c.assertStageDecision(c.pushCallFactor("3", "--incident", "4711"), 0, true)
+}
+
+func TestAbortedTemplateCountsUnlessItWasNeverStored(t *testing.T) {
+	for _, isUnstored := range []bool{true, false} {
+		t.Run(fmt.Sprint(isUnstored), func(t *testing.T) {
+			c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.2}, "")
+			testsupport.RequireNoError(t, c.Client.AbortWorkloadRollout(c.Context(), c.requestCPULimit(400, true).Rollout.ID, isUnstored))
+			c.assertTripledCalls(isUnstored)
+		})
+	}
+}
+
+func TestFirstStageStartsOnceARecordingHasItsAutoscaler(t *testing.T) {
+	c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.55}, "")
+	id := c.requestCPULimit(600, true, reviewedAutoscaler).Rollout.ID
+	c.waitUntil("the stage waits", func() bool { return strings.Contains(c.getRollout(id).WaitingFor, "HorizontalPodAutoscaler/api") })
+	c.storeRecordingWithCaller(snapshottest.Service{CPU: 0.2}, "")
+	c.waitUntil("the first stage has started", func() bool { return len(c.getRollout(id).Stages) > 0 })
+}
+
+// startTripledCalls returns the ID of a running rollout whose call_factor all hosts of web have. Their reloads block until the test ends.
+func (c *testCluster) startTripledCalls() string {
+	c.restartWithBlockableReloads("web")
+	c.Cleanup(c.blockReloads())
+	id := c.pushCallFactor("3")
+	c.waitForValue("call_factor", "3", listHosts("web")...)
+	return id
+}
+
+func TestPartlyAdmittedReviewIsAlsoRehearsedWithTheRunningRollouts(t *testing.T) {
+	const configMap = `{"apiVersion": "v1", "kind": "ConfigMap", "metadata": {"name": "banner"}, "data": {"text": "a"}}`
+	c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.2}, "")
+	cut := c.reviewCPULimit(400, configMap)
+	testsupport.AssertEqual(t, "refusal of the ConfigMap", c.requestAdmission(api.ObjectAdmissionRequest{NewObject: configMap}).Reason, "")
+	c.startTripledCalls()
+	assertContains(t, c.requestAdmission(cut).Reason, "a running rollout")
+}
+
+func TestAdmissionIsAlsoRehearsedWithTheValuesThatHostsKeep(t *testing.T) {
+	for _, command := range []string{"abort", "revert"} {
+		t.Run(command, func(t *testing.T) {
+			c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.2}, "")
+			clustertest.RunCommand(c, c.Cluster, "rollout", command, c.startTripledCalls())
+			assertContains(t, c.requestCPULimit(400, false).Reason, "a running rollout")
+			c.admitCPULimit(950)
+		})
+	}
+}
+
+func TestRecordingDuringTheFirstBakeHasAnAdmittedEdit(t *testing.T) {
+	c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.27}, "")
+	id := c.requestCPULimit(500, true).Rollout.ID
+	c.waitUntil("the first stage bakes", func() bool {
+		r := c.getRollout(id)
+		return len(r.Stages) > 0 && r.NextStageInSeconds != nil && *r.NextStageInSeconds < r.Stages[0].BakeSeconds
+	})
+	c.recordingEnd = time.Now().Truncate(time.Minute) // The next one ends a minute later.
+	c.storeRecordingWithCaller(snapshottest.Service{CPU: 0.54}, "")
+	c.assertStageDecision(c.pushCallFactor("1.05"), 0, true)
 }
 
 func TestAdmissionIsAlsoRehearsedWithTheRunningRollouts(t *testing.T) {
 	c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.2}, "")
-	c.restartWithBlockableReloads("web")
-	defer c.blockReloads()()
-	c.pushCallFactor("3")
-	c.waitForValue("call_factor", "3", listHosts("web")...)
+	c.startTripledCalls()
 	assertContains(t, c.requestCPULimit(400, false).Reason, "a running rollout")
 	c.admitCPULimit(950)
 }

@@ -3,6 +3,7 @@ package review
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"sigs.k8s.io/yaml"
 
@@ -27,7 +28,12 @@ func (c webhookCluster) requestStep(stableImage, oldText, newText string) api.Ob
 		return string(testsupport.RequireValue(yaml.YAMLToJSON([]byte(strings.Replace(deployment, oldText, newText, 1)))))
 	}
 	request := api.StepRequest{Workload: formatWorkload(oldText, newText), StableWorkload: formatWorkload("web:1", stableImage), ToPercent: 10}
-	return testsupport.RequireValue(c.gate.AdmitStep(c.t.Context(), request))
+	var decision api.ObjectDecision
+	testsupport.WaitUntil(c.t, "the gate has rehearsed the step", func() bool {
+		decision = testsupport.RequireValue(c.gate.AdmitStep(c.t.Context(), request))
+		return decision.RetryAfterSeconds == 0
+	})
+	return decision
 }
 
 func TestAStepNeedsTheReviewedPodTemplate(t *testing.T) {
@@ -75,6 +81,10 @@ func TestTheFirstStepNeedsTheApprovalOfItsReview(t *testing.T) {
 	decision := c.requestStep("web:1", image, privilegedImage)
 	if !strings.Contains(decision.Reason, "needs an approval") {
 		t.Fatalf("the step without an approval gets %+v", decision)
+	}
+	c.Run("twin snapshot create " + reviewtest.WriteFleet(t, reviewtest.RecordingEnd.Add(time.Hour), "api", "batch", "web"))
+	if later := c.requestStep("web:1", image, privilegedImage); !strings.Contains(later.Reason, "needs an approval") {
+		t.Fatalf("the step without an approval gets %+v after a recording", later)
 	}
 	c.Run("twin approve --reason read " + decision.Rehearsal)
 	testsupport.AssertEqual(t, "refusal of the approved step", c.requestStep("web:1", image, privilegedImage).Reason, "")

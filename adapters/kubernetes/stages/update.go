@@ -130,7 +130,7 @@ func (u *update) reconcileRecord(name string, uid types.UID) (rollout api.Worklo
 		u.admittedAt, u.admissionCount = time.Now(), r.AdmissionCount
 	}
 	if u.record = r; r.IsAbandoned {
-		if err := cmp.Or(u.requeueOnce(ctx), u.gate.AbortWorkloadRollout(ctx, r.Rollout.ID)); err != nil {
+		if err := cmp.Or(u.requeueOnce(ctx), u.gate.AbortWorkloadRollout(ctx, r.Rollout.ID, r.NewHash == "")); err != nil {
 			return r.Rollout, nil, err
 		}
 		return r.Rollout, nil, u.endUpdate(ctx)

@@ -183,6 +183,8 @@ type checkedReview struct {
 	*startAttempt
 	review *reviews.Review
 	pinned catalog.PinnedConfig
+	// hostPushes is the result of listHostPushes.
+	hostPushes []snapshot.Push
 	// pendingPushes is the result of listPendingPushes for pinned.
 	pendingPushes [][]snapshot.Push
 	// isPartlyAdmitted is true if an object of review has been admitted since the recording.

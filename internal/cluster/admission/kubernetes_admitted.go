@@ -30,19 +30,19 @@ import (
 const admittedApprovalLifetime = 15 * time.Minute
 
 // listPendingPushes returns the states beyond the committed config on which the review must pass: with the admitted edits, and also with the
-// running rollouts, whose last stages may have been rehearsed without the review. The stages of those wait for a review that is partly admitted.
+// running rollouts, whose last stages may have been rehearsed without the review, and with the values that hosts keep of aborted ones.
 func (c *checkedReview) listPendingPushes() (states [][]snapshot.Push, err error) {
-	admitted, isStored, err := c.listAdmittedReviews(c.pinned.RecordingID)
+	admitted, isStored, err := c.listAdmittedReviews(c.pinned.RecordingID, false)
 	pushes := reviews.ListAdmittedPushes(&c.pinned.Fleet, admitted, c.review, isStored)
 	if len(pushes) > 0 {
 		states = append(states, pushes)
 	}
 	services := reviews.ListModelledServices(&c.pinned.Config, c.review.Change)
-	if c.isPartlyAdmitted = slices.Contains(admitted, c.review); err != nil || len(services) == 0 || c.isPartlyAdmitted {
+	if c.isPartlyAdmitted = slices.Contains(admitted, c.review); err != nil || len(services) == 0 {
 		return states, err
 	}
 	running, err := c.listModelledRollouts()
-	combined := slices.Clone(pushes)
+	combined := slices.Concat(pushes, c.hostPushes)
 	for _, details := range running {
 		if details.Workload != "" {
 			continue
@@ -64,7 +64,7 @@ func (s *Service) listModelledRollouts() (running []records.Details, err error) 
 	err = s.push.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) error {
 		for _, rollout := range mirror.State.ListRollouts() {
 			details, isRefused := records.DecodeDetails(rollout), rollout.StageCount == 0 && rollout.Failure != nil
-			if !details.IsUnmodelled && (details.Workload != "" || rollout.Status == plan.StatusForward && !isRefused) {
+			if !details.IsUnmodelled && (details.Workload != "" || rollout.Status == plan.StatusForward && !isRefused || rollout.Status == plan.StatusReversing) {
 				running = append(running, details)
 			}
 		}
@@ -147,6 +147,9 @@ func (c *checkedReview) checkWithAdmittedEdits(ctx context.Context) error {
 	pinned, err := c.catalog.PinCommitted(ctx)
 	if err == nil {
 		c.pinned = pinned
+		c.hostPushes, err = c.listHostPushes(ctx)
+	}
+	if err == nil {
 		c.pendingPushes, err = c.listPendingPushes()
 	}
 	for _, pushes := range c.pendingPushes {
@@ -155,6 +158,26 @@ func (c *checkedReview) checkWithAdmittedEdits(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// listHostPushes returns the modelled values of single hosts, which the committed mix lacks, in the services that are related to a modelled edit of the review.
+func (c *checkedReview) listHostPushes(ctx context.Context) ([]snapshot.Push, error) {
+	services := reviews.ListModelledServices(&c.pinned.Config, c.review.Change)
+	if len(services) == 0 {
+		return nil, nil
+	}
+	recording, err := c.catalog.GetTopology(ctx, c.pinned.RecordingID)
+	if err != nil {
+		return nil, err
+	}
+	var config plan.FleetConfig
+	if err := c.push.ReadLocal(func(_ *ledger.View, mirror *records.Mirror) error {
+		config = mirror.State.GetCommittedConfig()
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	return reviews.ListHostPushes(&recording.Fleet, config, services), nil
 }
 
 func (c *checkedReview) checkWithPushes(ctx context.Context, pushes []snapshot.Push) error {
@@ -175,15 +198,16 @@ func (c *checkedReview) checkWithPushes(ctx context.Context, pushes []snapshot.P
 		for _, push := range pushes {
 			services = append(services, push.Service)
 		}
-		err = api.Errorf(api.CodeGateRefused, "together with the edits of %.300s that `twin history` lists as admitted since the newest recording, or that a running rollout has, %v. "+
-			"Review it again once a recording has the former, and the rollouts have ended", strings.Join(slices.Compact(services), ", "), err)
+		err = api.Errorf(api.CodeGateRefused, "together with the edits of %.300s that `twin history` lists as admitted since the newest recording, or that hosts have of a running rollout or an aborted one, %v. "+
+			"Review it again once a recording has the former, and the rollouts have completed or are reverted", strings.Join(slices.Compact(services), ", "), err)
 	}
 	return err
 }
 
 // ListConcurrentPushes returns the modelled edits of Kubernetes objects that pinned lacks, and that concern a stage of the rollout of rehearsalID to services.
-func (s *Service) ListConcurrentPushes(pinned *catalog.PinnedConfig, rehearsalID string, services []string) ([]snapshot.Push, error) {
-	admitted, isStored, err := s.listAdmittedReviews(pinned.RecordingID)
+// The API server may refuse a write after its admission, which must not hold an incident. For one, only the edits of updates that have a stage count.
+func (s *Service) ListConcurrentPushes(pinned *catalog.PinnedConfig, rehearsalID string, services []string, isIncident bool) ([]snapshot.Push, error) {
+	admitted, isStored, err := s.listAdmittedReviews(pinned.RecordingID, isIncident)
 	if err != nil || len(admitted) == 0 {
 		return nil, err
 	}
@@ -215,9 +239,10 @@ func (s *Service) BuildAdmittedChange(ctx context.Context, rehearsalID, service,
 }
 
 // listAdmittedReviews returns the review of each admission that a recording lacks, oldest first.
-// isStored is false for an edit that was not admitted, and for a pod template that its rollout has reversed.
-func (s *Service) listAdmittedReviews(recordingID string) (admitted []*reviews.Review, isStored func(*manifest.Binding) bool, err error) {
-	isReversed := map[*manifest.Binding]bool{}
+// isStored is false for an edit that was not admitted, and for a pod template that was reversed or never stored.
+// With needsStage, it is also false unless an update of the binding's services has had a stage, which shows that the cluster stored it.
+func (s *Service) listAdmittedReviews(recordingID string, needsStage bool) (admitted []*reviews.Review, isStored func(*manifest.Binding) bool, err error) {
+	isExcluded := map[*manifest.Binding]bool{}
 	running, err := s.listModelledRollouts()
 	if err != nil {
 		return nil, nil, err
@@ -229,14 +254,22 @@ func (s *Service) listAdmittedReviews(recordingID string) (admitted []*reviews.R
 			admitted, err = s.prependDelayedUpdates(view, running, recording.RecordingEnd, admitted)
 		}
 		for _, review := range admitted {
-			for _, binding := range review.ListTemplateBindings() {
-				rollouts, _, readErr := listWorkloadRollouts(view, review.ID, binding.Service)
-				isReversed[binding], err = len(rollouts) > 0 && rollouts[len(rollouts)-1].Status == plan.StatusReverted, cmp.Or(err, readErr)
+			for _, binding := range review.ListBindings() {
+				hasStage := false
+				for _, service := range binding.Services {
+					rollouts, _, readErr := listWorkloadRollouts(view, review.ID, service)
+					if err = cmp.Or(err, readErr); len(rollouts) > 0 {
+						last := rollouts[len(rollouts)-1]
+						isExcluded[binding] = binding.Service != "" && last.Reason == unstoredReason || binding.EditsOnlyTemplate() && last.Status == plan.StatusReverted
+						hasStage = hasStage || last.StageCount > 0
+					}
+				}
+				isExcluded[binding] = isExcluded[binding] || needsStage && !hasStage
 			}
 		}
 		return err
 	})
 	return admitted, func(binding *manifest.Binding) bool {
-		return !isReversed[binding] && s.reviewIndex.WasAdmitted(binding)
+		return !isExcluded[binding] && s.reviewIndex.WasAdmitted(binding)
 	}, err
 }

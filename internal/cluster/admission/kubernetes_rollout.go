@@ -42,6 +42,19 @@ func listWorkloadRollouts(view *ledger.View, rehearsalID, service string) (rollo
 // firstPodTimeout is how long after the start of its stage a pod may be missing from a recording.
 const firstPodTimeout = 2 * time.Minute
 
+// estimateReadyTime returns the latest time at which the pods of a stage became ready. Its bake starts only then.
+func estimateReadyTime(view *ledger.View, summary *records.StageSummary) (time.Time, error) {
+	delay := firstPodTimeout
+	if !summary.ClosedAt.IsZero() {
+		delay = min(delay, summary.ClosedAt.Sub(summary.StartedAt))
+	}
+	stage, err := records.ReadStage(view, summary)
+	if stage != nil && stage.Phase == plan.PhaseBaking {
+		delay = min(delay, stage.PhaseStart-stage.StartClock)
+	}
+	return summary.StartedAt.Add(delay), err
+}
+
 // prependDelayedUpdates adds to admitted the earlier reviews with a staged update that had no ready pod at recordingEnd.
 // A recording has an edit of a pod template only from its first ready pod on.
 func (s *Service) prependDelayedUpdates(view *ledger.View, running []records.Details, recordingEnd time.Time, admitted []*reviews.Review) ([]*reviews.Review, error) {
@@ -68,8 +81,9 @@ func (s *Service) prependDelayedUpdates(view *ledger.View, running []records.Det
 			if err = cmp.Or(err, readErr); len(stages) == 0 || last.IsReversed {
 				return last.Status.IsOpen() && !last.IsReversed
 			}
-			first := stages[0]
-			return first.StartedAt.Add(firstPodTimeout).After(recordingEnd) && (first.ClosedAt.IsZero() || first.ClosedAt.After(recordingEnd))
+			readyAt, readErr := estimateReadyTime(view, &stages[0])
+			err = cmp.Or(err, readErr)
+			return readyAt.After(recordingEnd)
 		}) {
 			delayed = append(delayed, review)
 		}
@@ -140,7 +154,7 @@ func (c *checkedReview) prepareWorkloadRollout(ctx context.Context, service stri
 			return nil, err
 		}
 		for _, orphanID := range orphanIDs {
-			err = cmp.Or(err, c.AbortWorkloadRollout(ctx, "", orphanID))
+			err = cmp.Or(err, c.AbortWorkloadRollout(ctx, "", orphanID, false))
 		}
 	}
 	if err == nil && !isOpen {
@@ -181,8 +195,11 @@ func (a *startAttempt) selectWorkload(ctx context.Context) error {
 	return a.defineDetails(topology)
 }
 
+// unstoredReason is the Reason of a rollout whose template the API server has refused after its admission.
+const unstoredReason = "aborted, because the cluster has not stored its pod template"
+
 // AbortWorkloadRollout lets a controller end a rollout that it has started, whose workload has got another template. It is idempotent by requestID.
-func (s *Service) AbortWorkloadRollout(ctx context.Context, requestID, id string) error {
+func (s *Service) AbortWorkloadRollout(ctx context.Context, requestID, id string, isUnstored bool) error {
 	return s.rollouts.CommitDecision(ctx, requestID, func(_ *ledger.View, mirror *records.Mirror, decision *plan.Decision) error {
 		record, _ := mirror.State.GetRollout(id)
 		switch {
@@ -191,6 +208,10 @@ func (s *Service) AbortWorkloadRollout(ctx context.Context, requestID, id string
 		case records.DecodeDetails(record).Workload == "" || record.Actor != access.GetToken(ctx).Name:
 			return api.Errorf(api.CodeForbidden, "no admission of %s has started rollout %s", access.GetToken(ctx).Name, record.ID)
 		}
-		return decision.AbortRollout(record.ID, record.Actor)
+		err := decision.AbortRollout(record.ID, record.Actor)
+		if err == nil && isUnstored {
+			decision.Rollouts[record.ID].Reason = unstoredReason
+		}
+		return err
 	})
 }

@@ -3,11 +3,13 @@ package admission
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/cluster/access"
 	"github.com/kobaltline/twin/internal/cluster/rehearsalrecord"
 	"github.com/kobaltline/twin/internal/cluster/replica"
 	"github.com/kobaltline/twin/internal/cluster/scenarioset"
@@ -17,7 +19,7 @@ import (
 )
 
 // AdmitStep admits a step of Argo Rollouts or Flagger if a passed review leads from the stable version to the workload, no fleet-wide halt is in
-// force, and the step is within the budget of the review's stages and of the policy. The first step also needs the review's approval.
+// force, and the step is within the budget of the review's stages and of the policy. The first step also needs the review's approval, and is refused if an admission would be.
 func (s *Service) AdmitStep(ctx context.Context, request api.StepRequest) (decision api.ObjectDecision, err error) {
 	workload, err := manifest.ParseObject(request.Workload)
 	stable, stableErr := manifest.ParseObject(request.StableWorkload)
@@ -52,9 +54,11 @@ func (s *Service) AdmitStep(ctx context.Context, request api.StepRequest) (decis
 	binding := reviews[0].FindBinding(workload.GetKey(), isApplied)
 	// An admission has checked the approval, and shortens it. A later step's recording may have the new version.
 	if err == nil && decision.Reason == "" && request.FromPercent+request.FromPodCount == 0 && !s.reviewIndex.WasAdmitted(binding) {
-		var described describedAdmission
-		if described, err = s.describeAdmission(ctx, decision.Rehearsal); err == nil && described.NeedsApproval {
-			decision.Reason = fmt.Sprintf("rehearsal %s needs an approval: `twin approve %[1]s --reason TEXT`", decision.Rehearsal)
+		checked, refusal := s.checkReview(ctx, reviews[0], access.GetToken(ctx).Name)
+		// Argo Rollouts does not ask again, so a step waits for a rehearsal on a newer recording only if that decides on an approval.
+		isApproved := errors.Is(refusal, errRehearsing) && checked != nil && len(checked.rules.ListUnapprovedRisks(checked.proposal)) == 0
+		if refusal != nil && !isApproved {
+			return buildDecision(decision.Rehearsal, refusal)
 		}
 	}
 	if err != nil || decision.Reason != "" {

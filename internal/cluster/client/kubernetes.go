@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"strconv"
 
 	"github.com/kobaltline/twin/api"
 )
@@ -17,8 +18,8 @@ func (c *Client) AdmitStep(ctx context.Context, request api.StepRequest) (api.Ob
 	return Call[api.ObjectDecision](ctx, c, http.MethodPost, "/v1/kubernetes/steps", request)
 }
 
-// AbortWorkloadRollout ends a rollout that an admission has started, unless it has ended.
-func (c *Client) AbortWorkloadRollout(ctx context.Context, id string) error {
-	_, err := Call[struct{}](ctx, c, http.MethodPost, "/v1/kubernetes/rollouts/"+EscapeSegment(id)+"/abort", nil)
+// AbortWorkloadRollout ends a rollout that an admission has started, unless it has ended. isUnstored says that the cluster never had its template.
+func (c *Client) AbortWorkloadRollout(ctx context.Context, id string, isUnstored bool) error {
+	_, err := Call[struct{}](ctx, c, http.MethodPost, "/v1/kubernetes/rollouts/"+EscapeSegment(id)+"/abort?unstored="+strconv.FormatBool(isUnstored), nil)
 	return err
 }

@@ -185,6 +185,17 @@ func ListRolloutPushes(fleet *snapshot.Fleet, change *spec.Change, services []st
 	return pushes
 }
 
+// ListHostPushes returns the modelled values that single hosts have in config, as after an abort, in the services that are related to services.
+func ListHostPushes(recording *snapshot.Fleet, config plan.FleetConfig, services []string) (pushes []snapshot.Push) {
+	names := recording.ServiceNames()
+	for index, isRelated := range findRelatedServices(recording, services) {
+		if service, isManaged := config[names[index]]; isRelated && isManaged {
+			pushes = append(pushes, mix.ListHostPushes(recording, names[index], service)...)
+		}
+	}
+	return pushes
+}
+
 // ListWorkloadServices returns the services of the workloads that r edits.
 func (r *Review) ListWorkloadServices() (services []string) {
 	for _, binding := range r.bindings {
@@ -195,12 +206,10 @@ func (r *Review) ListWorkloadServices() (services []string) {
 	return services
 }
 
-// ListTemplateBindings returns the bindings of r that edit only the pod template of a workload, which a reversal restores.
-func (r *Review) ListTemplateBindings() (bindings []*manifest.Binding) {
+// ListBindings returns the edits of r.
+func (r *Review) ListBindings() (bindings []*manifest.Binding) {
 	for index := range r.bindings {
-		if r.bindings[index].EditsOnlyTemplate() {
-			bindings = append(bindings, &r.bindings[index])
-		}
+		bindings = append(bindings, &r.bindings[index])
 	}
 	return bindings
 }

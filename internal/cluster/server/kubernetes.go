@@ -19,5 +19,5 @@ func (l *leaderState) admitStep(r *http.Request) (api.ObjectDecision, error) {
 }
 
 func (l *leaderState) abortWorkloadRollout(r *http.Request) (struct{}, error) {
-	return struct{}{}, l.admissions.AbortWorkloadRollout(r.Context(), getRequestID(r), r.PathValue("id"))
+	return struct{}{}, l.admissions.AbortWorkloadRollout(r.Context(), getRequestID(r), r.PathValue("id"), r.URL.Query().Get("unstored") == "true")
 }
