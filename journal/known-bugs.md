@@ -40,7 +40,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K24 | A harmful object passes with a compensating one that is never applied (`edit-passes-by-unapplied-object`) | Partly fixed | A staged template waits for it: `TestFirstStageWaitsForAnAutoscalerThatItsEditNeeds`. Later edits do not count on it: `TestALaterReviewIsRehearsedOnOnlyTheAdmittedObjects`. XF without stages, where a refusal breaks Helm upgrades (`helm-order-refuses-reviewed-upgrade`). |
 | K25 | The webhook gates no Services, routes or Secrets; Argo's and Flagger's steps check no approval or ConfigMap | Partly fixed | Flagger's blue/green, A/B and mirroring: `TestNextStepFollowsTheController`. The approval: `TestTheFirstStepNeedsTheApprovalOfItsReview`. Further kinds, and a step's ConfigMaps, would be features. |
 | K26 | An admission that commits after its timeout escapes the mutex (`late-admission-escapes-its-mutex`) | Fixed | `TestACommandIsRefusedOnceItsPremisesAreOutdated` |
-| K27 | Other rollouts see a Kubernetes change only once a recording has it (`stage-ignores-admitted-edits`) | Fixed | The tests of `test/gate/admitted_edit_test.go`: stages, incidents, reverts, and admissions beside a running rollout. |
+| K27 | Other rollouts see a Kubernetes change only once a recording has it (`stage-ignores-admitted-edits`) | Partly fixed | The tests of `test/gate/admitted_edit_test.go`: stages, incidents, reverts, and admissions beside a running rollout. XF `incident-ignores-unstaged-edit`. |
 | K28 | A chart's unusual values file passes as an application's (`unrecognized-chart-values-pass-as-opaque`) | Partly fixed | `TestEveryChangedFileIsAccountedFor`, `TestValuesWithTheNameOfAServiceNeedAnApproval`. No fix is possible if the repository has neither the chart nor a deployer, and the fleet was not imported from Kubernetes. |
 | K29 | Conditional fields and `lookup` are not reviewed (`conditional-template-is-not-reviewed`) | Fixed | Same test, and `TestEditBehindAHelperOrADependencyNeedsAnApproval` |
 | K30 | The import ignores node selectors and volumes' zones, and pools share spares (`import-ignores-zone-and-pool-bounds`) | Partly fixed | `TestImportMarksAWorkloadThatIsBoundToItsZones`, `TestWorkloadsOfOnePoolShareItsRoom`. XF `overlapping-pools-count-room-twice`. |
@@ -67,7 +67,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K51 | A paused virtual machine applies on an expired permit (`known-32`) | No fix | Its expected failure was removed; the manual states the assumption. |
 | K52 | A request that 0.3.0 served acts again if retried after the upgrade (`retry-across-upgrade-acts-twice`) | No fix | |
 | K53 | A write error stays in `twin status` after the revert (`write-error-outlasts-revert`) | Fixed | `TestWriteErrorEndsWithTheRevertOfItsRollout` |
-| K54 | Later edits are rehearsed on an admission that was never stored (`unstored-edit-refuses-its-correction`) | Partly fixed | `TestAnEditIsNotRehearsedOnOneThatWasNeverStored`, `TestReversedTemplateDoesNotCountForOtherChanges`. A write that the API server refuses after the webhook still counts for other edits, until the next recording. |
+| K54 | Later edits are rehearsed on an admission that was never stored (`unstored-edit-refuses-its-correction`) | Partly fixed | `TestAnEditIsNotRehearsedOnOneThatWasNeverStored`, `TestReversedTemplateDoesNotCountForOtherChanges`. `TestAbortedTemplateCountsUnlessItWasNeverStored`. XF `refused-write-counts-until-recording`, `reversed-template-counts-beside-other-field`. |
 | K55 | A restored server counts one halt's confirmations for the next (`halt-id-ignored-after-restore`) | Fixed | `TestAConfirmationEndsOnceItsHostHasDroppedTheHalt` |
 | K56 | The console checks a rollout's state before an action's commit, not in it (`key-of-start-disables-expected-state`) | Fixed | `TestExpectedStateHoldsWithTheKeyOfAStart`, `TestAResumeChecksItsExpectedStateInItsOwnCommit` |
 | K57 | Outcomes take retries for demand, blame the last rollout, ignore callers, and can stay `pending` (`retries-pass-as-demand`) | Partly fixed | Retries of recorded callers: `TestRetriesOfStableCallersAreNoDemand`. Of outside clients, from the completion on: `TestRetriesOfOutsideClientsSinceTheRolloutAreNoDemand`. XF for a later onset. Harm also names the earlier rollouts that may be its cause: `TestHarmAlsoNamesThePredecessorsThatTheBaselineLacks`. Callers and `pending` remain. |

@@ -9,4 +9,4 @@
   Voiding the stage's verdicts was rejected: it does not cover an admission during the bake, and steady edits would starve the stage.
   An admitted CPU limit is a factor on `cpu_cost`, so a `set` of that key in the same service replaces it in the rehearsal.
 - Tests: those of `test/gate/admitted_edit_test.go`.
-- Cost: twice the rehearsals of such a stage, from a modelled admission until the next recording, and one more for such an admission beside a modelled rollout. An admitted edit that was never stored can refuse an incident's stage until the next recording.
+- Cost: twice the rehearsals of such a stage, from a modelled admission until the next recording, and one more for such an admission beside a modelled rollout. An incident counts [only the edits with a stage](refused-write-holds-incident.md).

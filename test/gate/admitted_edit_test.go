@@ -10,6 +10,7 @@ import (
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/clustertest"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
 )
 
@@ -27,11 +28,16 @@ func (c *testCluster) requestCPULimit(millicores int, isStaged bool, addedObject
 
 // reviewCPULimit returns the request that applies the reviewed edit of the workload.
 func (c *testCluster) reviewCPULimit(millicores int, addedObjects ...string) api.ObjectAdmissionRequest {
-	formatDeployment := func(millicores int) string {
-		return fmt.Sprintf(`{"apiVersion": "apps/v1", "kind": "Deployment", "metadata": {"name": "api"},
-			"spec": {"template": {"spec": {"containers": [{"name": "api", "image": "api:1", "resources": {"limits": {"cpu": "%dm"}}}]}}}}`, millicores)
-	}
-	before, after := formatDeployment(1000), formatDeployment(millicores)
+	return c.reviewDeployment(formatLimitedDeployment(millicores), addedObjects...)
+}
+
+func formatLimitedDeployment(millicores int) string {
+	return fmt.Sprintf(`{"apiVersion": "apps/v1", "kind": "Deployment", "metadata": {"name": "api"},
+		"spec": {"template": {"spec": {"containers": [{"name": "api", "image": "api:1", "resources": {"limits": {"cpu": "%dm"}}}]}}}}`, millicores)
+}
+
+func (c *testCluster) reviewDeployment(after string, addedObjects ...string) api.ObjectAdmissionRequest {
+	before := formatLimitedDeployment(1000)
 	manifests := &api.Manifests{Base: before, Head: after + strings.Join(addedObjects, "")}
 	if len(addedObjects) > 0 {
 		manifests.ChangeFields = map[string]json.RawMessage{"accept": []byte(`[{"service": "api", "check": "cost", "up_to": 1000}]`)}
@@ -173,7 +179,7 @@ func TestRecordingDuringTheFirstBakeHasAnAdmittedEdit(t *testing.T) {
 		r := c.getRollout(id)
 		return len(r.Stages) > 0 && r.NextStageInSeconds != nil && *r.NextStageInSeconds < r.Stages[0].BakeSeconds
 	})
-	c.recordingEnd = time.Now().Truncate(time.Minute) // The next one ends a minute later.
+	c.recordingEnd = time.Now().Truncate(30 * time.Second) // The next one ends a minute later, and its last sample follows the bake's start.
 	c.storeRecordingWithCaller(snapshottest.Service{CPU: 0.54}, "")
 	c.assertStageDecision(c.pushCallFactor("1.05"), 0, true)
 }
@@ -196,8 +202,44 @@ func TestReversedTemplateDoesNotCountForOtherChanges(t *testing.T) {
 
 func TestRecordingBeforeTheFirstPodKeepsAnAdmittedEdit(t *testing.T) {
 	c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.2}, "")
+	c.restartWithBlockableReloads("api")
+	defer c.blockReloads()()
 	testsupport.AssertEqual(t, "refusal of the edit", c.requestCPULimit(400, true).Reason, "")
 	c.recordingEnd = time.Now().Truncate(time.Minute) // The next one ends a minute later.
 	c.storeRecordingWithCaller(snapshottest.Service{CPU: 0.2}, "")
 	c.assertTripledCalls(false)
+}
+
+// waitForFirstStage reports whether the first stage of a rollout starts, rather than fails its rehearsal.
+func (c *testCluster) waitForFirstStage(id string) (hasStarted bool) {
+	c.waitUntil("the gate decides on the stage", func() bool {
+		r := c.getRollout(id)
+		hasStarted = len(r.Stages) > 0
+		return hasStarted || strings.Contains(r.WaitingFor, "the change fails")
+	})
+	return hasStarted
+}
+
+// The webhook makes the same requests whether or not the API server then stores an edit that is not staged.
+func TestOnlyAStoredEditCounts(t *testing.T) {
+	t.Run("refused write", func(t *testing.T) {
+		c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.2}, "")
+		c.admitCPULimit(400)
+		knownbug.Expect(t, "refused-write-counts-until-recording", !c.waitForFirstStage(c.pushCallFactor("3")), "a stage fails on a cut that the cluster lacks")
+	})
+	t.Run("stored write", func(t *testing.T) {
+		c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.2}, "")
+		c.admitCPULimit(400)
+		knownbug.Expect(t, "incident-ignores-unstaged-edit", c.waitForFirstStage(c.pushCallFactor("3", "--incident", "4711")), "an incident overloads the pods of a cut")
+	})
+}
+
+func TestReversedTemplateDoesNotCountBesideAnotherField(t *testing.T) {
+	c := startClusterWithCaller(t, snapshottest.Service{CPU: 0.2}, "")
+	request := c.reviewDeployment(strings.Replace(formatLimitedDeployment(400), `"template"`, `"minReadySeconds": 1, "template"`, 1))
+	request.IsStaged = true
+	id := c.requestAdmission(request).Rollout.ID
+	c.assertStageDecision(id, 0, true)
+	c.revertRollout(id)
+	knownbug.Expect(t, "reversed-template-counts-beside-other-field", !c.waitForFirstStage(c.pushCallFactor("3")), "a stage fails on a reversed cut")
 }

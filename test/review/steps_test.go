@@ -79,11 +79,11 @@ func TestTheFirstStepNeedsTheApprovalOfItsReview(t *testing.T) {
 	c.Commit()
 	c.Expect(1, "twin review HEAD^ HEAD", "NEEDS AN APPROVAL")
 	decision := c.requestStep("web:1", image, privilegedImage)
-	if !strings.Contains(decision.Reason, "needs an approval") {
+	if !strings.Contains(decision.Reason, "`twin approve ") {
 		t.Fatalf("the step without an approval gets %+v", decision)
 	}
 	c.Run("twin snapshot create " + reviewtest.WriteFleet(t, reviewtest.RecordingEnd.Add(time.Hour), "api", "batch", "web"))
-	if later := c.requestStep("web:1", image, privilegedImage); !strings.Contains(later.Reason, "needs an approval") {
+	if later := c.requestStep("web:1", image, privilegedImage); !strings.Contains(later.Reason, "`twin approve ") {
 		t.Fatalf("the step without an approval gets %+v after a recording", later)
 	}
 	c.Run("twin approve --reason read " + decision.Rehearsal)
