@@ -44,7 +44,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K28 | A chart's unusual values file passes as an application's (`unrecognized-chart-values-pass-as-opaque`) | Partly fixed | `TestEveryChangedFileIsAccountedFor`, `TestValuesWithTheNameOfAServiceNeedAnApproval`. No fix is possible if the repository has neither the chart nor a deployer, and the fleet was not imported from Kubernetes. |
 | K29 | Conditional fields and `lookup` are not reviewed (`conditional-template-is-not-reviewed`) | Fixed | Same test, and `TestEditBehindAHelperOrADependencyNeedsAnApproval` |
 | K30 | The import ignores node selectors and volumes' zones, and pools share spares (`import-ignores-zone-and-pool-bounds`) | Partly fixed | `TestImportMarksAWorkloadThatIsBoundToItsZones`, `TestWorkloadsOfOnePoolShareItsRoom`. XF `overlapping-pools-count-room-twice`. |
-| K31 | A short startup deadline is not simulated, and a pushed target shifts with a sidecar (`short-startup-deadline-is-not-simulated`, `pushed-target-keeps-old-capacity`) | Partly fixed | The first: `TestDiffTranslatesProbesAsTheKubeletRunsThem`. The second needs a target that agents push to a Kubernetes service. |
+| K31 | A short startup deadline is not simulated, and a pushed target shifts with a sidecar (`short-startup-deadline-is-not-simulated`, `pushed-target-keeps-old-capacity`) | Partly fixed | The first: `TestDiffTranslatesProbesAsTheKubeletRunsThem`. The second needs a target that agents push to a Kubernetes service: XF `pushed-target-shifts-with-sidecar`. |
 | K32 | A pod escapes a stage's hold if the webhook dies (`reinstalled-chart-holds-no-pods`) | Fixed | `TestStagesUnderDisturbances` |
 | K33 | A fleet-wide stage misses harm to one service (`stage-misses-harm-to-one-of-many-services`, `known-14`) | Partly fixed | The crash of a service's only host, among up to eleven such services: `TestCrashOfTheOnlyHostOfAServiceReversesAStageOfManyHosts`. XF for more services (`other-version-clears-one-host-crash`), and for its CPU: that attempt was undone, because it held an outage's fix. |
 | K34 | A value that hangs hosts after their bake can complete (`hosts-lost-one-stage-later-pass`) | Partly fixed | `TestValueThatHangsHalfOfTheHostsAfterTheirBakeIsReversed`. A quarter of the hosts, or two, still pass. XF for up to half in one zone, which looks like its failure (`zone-loss-reverses-harmless-rollout`). |
@@ -72,7 +72,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K56 | The console checks a rollout's state before an action's commit, not in it (`key-of-start-disables-expected-state`) | Fixed | `TestExpectedStateHoldsWithTheKeyOfAStart`, `TestAResumeChecksItsExpectedStateInItsOwnCommit` |
 | K57 | Outcomes take retries for demand, blame the last rollout, ignore callers, and can stay `pending` (`retries-pass-as-demand`) | Partly fixed | Retries of recorded callers: `TestRetriesOfStableCallersAreNoDemand`. Of outside clients, from the completion on: `TestRetriesOfOutsideClientsSinceTheRolloutAreNoDemand`. XF for a later onset. Harm also names the earlier rollouts that may be its cause: `TestHarmAlsoNamesThePredecessorsThatTheBaselineLacks`. Callers and `pending` remain. |
 | K58 | An explanation lacks the chain through two controllers (`explanation-lacks-joint-chain`) | Failed attempt | XF. For 0.6.0, naming a joint cause gained nothing. 54 of 55 new failures have the chain. The trace has no record of an overload that only deepens. |
-| K59 | The import confuses a removed crashed host with a scale-down (`known-19`) | No fix | Both give the same series. `--up-query` with a lifecycle metric decides exactly. |
+| K59 | The import confuses a removed crashed host with a scale-down (`known-19`) | No fix | Both give the same series. `--up-query` with a lifecycle metric decides exactly. XF `removed-crashed-host-is-scale-down`. |
 | K60 | The README, changelog and manual have stale figures and claims | Partly fixed | The README says which figures predate model version 8. Those of accuracy on small fleets and of the testbed are new. No test. |
 | K61 | A worker can invent a verdict (`workers-are-trusted`) | Failed attempt | XF. One certificate can be every worker, so no second execution refutes it. |
 | K62 | An agent can invent a halt, or false health (`halts-are-unsigned`) | Failed attempt | XF |
@@ -108,7 +108,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K92 | An incident's fix skips hosts that are behind, and can wait for `min_bake`; a halt withholds values; two zones cannot roll out one key (`incident-skips-hosts-that-are-behind`) | Partly fixed | The first: `TestIncidentRules`. `min_bake` and the halt are promises 3 and 4. XF `zones-share-lock-of-key`. |
 | K93 | `order` is refused beside a key that was once removed (`catch-up-keeps-position-of-removed-name`) | Not reached | XF |
 | K94 | Two examples' fixes fail, and one gets no suggestion (`backoff-fix-fails-on-some-recordings`, `slack-2022-fix-fails-zone-loss`, `no-suggested-probe-threshold`) | Failed attempt | XF for all |
-| K95 | Only 14 of 20 ordinary pull requests pass without a person; a renamed ConfigMap fails an upgrade once (`pruned-configmap-breaks-reversal`) | Not reached | A webhook can only refuse the deletion or lose the ConfigMap. Helm's `resource-policy: keep` should avoid it; that was not run. |
+| K95 | Only 14 of 20 ordinary pull requests pass without a person; a renamed ConfigMap fails an upgrade once (`pruned-configmap-breaks-reversal`) | Not reached | A webhook can only refuse the deletion or lose the ConfigMap. Helm's `resource-policy: keep` should avoid it; that was not run. XF `renamed-configmap-fails-upgrade`. |
 | K96 | A service that can spare no host waits without a deadline (`known-25`); a rollout whose key becomes opaque stops | No fix | Either stage would break promise 3. The rollout names the cause, and can be reverted. |
 | K97 | Lead: a catch-up's event named no rollout in seed 6 of `scripts/check-faults` | Not reproduced | Only by reading: in that workload a value lacks a rollout only if a start has made it the default, which K40 ended. The checker still reports such an event, and seed 6 was not rerun. |
 | K98 | Leads: a revert restored a drifted value; a start made another zone's drift an override | Fixed | `TestStartKeepsTheDriftOfOtherZones`. A revert restores the drift that an approved start has saved, which the history now shows: `TestHistoryHasTheEditsThatAStartSaves`. |
@@ -145,7 +145,6 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Config files | An edit of only quotes or a tag is no drift, and the sample of 64 hosts for a new host's quotes can miss a narrow majority. | Developer |
 | Kubernetes | The check of a stage's hold reaches only one of several API servers. | Developer |
 | Kubernetes | While no replica of the controller runs, a scale-up gets only the old ReplicaSet's share, or waits. | Developer |
-| Kubernetes | Twice, a rollout showed `reverted` during a controller's restart while updated pods still ran. The ledger cannot tell the replicas of an absent controller from removed ones. | Tester |
 | Kubernetes | A restart of all pods reverses a harmless update if no old pod is left, where nothing tells it from a crash of the new template. Under a full quota, a replica may show `starting` instead of `start_blocked`. | Developer |
 | Kubernetes | A Deployment may drop `replicas` for an autoscaler that never comes, and ungated objects count as applied. An automatic rollback is refused for lack of a review, and a reviewed one can fail on top of the admitted edits. | Developer |
 | Outcomes | By reading: once `prune --ended-rollouts` has deleted a rollout's recording, a new leader cannot continue its outcome unless the newest recording has the baseline. The prune must not keep it, because it also purges secrets. | Tester |
@@ -153,9 +152,6 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Push | A rollout needs no stage if every connected host already has its values, although disconnected ones lack them. Those catch up in rehearsed stages. | Tester |
 | Restore | Reproduced: an agent of 0.5.0 or earlier to which the lost ledger had named no key sends the request of a new host, and gets the backup's config (XF `earlier-agent-without-keys-counts-as-new`). | Developer |
 | Restore | With an agent of 0.5.0, a new host whose file is invalid at the agent's start still gets no committed config after a restore. | Developer |
-| Review | `.Files.Get` with a computed name may need an approval for nothing. | Developer |
-| Review | It follows no import of a deploying program in another language than Python, JavaScript, Ruby or Go. | Developer |
-| Review | A kustomization at or below `base` that extends no other, and that nothing in the repository deploys, counts as a base. | Developer |
 | Review | An ApplicationSet's `{{path}}` with values or patches needs an approval in every directory. | Developer |
 | Review | The approvals for edits behind helpers and dependencies were not measured on public repositories. | Developer |
 | Scale | On 8 reserved cores, one further key on 40,000 hosts with 100 managed keys needed 13 and 21 s until its first stage, and 1.7 and 2.1 s for that stage. The targets are 15 and 2. Later stages of 100 keys spend about 10 s in `model.assignVariants`. | Developer |

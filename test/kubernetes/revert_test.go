@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
 
 // haltAfterOnlyPod returns the halted rollout to image of a Deployment with one pod, once that pod has been replaced.
@@ -35,6 +36,9 @@ func (c *stagedCluster) checkAllUpdatedPodsAreReversed(t *testing.T, _ *installa
 	c.stopController()
 	c.Try("twin rollout revert " + id)
 	waitUntilSucceeds(t, c.Repository, formatRolloutCheck(id, `.status == "reverted"`))
+	t.Run("status", func(t *testing.T) {
+		knownbug.Expect(t, "reverted-without-controller", len(c.listPodNames("cart:missed")) > 0, "the rollout is reverted while an updated pod runs")
+	})
 	c.startController(c.root)
 	c.waitForPods(t, "1 cart:6")
 	waitUntilSucceeds(t, c.Repository, formatRolloutCheck(id, `.phase == "reverted"`))

@@ -148,6 +148,9 @@ func (c *stagedCluster) checkOldConfigMapIsKept(t *testing.T, _ *installation) {
 	id := c.applyUpdate()
 	c.waitForStarts(t, "cart:crash-2", 1)
 	c.Expect(1, prune, refusal, id)
+	t.Run("deployer", func(t *testing.T) {
+		knownbug.Expect(t, "renamed-configmap-fails-upgrade", c.Try(prune).ExitCode != 0, "a deployer that prunes after its apply fails")
+	})
 	c.Expect(1, inShop+`patch configmap cart-settings --patch '{"data": {"LOG_LEVEL": "debug"}}'`, unreviewed)
 	c.pauseImage("")
 	c.waitForEnd(t, id, api.RolloutReverted)
