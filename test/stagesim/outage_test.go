@@ -363,3 +363,16 @@ func TestUntestedValueGetsNoLargerStageThatCanTakeHealthyHosts(t *testing.T) {
 		testsupport.AssertEqual(t, f.describeState(), []bool{f.Rollout.IsReversed, crashedCount <= 1}, []bool{true, true})
 	}
 }
+
+func TestControllerSettingIsNotChargedForTheCPUOfASurge(t *testing.T) {
+	f := startRequestErrors(t, spec.One*6/10, 800, 1600)
+	f.decide(func(decision *plan.Decision) error {
+		edits := []plan.Edit{{Path: "autoscaler.max_hosts", Value: "14"}}
+		return decision.QueueRollout(plan.Request{ID: rolloutID, Plan: f.Stages}, []plan.Target{{Service: "api", Edits: edits}})
+	})
+	for name := range f.agents {
+		member, _ := f.Recording.FindMember(name)
+		f.getReport(member).Values["autoscaler.max_hosts"] = "8"
+	}
+	f.expectFinish(12)
+}

@@ -6,8 +6,6 @@ import "github.com/kobaltline/twin/api/spec"
 const (
 	// minOutageErrorRate is the share of failed requests from which a host counts as part of an outage.
 	minOutageErrorRate = one / 10
-	// minSevereErrorRate is the share from which a host has little to lose by a further stage.
-	minSevereErrorRate = one / 2
 	// DemandTolerance allows for the change of demand since the start of an outage, which no comparison group cancels.
 	DemandTolerance = spec.One * 115 / 100
 )
@@ -50,8 +48,8 @@ type Outage struct {
 	lossSum int64
 	// updatedCount counts the hosts with the value, and startedCount those among them that were down, and have since passed a health check.
 	updatedCount, startedCount int64
-	// remaining counts the present hosts without the value, and those among them that fail at all, severely or wholly.
-	remaining struct{ hostCount, failingCount, severeCount, downCount int64 }
+	// remaining counts the answering hosts without the value, and those among them that fail, and that are down.
+	remaining struct{ hostCount, failingCount, downCount int64 }
 	// baselineCount counts the hosts whose CPU before the outage is known, and pairedCPU has their sums.
 	baselineCount int64
 	pairedCPU     Reading
@@ -84,10 +82,9 @@ func (o *Outage) AddHost(host OutageHost) {
 	if isUpdated {
 		o.updatedCount++
 		o.startedCount += countIf(host.Past == PastDown && (host.State == StateHealthy || host.State == StateFailing && !host.IsStarting))
-	} else if host.State != StateLost {
+	} else if host.State != StateLost && host.State != StateUnknown {
 		o.remaining.hostCount++
 		o.remaining.failingCount += countIf(loss >= minOutageErrorRate)
-		o.remaining.severeCount += countIf(loss >= minSevereErrorRate)
 		o.remaining.downCount += countIf(host.State == StateDown || host.State == StateFailing)
 	}
 	if o.totalCPU += cpu.After; !host.IsOriginal {
@@ -127,19 +124,13 @@ func (o *Outage) HasRepairedHost() bool { return o.repairedCount > 0 }
 // GetLoss returns the share of the service's requests that fail with the old value.
 func (o *Outage) GetLoss() int64 { return o.lossSum / max(1, o.observedCount) }
 
-// NeedsNextStage reports whether the hosts without the value would lose more by a wait than by that value, which may be costly.
+// NeedsNextStage reports whether the hosts without the value would go on failing during a wait.
 // Without a repaired host, a service may need a quorum to start, and any number of hosts to bear its load.
-func (o *Outage) NeedsNextStage(isCostly bool) bool {
-	count := o.remaining.failingCount
-	switch {
-	case o.repairedCount == 0 && o.startedCount == 0 && o.updatedCount > o.remaining.hostCount:
-		return false
-	case o.repairedCount == 0:
-		count = o.remaining.downCount
-	case isCostly:
-		count = o.remaining.severeCount
+func (o *Outage) NeedsNextStage() bool {
+	if o.repairedCount > 0 {
+		return 2*o.remaining.failingCount > o.remaining.hostCount
 	}
-	return 2*count > o.remaining.hostCount
+	return 2*o.remaining.downCount > o.remaining.hostCount && (o.startedCount > 0 || o.updatedCount <= o.remaining.hostCount)
 }
 
 // LacksSpareHost reports whether all hosts without the value are down, or over budgetShare of the service, if those with it are down too.
@@ -150,12 +141,7 @@ func (o *Outage) LacksSpareHost(budgetShare spec.Ratio) bool {
 // MeasureCPUFactor returns the factor on the CPU since before the outage, or 0 if it is unknown. That is the factor of the same hosts, or that of
 // the whole service if it is larger, because an autoscaler hides a cost from each host.
 func (o *Outage) MeasureCPUFactor() spec.Ratio {
-	totalCPU := o.totalCPU * o.baselineCount / max(1, o.originalCount)
-	if o.MeasureDemandFactor() > DemandTolerance {
-		// The CPU of saturated hosts lacks the demand that they failed, which added hosts now serve.
-		totalCPU = totalCPU * (one - o.GetLoss()) / one
-	}
-	cpu := max(o.pairedCPU.After, totalCPU)
+	cpu := max(o.pairedCPU.After, o.totalCPU*o.baselineCount/max(1, o.originalCount))
 	if o.pairedCPU.Before == 0 || cpu == 0 {
 		return 0
 	}

@@ -30,19 +30,3 @@ func TestCallerIsExcusedOnlyByAValueThatLowersItsOwnErrors(t *testing.T) {
 		testsupport.AssertEqual(t, "decision", JudgeStage(Stage{Elapsed: bake, Bake: bake}, []Evidence{callee, caller}).Decision, expected)
 	}
 }
-
-func TestHostsAddedToSaturatedOnesAreNoCost(t *testing.T) {
-	// The demand rose from 2.4 to 6 cores, of which four hosts served 4.
-	var outage Outage
-	for index := range 7 {
-		host := OutageHost{Host: Host{Cohort: CohortStage, State: StateHealthy}, IsOriginal: index < 4, HealthyCPU: Reading{After: 857}}
-		if host.IsOriginal {
-			host.ErrorRate, host.HealthyCPU.IsKnown, host.HealthyCPU.Before = Reading{IsKnown: true, Before: one / 3}, true, 600
-			outage.AddOldValueCPU(600, 1000)
-		}
-		outage.AddHost(host)
-	}
-	if actual, expected := outage.MeasureCPUFactor(), outage.MeasureDemandFactor(); actual > expected*102/100 {
-		t.Errorf("the CPU factor is %v; expected that of the old value, %v", actual, expected)
-	}
-}

@@ -38,9 +38,8 @@ func (a *assessment) allowForOutages() *assessment {
 	if residual.hasFailures() {
 		return residual
 	}
-	isCostly := a.Measurements[health.CheckCPU].Decision > health.DecisionPass || a.Measurements[health.CheckStartupTime].Decision > health.DecisionPass
 	if !slices.ContainsFunc(a.outages, func(o outage) bool {
-		return o.isRecovering && a.HasRequiredHost || o.NeedsNextStage(isCostly) && (a.HasRequiredHost || a.hasUnlistedHost(o.service))
+		return o.isRecovering && a.HasRequiredHost || o.NeedsNextStage() && (a.HasRequiredHost || a.hasUnlistedHost(o.service))
 	}) {
 		a.isExplained = true
 		return a
@@ -144,22 +143,29 @@ func (a *assessment) omitOutageEffects(service *watchedService, caller callerBas
 		return
 	}
 	hasOutage := slices.ContainsFunc(a.excused, func(o outage) bool { return o.service == service.name })
-	isRepaired := isRepaired(a.excused, service.name)
 	// The requests of a repaired service return to others. Only a comparison group cancels that.
-	lacksControl := slices.ContainsFunc(a.excused, func(o outage) bool { return o.HasRepairedHost() }) &&
+	lacksControl := slices.ContainsFunc(a.excused, func(o outage) bool { return o.HasRepairedHost() && o.service != service.name }) &&
 		!slices.ContainsFunc(a.entries, func(entry health.Host) bool { return entry.Cohort != health.CohortStage && entry.CPU.IsKnown })
+	// lostMajority is positive if most updated hosts have vanished, which no scale-down explains.
+	lostMajority := 0
+	for _, entry := range a.entries {
+		if entry.Cohort != health.CohortOther && entry.State == health.StateLost {
+			lostMajority++
+		} else if entry.Cohort != health.CohortOther {
+			lostMajority--
+		}
+	}
 	for index := range a.entries {
 		entry := &a.entries[index]
-		if isRepaired || lacksControl {
+		if lacksControl {
 			entry.CPU = health.Reading{}
 		}
-		if isRepaired {
-			entry.StartupTime = health.Reading{}
-		}
-		// A host that served no request cannot do worse, unless it vanishes. The first ones to return get the load of all.
+		// A host that served no request cannot do worse. The first ones to return get the load of all.
 		if hasOutage && entry.Cohort != health.CohortOther && service.hosts[index].getPast() == health.PastDown {
-			entry.ErrorRate = health.Reading{}
-			omitFailure(entry)
+			entry.ErrorRate, entry.StartupTime = health.Reading{}, health.Reading{}
+			if omitFailure(entry); entry.State == health.StateLost && lostMajority < 0 {
+				entry.State = health.StateDown
+			}
 		}
 	}
 }
@@ -214,7 +220,7 @@ func (a *assessment) selectHold() plan.Judgement {
 }
 
 // checkEndedOutages returns what the completion waits for, or "". The repaired hosts have had no CPU before their stages to compare with.
-// An excess that it has found ends only within the envelope itself, or repeated readings would soon pass by chance.
+// An excess that it has found ends only within the envelope itself, also in a repeated stage, or repeated readings would soon pass by chance.
 func (m *Monitor) checkEndedOutages(a *assessment) string {
 	for _, outage := range a.repairs {
 		if !a.hasHostKey() {
@@ -223,7 +229,7 @@ func (m *Monitor) checkEndedOutages(a *assessment) string {
 		allowed, cpuFactor := a.Limits.Services[outage.service].Envelope.CPUCost, outage.MeasureCPUFactor()
 		if demandFactor := max(outage.MeasureDemandFactor(), a.InheritedBaselines[outage.service].DemandFactor); demandFactor > health.DemandTolerance {
 			allowed = allowed * demandFactor / spec.One
-		} else if outage.service != m.costlyService {
+		} else if outage.service != m.costlyService && !a.Findings.IsRepeat {
 			allowed = allowed * health.DemandTolerance / spec.One
 		}
 		if allowed > 0 && cpuFactor > allowed {
