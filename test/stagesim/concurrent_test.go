@@ -16,7 +16,8 @@ func TestFailureAfterTheWriteOfAnotherRolloutWaitsForItsStage(t *testing.T) {
 		expectsWait          bool
 	}{
 		"a later stage": {false, true, 1000, true}, "an earlier stage": {false, true, 0, false},
-		"a host that failed before": {false, false, 1000, false}, "a stage of a caller": {true, true, 0, true},
+		"a host that failed before": {false, false, 1000, false}, "a later stage of a caller": {true, true, 1000, true},
+		"an earlier stage of a caller": {true, true, 0, false},
 	} {
 		f := newTestFleet(t, 1, 3)
 		f.watchCaller()

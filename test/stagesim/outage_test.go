@@ -325,25 +325,64 @@ func TestFixOfAnOutageDoesNotWaitForTheWindowOfARule(t *testing.T) {
 	}
 }
 
-func TestCallerThatWasDownRecoversWithFurtherStages(t *testing.T) {
-	for finalErrorRate, expected := range map[int64]plan.Status{0: plan.StatusComplete, int64(spec.One / 5): plan.StatusForward} {
-		f := newTestFleet(t, 1, 3)
-		f.watchCaller()
-		f.exportSeries("")
-		f.Signals.LacksBaseline, f.Signals.StageStartErrorRates = map[string]bool{}, map[string]int64{}
-		f.onApply = func(string) {
-			for index := range 12 {
-				name := fmt.Sprint("web", index)
-				if rate := max(finalErrorRate, int64(spec.One)*int64(12-len(f.Records))/12); rate != f.Signals.ErrorRates[name].After {
-					if f.Signals.LacksBaseline[name] {
-						f.Signals.StageStartErrorRates[name] = f.Signals.ErrorRates[name].After
-					}
-					f.Signals.ErrorRates[name], f.Signals.LacksBaseline[name] = health.Reading{IsKnown: true, After: rate}, true
-				}
+func TestCallerWithoutAPastRateExcusesNoErrors(t *testing.T) {
+	f := newTestFleet(t, 1, 3)
+	f.watchCaller()
+	f.exportSeries("")
+	f.Signals.LacksBaseline = map[string]bool{}
+	for index := range 12 {
+		name := fmt.Sprint("web", index)
+		f.Signals.ErrorRates[name], f.Signals.LacksBaseline[name] = health.Reading{IsKnown: true, After: int64(spec.One * 9 / 10)}, true
+	}
+	f.runFor(1000)
+	testsupport.AssertEqual(t, f.describeState(), []any{f.Rollout.IsReversed, len(f.Records)}, []any{true, 1})
+}
+
+func TestFixThatFailsOnSomeOfTheDownHostsDoesNotComplete(t *testing.T) {
+	for cause, hasErrors := range map[string]bool{"points above that before the outage": true, "still fail": false} {
+		f := startOutage(t, 12, 500)
+		f.exportSeries("api")
+		repairHost, updatedCount := f.onApply, 0
+		f.onApply = func(host string) {
+			updatedCount++
+			isAffected := updatedCount%2 == 0 && updatedCount < 10
+			if hasErrors || !isAffected {
+				repairHost(host)
+			}
+			if hasErrors && isAffected {
+				f.Signals.ErrorRates[host] = health.Reading{IsKnown: true, After: int64(spec.One * 9 / 10)}
 			}
 		}
 		f.runFor(2000)
-		testsupport.AssertEqual(t, f.describeState(), []any{f.Rollout.Status, len(f.Records)}, []any{expected, 12})
+		testsupport.AssertEqual(t, f.describeState(), strings.Contains(f.describeState(), cause), true)
+	}
+}
+
+func TestErrorsThatHostsWithTheOldValueLackReverseTheFix(t *testing.T) {
+	f := startOutage(t, 8, 500)
+	f.exportSeries("api")
+	repairHost := f.onApply
+	f.onApply = func(host string) {
+		repairHost(host)
+		f.Signals.ErrorRates[host] = health.Reading{IsKnown: true, After: int64(spec.One * 9 / 10)}
+	}
+	f.runFor(1000)
+	testsupport.AssertEqual(t, f.describeState(), []any{f.Rollout.IsReversed, len(f.Records)}, []any{true, 1})
+}
+
+func TestCrashLoopHidesNoCostAndNoFailedReloadOfTheCanary(t *testing.T) {
+	for cause, answer := range map[string]*twinv1.HealthReport{
+		"cpu_cost":  {Healthy: true, WasCrashLooping: true, CpuMillicores: 1500, PastCpuMillicores: 400, HealthyCpuMillicores: 500},
+		"unhealthy": {WasHealthy: true, WasCrashLooping: true, ReloadFailed: true},
+	} {
+		f := newTestFleet(t, 1, 3)
+		f.Services = []string{"api"}
+		for host := range f.agents {
+			f.answers[host] = &twinv1.HealthReport{Healthy: true, CrashLooping: true, CpuMillicores: 400, PastCpuMillicores: 400}
+		}
+		f.onApply = func(host string) { f.answers[host] = answer }
+		f.runFor(1000)
+		testsupport.AssertEqual(t, f.describeState(), []any{strings.Contains(f.describeState(), cause), len(f.Records)}, []any{true, 1})
 	}
 }
 

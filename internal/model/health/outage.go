@@ -48,6 +48,10 @@ type Outage struct {
 	lossSum int64
 	// updatedCount counts the hosts with the value, and startedCount those among them that were down, and have since passed a health check.
 	updatedCount, startedCount int64
+	// unrepairedCount counts the updated hosts that were down, and fail or restart now.
+	unrepairedCount int64
+	// errorIncrease has the increases of the updated hosts that were down.
+	errorIncrease Sample
 	// remaining counts the answering hosts without the value, and those among them that fail, and that are down.
 	remaining struct{ hostCount, failingCount, downCount int64 }
 	// baselineCount counts the hosts whose CPU before the outage is known, and pairedCPU has their sums.
@@ -81,6 +85,10 @@ func (o *Outage) AddHost(host OutageHost) {
 	}
 	if isUpdated {
 		o.updatedCount++
+		o.unrepairedCount += countIf(host.Past == PastDown && (host.State == StateDown || host.State == StateFailing || host.RestartCount > 0 || host.IsCrashLooping))
+		if host.Past == PastDown && host.State == StateHealthy && host.ErrorRate.IsKnown {
+			o.errorIncrease.addValue(host.ErrorRate.After - host.ErrorRate.Before)
+		}
 		o.startedCount += countIf(host.Past == PastDown && (host.State == StateHealthy || host.State == StateFailing && !host.IsStarting))
 	} else if host.State != StateLost && host.State != StateUnknown {
 		o.remaining.hostCount++
@@ -120,6 +128,14 @@ func (o *Outage) HasMostHosts(minHostCount int64) bool {
 
 // HasRepairedHost reports whether a host that failed with the old value is healthy with the new one.
 func (o *Outage) HasRepairedHost() bool { return o.repairedCount > 0 }
+
+// HasUnrepairedHosts reports whether more updated hosts still fail than faults of their own explain: over a quarter, and at least two.
+func (o *Outage) HasUnrepairedHosts() bool {
+	return o.unrepairedCount > 1 && 4*o.unrepairedCount > o.updatedCount
+}
+
+// MeasureErrorIncrease returns the mean increase of the error rate since before the outage, on the updated hosts that were down.
+func (o *Outage) MeasureErrorIncrease() spec.Ratio { return spec.Ratio(o.errorIncrease.getMean()) }
 
 // GetLoss returns the share of the service's requests that fail with the old value.
 func (o *Outage) GetLoss() int64 { return o.lossSum / max(1, o.observedCount) }

@@ -21,35 +21,25 @@ type callerBaseline struct {
 	loss       int64
 }
 
-// callerRates sums the error rates of the recorded hosts of one caller. That of a host without a series is 1.
+// callerRates sums the error rates of the recorded hosts of one caller.
 type callerRates struct {
-	// These cover the hosts with a current rate. wasDownCount counts those that had none before the rollout.
-	hostCount, wasDownCount, pastSum, stageStartSum, currentSum int64
-	// absentCount counts the hosts that are down without a series, and absentSum has the past rates of those and of the others without a current one.
-	absentCount, absentSum int64
+	// These cover the hosts with a rate now and at the start of the stage.
+	pairCount, pastSum, stageStartSum int64
+	// lossSum has the past rates of hostCount hosts. That of a host without a series counts as 1.
+	hostCount, lossSum int64
 }
 
 func (a *assessment) sumCallerRates(service string) (sums callerRates) {
 	for _, member := range a.Recording.ListMembers(service) {
 		rate, hasSeries := a.Signals.ErrorRates[member.Name]
-		if a.Signals.LacksBaseline[member.Name] || !hasSeries {
-			rate.Before = int64(spec.One)
+		if a.Signals.LacksBaseline[member.Name] || !hasSeries && a.Agents.ByName[member.Name].GetUnavailable() {
+			sums.hostCount, sums.lossSum = sums.hostCount+1, sums.lossSum+int64(spec.One)
+		} else if hasSeries {
+			sums.hostCount, sums.lossSum = sums.hostCount+1, sums.lossSum+rate.Before
 		}
-		if !rate.IsKnown {
-			if hasSeries || a.Agents.ByName[member.Name].GetUnavailable() {
-				sums.absentCount, sums.absentSum = sums.absentCount+1, sums.absentSum+rate.Before
-			}
-			continue
+		if stageStartRate, found := a.Signals.StageStartErrorRates[member.Name]; found && rate.IsKnown {
+			sums.pairCount, sums.pastSum, sums.stageStartSum = sums.pairCount+1, sums.pastSum+rate.Before, sums.stageStartSum+stageStartRate
 		}
-		stageStartRate, found := a.Signals.StageStartErrorRates[member.Name]
-		if !found {
-			stageStartRate = rate.Before
-		}
-		if a.Signals.LacksBaseline[member.Name] {
-			sums.wasDownCount++
-		}
-		sums.hostCount++
-		sums.pastSum, sums.stageStartSum, sums.currentSum = sums.pastSum+rate.Before, sums.stageStartSum+stageStartRate, sums.currentSum+rate.After
 	}
 	return sums
 }
@@ -69,16 +59,13 @@ func (a *assessment) findCallerBaseline(service *watchedService) (baseline calle
 		return baseline
 	}
 	sums := a.sumCallerRates(service.name)
-	wasDown, tolerance := 2*sums.wasDownCount > sums.hostCount, sums.hostCount*int64(a.Limits.Services[service.name].MaxErrorRate)
-	if count := sums.hostCount + sums.absentCount; baseline.isAffected && wasDown {
-		baseline.loss = (sums.pastSum + sums.absentSum) / count
-	} else if count > 0 {
+	if sums.hostCount > 0 {
 		// Retries can hide the errors of a callee.
-		baseline.loss = min(baseline.loss, (sums.pastSum+sums.absentSum)/count)
+		baseline.loss = min(baseline.loss, sums.lossSum/sums.hostCount)
 	}
-	baseline.hasRecovered = sums.pastSum-sums.stageStartSum > tolerance
-	if (wasDown || baseline.hasRecovered) && health.IsOutageErrorRate(sums.stageStartSum/sums.hostCount) && !a.isCatchUp() {
-		a.outages = append(a.outages, outage{service: service.name, isCaller: true, isRecovering: wasDown && sums.currentSum <= sums.stageStartSum+tolerance})
+	baseline.hasRecovered = sums.pastSum-sums.stageStartSum > sums.pairCount*int64(a.Limits.Services[service.name].MaxErrorRate)
+	if baseline.hasRecovered && health.IsOutageErrorRate(sums.stageStartSum/sums.pairCount) && !a.isCatchUp() {
+		a.outages = append(a.outages, outage{service: service.name, isCaller: true})
 	}
 	return baseline
 }

@@ -40,10 +40,10 @@ func (h *observedHost) getPast() health.Past {
 	return health.PastUp
 }
 
-// hasPastCPU reports whether the reported past CPU is comparable with the current one. That of an outage is so only while it lasts.
+// hasPastCPU reports whether the reported past CPU is comparable with the current one. That of a host that was down is not.
 // A replica reports the CPU of its workload before the rollout.
 func (h *observedHost) hasPastCPU(cohort health.Cohort) bool {
-	return cohort != health.CohortStage || h.getPast() == health.PastUp || h.report.GetCrashLooping() || plan.IsReplicaName(h.name, h.listing.Service)
+	return cohort != health.CohortStage || h.getPast() != health.PastDown || plan.IsReplicaName(h.name, h.listing.Service)
 }
 
 // watchedService is a service with a listed host, or a hard caller of one. A host that moves is in both of its services.

@@ -27,7 +27,11 @@ func (a *assessment) isExplainedByLaterWrites() bool {
 func (a *assessment) omitLaterWrites(service *watchedService) {
 	for index := 0; index < len(a.entries) && len(a.laterStages) > 0; index++ {
 		host, entry := &service.hosts[index], &a.entries[index]
-		if stage := a.laterStages[host.name]; stage == nil || !service.isCaller && (host.listing == nil || stage.ID < host.listing.Stage.ID) {
+		own := a.Stage
+		if host.listing != nil {
+			own = host.listing.Stage
+		}
+		if other := a.laterStages[host.name]; other == nil || other.ID < own.ID || !service.isCaller && host.listing == nil {
 			continue
 		}
 		if entry.RestartCount, entry.ErrorRate = 0, (health.Reading{}); entry.State != health.StateHealthy {

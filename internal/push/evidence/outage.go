@@ -16,12 +16,7 @@ type outage struct {
 	service string
 	// isCaller is true for a caller that has recovered only in part since the start of the rollout. Outage is then empty.
 	isCaller bool
-	// isRecovering is true for such a caller if it was down, and the stage has not raised its errors.
-	isRecovering bool
 }
-
-// isImproved reports whether a reversal may leave the service worse off.
-func (o outage) isImproved() bool { return o.isCaller || o.HasRepairedHost() }
 
 func isRepaired(outages []outage, service string) bool {
 	return slices.ContainsFunc(outages, func(o outage) bool { return o.service == service && o.HasRepairedHost() })
@@ -39,7 +34,7 @@ func (a *assessment) allowForOutages() *assessment {
 		return residual
 	}
 	if !slices.ContainsFunc(a.outages, func(o outage) bool {
-		return o.isRecovering && a.HasRequiredHost || o.NeedsNextStage() && (a.HasRequiredHost || a.hasUnlistedHost(o.service))
+		return o.NeedsNextStage() && (a.HasRequiredHost || a.hasUnlistedHost(o.service))
 	}) {
 		a.isExplained = true
 		return a
@@ -148,7 +143,11 @@ func (a *assessment) omitOutageEffects(service *watchedService, caller callerBas
 		!slices.ContainsFunc(a.entries, func(entry health.Host) bool { return entry.Cohort != health.CohortStage && entry.CPU.IsKnown })
 	// lostMajority is positive if most updated hosts have vanished, which no scale-down explains.
 	lostMajority := 0
+	var peerRateSum, peerCount int64
 	for _, entry := range a.entries {
+		if entry.Cohort == health.CohortOther && entry.State == health.StateHealthy && entry.ErrorRate.IsKnown {
+			peerRateSum, peerCount = peerRateSum+entry.ErrorRate.After, peerCount+1
+		}
 		if entry.Cohort != health.CohortOther && entry.State == health.StateLost {
 			lostMajority++
 		} else if entry.Cohort != health.CohortOther {
@@ -162,7 +161,12 @@ func (a *assessment) omitOutageEffects(service *watchedService, caller callerBas
 		}
 		// A host that served no request cannot do worse. The first ones to return get the load of all.
 		if hasOutage && entry.Cohort != health.CohortOther && service.hosts[index].getPast() == health.PastDown {
-			entry.ErrorRate, entry.StartupTime = health.Reading{}, health.Reading{}
+			if entry.StartupTime = (health.Reading{}); peerCount == 0 {
+				entry.ErrorRate = health.Reading{}
+			} else {
+				// Hosts that serve with the old value show the errors of that load.
+				entry.ErrorRate.Before = max(entry.ErrorRate.Before, min(entry.ErrorRate.After, peerRateSum/peerCount))
+			}
 			if omitFailure(entry); entry.State == health.StateLost && lostMajority < 0 {
 				entry.State = health.StateDown
 			}
@@ -204,7 +208,7 @@ func (a *assessment) hasOutage(service *watchedService) bool {
 
 // describeOutageHold returns "" unless a reversal would restore an outage.
 func (a *assessment) describeOutageHold() string {
-	index := slices.IndexFunc(a.outages, outage.isImproved)
+	index := slices.IndexFunc(a.outages, func(o outage) bool { return o.HasRepairedHost() || o.isCaller && a.Cause == health.CheckErrorRate })
 	if index < 0 || !a.isExplained {
 		return ""
 	}
@@ -225,6 +229,13 @@ func (m *Monitor) checkEndedOutages(a *assessment) string {
 	for _, outage := range a.repairs {
 		if !a.hasHostKey() {
 			continue
+		}
+		// Earlier stages have deferred these excesses, and the last one has no comparison group.
+		if increase := outage.MeasureErrorIncrease(); increase > a.Limits.Services[outage.service].MaxErrorRate {
+			return formatOutageHold(fmt.Sprintf("the error rate is %.1f points above that before the outage", 100*float64(increase)/float64(spec.One)), outage.service)
+		}
+		if outage.HasUnrepairedHosts() {
+			return formatOutageHold("over a quarter of the updated hosts still fail", outage.service)
 		}
 		allowed, cpuFactor := a.Limits.Services[outage.service].Envelope.CPUCost, outage.MeasureCPUFactor()
 		if demandFactor := max(outage.MeasureDemandFactor(), a.InheritedBaselines[outage.service].DemandFactor); demandFactor > health.DemandTolerance {

@@ -13,6 +13,9 @@ import (
 // bisectionCount narrows the start of an outage to an eighth of its duration.
 const bisectionCount = 3
 
+// normalReadingCount is the number of rates before an outage, at doubling ages, of which the lowest is the normal one.
+const normalReadingCount = 5
+
 // findOutageAge returns Result.OutageAge. A time at which the repaired hosts have no series counts as one before the outage.
 // So does one for which the store gives no answer, because the current rates remain evidence.
 func (q *Query) findOutageAge(ctx context.Context, source *store, rates map[string]health.Reading) time.Duration {
@@ -63,7 +66,8 @@ func (q *Query) restoreBaselines(ctx context.Context, source *store, baseline ma
 		return ""
 	}
 	for host, rate := range rates {
-		if baseline[host].isKnown {
+		// An idle host has a series.
+		if _, hadSeries := baseline[host]; hadSeries {
 			majorities[getService(host)]--
 		} else if rate.IsKnown {
 			lacksBaseline[host] = true
@@ -73,12 +77,13 @@ func (q *Query) restoreBaselines(ctx context.Context, source *store, baseline ma
 	var pending []string
 	for host, rate := range rates {
 		wasDown := q.WasDown[host] || lacksBaseline[host] && getService(host) != "" && majorities[getService(host)] > 0
-		if wasDown && rate.IsKnown && (lacksBaseline[host] || health.IsOutageErrorRate(rate.Before)) {
+		if wasDown && rate.IsKnown && (!baseline[host].isKnown || rate.Before > 0) {
 			if rates[host] = (health.Reading{IsKnown: true, After: min(rate.After, int64(spec.One))}); rate.After > 0 {
 				pending = append(pending, host)
 			}
 		}
 	}
+	readingCounts, hasReading := map[string]int{}, map[string]bool{}
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	for age := max(q.Bake, time.Second); len(pending) > 0 && age < 2*rollout.MaxOutageAge; age *= 2 {
@@ -88,12 +93,14 @@ func (q *Query) restoreBaselines(ctx context.Context, source *store, baseline ma
 				return false
 			}
 			rate := rates[host]
-			// Errors may have preceded the crash, so the search goes on until it finds an ordinary rate.
-			if rate.Before == 0 || past[host].errorRate < rate.Before {
+			// Errors may have preceded the crash, so the lowest of several ordinary rates counts.
+			if !hasReading[host] || past[host].errorRate < rate.Before {
 				rate.Before = min(past[host].errorRate, int64(spec.One))
 			}
-			rates[host] = rate
-			return !health.IsOutageErrorRate(rate.Before)
+			if rates[host], hasReading[host] = rate, true; !health.IsOutageErrorRate(rate.Before) {
+				readingCounts[host]++
+			}
+			return rate.Before == 0 || readingCounts[host] == normalReadingCount
 		})
 	}
 	q.raiseBaselinesToPeers(lacksBaseline, rates)

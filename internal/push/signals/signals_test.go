@@ -214,7 +214,7 @@ func TestStageStartErrorRateOmitsASpikeThatHasEnded(t *testing.T) {
 func TestHostsThatWereDownGetTheirErrorRateFromBeforeTheOutage(t *testing.T) {
 	// a and b of web had errors before they crashed. c of db still exported its errors, and e of db is new.
 	query := serveFixedValues(t, "", map[string]string{
-		"errors@-15": "a=0.04 b=0.04 c=0.01", "errors@-7": "a=0.9 b=0.9 c=1", "errors@1": "c=1 d=0.005", "errors@6": "a=0.2 b=0.2 c=0.2 d=0 e=0.2",
+		"errors@-63": "a=0.04", "errors@-15": "a=0.09 b=0.04 c=0.01", "errors@-7": "a=0.9 b=0.9 c=1", "errors@1": "c=1 d=0.005", "errors@6": "a=0.2 b=0.2 c=0.2 d=0 e=0.2",
 	})
 	query.GetService = func(host string) string { return map[bool]string{true: "web", false: "db"}[host < "c"] }
 	query.IsWatched, query.WasDown = func(string) bool { return true }, map[string]bool{"c": true}
