@@ -165,7 +165,7 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Servers | A test of agents with many halts failed once on a stalled disk write. | Developer |
 | Stages | The CPU before an outage is unknown after a day, on a new or older agent, and for Kubernetes replicas. A costly fix of hosts that were all down then completes. | Developer |
 | Stages | After errors at the full CPU, 34 of 500 simulated fixes with twice the CPU complete. The target is 25. | Developer |
-| Stages | The fix of a stalled service with a low CPU and 30% errors waits for its CPU (`stalled-service-holds-fix-for-cpu`). If only a caller was down, its errors can reverse the fix. A fix that crashes less often than a bake lasts, or leaves a caller with the errors of the outage, can complete. | Tester |
+| Stages | A fix that crashes less often than a bake lasts, or leaves a caller with the errors of the outage, can complete. | Tester |
 | Stages | Hosts that join while a stage waits for its own CPU excess keep the failing value. A further stage for them [let more costly values complete](outage-two-baselines.md). | Developer |
 | Stages | With a recording rule that the store does not list, a harmless stage takes 6 minutes, as does the fix of an outage that twin cannot see. | Developer |
 | Stages | The failure of a zone that has over half of the earlier stages' hosts and no comparison host reverses a harmless rollout, as in 0.5.0. | Developer |

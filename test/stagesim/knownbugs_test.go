@@ -1,9 +1,12 @@
 package stagesim
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/kobaltline/twin/api/spec"
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/model/health"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/test/testsupport/knownbug"
 )
@@ -27,4 +30,20 @@ func TestValueThatHangsTheHostsOfOneZoneAfterTheirBakeIsReversed(t *testing.T) {
 		}
 	})
 	knownbug.Expect(t, "hosts-lost-one-stage-later-pass", f.Rollout.Status == plan.StatusComplete && f.countRemovedHosts()["api"] >= 3, "the rollout completes")
+}
+
+func TestFixOfACallerThatWasDownIsNotReversedForItsRemainingErrors(t *testing.T) {
+	f := newTestFleet(t, 1, 3)
+	f.watchCaller()
+	f.exportSeries("")
+	f.Signals.LacksBaseline = map[string]bool{}
+	f.onApply = func(string) {
+		for index := range 12 {
+			name := fmt.Sprint("web", index)
+			f.Signals.ErrorRates[name] = health.Reading{IsKnown: true, After: int64(spec.One) * int64(12-len(f.Records)) / 12}
+			f.Signals.LacksBaseline[name] = true
+		}
+	}
+	f.runFor(100)
+	knownbug.Expect(t, "outage-of-only-a-caller-reverses-fix", f.Rollout.IsReversed, "the fix is reversed")
 }

@@ -415,3 +415,11 @@ func TestControllerSettingIsNotChargedForTheCPUOfASurge(t *testing.T) {
 	}
 	f.expectFinish(12)
 }
+
+func TestFixOfAStalledServiceIsAllowedItsCPUFromBeforeTheOutage(t *testing.T) {
+	for cpu, expectsCompletion := range map[int64]bool{500: true, 1000: false} {
+		f := startRequestErrors(t, spec.One*6/10, 80, cpu)
+		f.runFor(3000)
+		testsupport.AssertEqual(t, f.describeState(), []bool{f.Rollout.IsReversed, f.Rollout.Status == plan.StatusComplete}, []bool{false, expectsCompletion})
+	}
+}
