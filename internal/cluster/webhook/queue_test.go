@@ -3,12 +3,16 @@ package webhook
 import (
 	"log/slog"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/replica"
+	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/test/testsupport"
+	"github.com/kobaltline/twin/test/testsupport/ledgertest"
 )
 
 // scriptedReceiver answers with getStatus, and lists the IDs that it has accepted.
@@ -67,8 +71,11 @@ func TestOutageOfAnyLengthKeepsEveryMessageInOrder(t *testing.T) {
 		for _, outage := range []time.Duration{5 * time.Minute, 2 * maxDeferredAge} {
 			synctest.Test(t, func(t *testing.T) {
 				end := time.Now().Add(outage)
-				r := newScriptedReceiver(func(string) int {
+				r := newScriptedReceiver(func(id string) int {
 					if time.Now().Before(end) {
+						if status == http.StatusServiceUnavailable && id != "a" {
+							t.Fatalf("message %s has overtaken the first one while the receiver is down", id)
+						}
 						return status
 					}
 					return http.StatusOK
@@ -78,4 +85,34 @@ func TestOutageOfAnyLengthKeepsEveryMessageInOrder(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestNextLeaderRepeatsADeferredMessage(t *testing.T) {
+	ctx, store := ledgertest.NewContext(t), &replica.Replica{Ledger: ledgertest.Start(t, 1).Servers[0].Ledger}
+	// runTerm returns the IDs that the receiver has accepted. It fails the first failedCount messages, which are deferred at once.
+	runTerm := func(failedCount int) []string {
+		var failed []string
+		r := newScriptedReceiver(func(id string) int {
+			if len(failed) < failedCount {
+				failed = append(failed, id)
+			}
+			if slices.Contains(failed, id) {
+				return http.StatusInternalServerError
+			}
+			return http.StatusOK
+		})
+		sender := New(Config{Term: &replica.Term{Context: ctx}, Ledger: store})
+		sender.queue = r.deliveryQueue
+		for isIdle := false; !isIdle; {
+			sender.queue.failingSince = time.Now().Add(-deferralDelay)
+			isIdle = testsupport.RequireValue(sender.deliverNextMessage())
+		}
+		return r.accepted
+	}
+	runTerm(0) // It saves the first cursor.
+	for _, name := range []string{"deferred", "later"} {
+		_, _, err := store.CreateToken(ctx, "", name, ledger.RoleViewer, 0, ledger.TokenOrigin{CreatedBy: "operator"})
+		testsupport.RequireNoError(t, err)
+	}
+	testsupport.AssertEqual(t, "accepted message counts by term", []int{len(runTerm(1)), len(runTerm(0)), len(runTerm(0))}, []int{1, 2, 0})
 }
