@@ -48,6 +48,8 @@ type checker struct {
 	rolloutIndex
 	// fleets is keyed by snapshot ID.
 	fleets map[string]*rehearsal.Fleet
+	// lacksFleets is true if the regeneration of a fleet has failed.
+	lacksFleets bool
 }
 
 // CheckHistory runs every check. An error means that a check could not be completed.
@@ -70,6 +72,7 @@ func CheckHistory(ctx context.Context, recorded *history.History) (*Report, erro
 	}
 	if err := c.regenerateFleets(ctx); err != nil {
 		// A wrong verdict or a wrong write can be the reason for which a client failed to read a snapshot.
+		c.lacksFleets = true
 		c.checkFileWrites()
 		return c.report, errors.Join(err, c.checkVerdicts(ctx))
 	}

@@ -274,7 +274,7 @@ func (c *checker) hasStageForWrite(host, key string, held heldValue) bool {
 			case held.possible.start.After(getStageEnd(pushed, index).Add(permitLifetime + eventFlushTime)):
 			case stage.CatchUp || stage.Direction == api.DirectionReverse:
 				isRestoring = true
-			case hasValue && c.fleets[stage.Snapshot] == nil: // The check has failed anyway.
+			case hasValue && c.lacksFleets && c.fleets[stage.Snapshot] == nil: // The check has failed anyway.
 				return true
 			case hasValue && c.listRehearsedHosts(pushed, stage)[host].values[key] == held.value:
 				return true
