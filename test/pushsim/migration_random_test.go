@@ -53,23 +53,25 @@ func TestStoppedRandomHistoriesContinueAfterTheMigration(t *testing.T) {
 	for decoder := json.NewDecoder(testsupport.RequireValue(gzip.NewReader(file))); decoder.More(); {
 		var stopped stoppedHistory
 		testsupport.RequireNoError(t, decoder.Decode(&stopped))
-		t.Run(fmt.Sprint("seed=", stopped.Seed), func(t *testing.T) {
-			t.Parallel()
-			f := migrateStoppedHistory(t, &stopped)
-			f.advanceTime(2 * pollInterval)
-			for _, id := range f.listHaltedRollouts() {
-				f.resumeRollout(id)
-			}
-			f.requireDocuments("after the migration", stopped.Expected)
-			for _, revert := range stopped.Reverts {
-				testsupport.RequireNoError(t, f.revertRollout(revert.ID))
-				f.requireDocuments("after the revert of "+revert.ID, revert.Expected)
-			}
-		})
+		for _, omitsEndedRollouts := range []bool{false, true} {
+			t.Run(fmt.Sprintf("seed=%d/omitted=%t", stopped.Seed, omitsEndedRollouts), func(t *testing.T) {
+				t.Parallel()
+				f := migrateStoppedHistory(t, &stopped, omitsEndedRollouts)
+				f.advanceTime(2 * pollInterval)
+				for _, id := range f.listHaltedRollouts() {
+					f.resumeRollout(id)
+				}
+				f.requireDocuments("after the migration", stopped.Expected)
+				for _, revert := range stopped.Reverts {
+					testsupport.RequireNoError(t, f.revertRollout(revert.ID))
+					f.requireDocuments("after the revert of "+revert.ID, revert.Expected)
+				}
+			})
+		}
 	}
 }
 
-func migrateStoppedHistory(t *testing.T, stopped *stoppedHistory) fleet {
+func migrateStoppedHistory(t *testing.T, stopped *stoppedHistory, omitsEndedRollouts bool) fleet {
 	f := fleet{newWorld(t, stopped.Seed, false, map[string]string{"web": "a", "api": "a", "": "a"})}
 	f.isUnchecked = true
 	t.Cleanup(func() {
@@ -109,7 +111,7 @@ func migrateStoppedHistory(t *testing.T, stopped *stoppedHistory) fleet {
 		f.statuses[id] = converted.Status
 		f.check.RecordRequest(checker.Change{ID: id, Plan: serial})
 		// The migration of a long history omits the ended rollouts, until their reverts.
-		if stopped.Seed%2 == 1 && !converted.Status.IsOpen() {
+		if omitsEndedRollouts && !converted.Status.IsOpen() {
 			delete(decision.Rollouts, id)
 		}
 	}
