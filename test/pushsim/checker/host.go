@@ -21,7 +21,9 @@ type Host struct {
 	// hasLostData is true once the agent may have forgotten a write.
 	hasLostData bool
 	// hasUnknownPast is true once the ledger may be unable to tell the host's outdated values from edits.
-	hasUnknownPast bool
+	// rewrittenLeaves holds the leaves that twin has written since, whose values it knows again.
+	hasUnknownPast  bool
+	rewrittenLeaves []string
 	// written holds what twin has written and is still there, and overwritten the host's own values that twin has replaced.
 	written, overwritten Document
 	hasHeld, wasWritten  map[pathValue]bool
@@ -70,12 +72,17 @@ func (c *Checker) RecordRemoval(host *Host) {
 // RecordOldDisk follows the return of an earlier data directory, which hides a reimage since the host's last report.
 func (c *Checker) RecordOldDisk(host *Host) {
 	c.RecordNewIdentity(host)
-	host.hasUnknownPast = true
+	host.hasUnknownPast, host.rewrittenLeaves = true, nil
+}
+
+// mayBeOutdated reports whether the ledger may take an outdated value of leaf for an edit.
+func (h *Host) mayBeOutdated(leaf string) bool {
+	return h.hasUnknownPast && (h.written[leaf] == "" || !slices.Contains(h.rewrittenLeaves, leaf))
 }
 
 // RecordAdoptedDrift precedes a decision that may commit the drift of a leaf. It may be an outdated value if the ledger lacks the host's past.
 func (c *Checker) RecordAdoptedDrift(name, leaf string) {
-	if host := c.hosts[name]; host != nil && host.hasUnknownPast {
+	if host := c.hosts[name]; host != nil && host.mayBeOutdated(leaf) {
 		host.foreignLeaves = append(host.foreignLeaves, leaf)
 	}
 }
@@ -141,7 +148,7 @@ func (c *Checker) CheckFinalFile(host *Host, drifted []string) {
 		skipped = append(skipped, c.options.SecretPaths...)
 	}
 	for _, leaf := range listDifferences(expected, host.file) {
-		if host.hasUnknownPast && isRelated(leaf, drifted) {
+		if host.mayBeOutdated(leaf) && isRelated(leaf, drifted) {
 			continue
 		}
 		value := host.file[leaf]
@@ -159,7 +166,7 @@ func (c *Checker) CheckFinalFile(host *Host, drifted []string) {
 	}
 	for _, leaf := range drifted {
 		isOwnWrite := c.isPushedOnly(host.Service, leaf, host.file[leaf]) && host.written[leaf] != ""
-		if isOwnWrite && !host.hasUnknownPast && !isRelated(leaf, host.foreignLeaves) && !isRelated(leaf, c.touchedPaths) {
+		if isOwnWrite && !host.mayBeOutdated(leaf) && !isRelated(leaf, host.foreignLeaves) && !isRelated(leaf, c.touchedPaths) {
 			c.Failf("final: twin names its own write of %s on %s as drift", leaf, host.Name)
 		}
 	}

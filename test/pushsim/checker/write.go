@@ -65,6 +65,7 @@ func (c *Checker) CheckWrite(w Write) {
 		host.written[leaf], host.hasHeld[pathValue{leaf: leaf, value: w.File[leaf]}] = w.File[leaf], true
 		host.wasWritten[pathValue{leaf: leaf, value: w.File[leaf]}] = true
 		host.wasReplaced[pathValue{leaf: leaf, value: host.file[leaf]}] = true
+		host.rewrittenLeaves = append(host.rewrittenLeaves, leaf)
 		delete(host.editTimes, leaf)
 	}
 	host.file = w.File
