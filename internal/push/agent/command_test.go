@@ -78,6 +78,8 @@ func TestReloadOfAKilledAgentHasATimeout(t *testing.T) {
 	if lock := newReloadTarget(directory, "true", time.Millisecond).lockReload(); lock != nil {
 		defer lock.Close()
 	}
+	// A command that is still alive now succeeds, before its own timeout kills it.
+	testsupport.RequireNoError(t, os.WriteFile(filepath.Join(directory, "release"), nil, 0o600))
 	if err := <-result; err == nil || err.Error() != "signal: killed" {
 		t.Errorf("the earlier command ended with %v; expected it to be killed", err)
 	}
