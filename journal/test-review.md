@@ -197,3 +197,50 @@ This reviewer changed the first three tests, and they have had no second reader.
 | `TestStagesUnderDisturbances/added-pods` | One failure is significant among at most 10 updated replicas. The test raced a bake of 2 s, and its eviction came in the stage of 11. | The seventh pod stays in its start until the eviction. With 7 s of delay before that, the old test fails and the new one passes. |
 | `TestEachPlantedBugMatchesTheSource` | The lines of two planted bugs had changed. | New anchors. `chunks-not-replicated` is detected. `agent-writes-another-value` stalls a rollout, so `progress` reports it instead of `config-files`, as at cd483d80. |
 | `TestAnAutoscalerNeedsTheTelemetryOfItsInputs` | A Python controller exceeded its 10 s, at a load average above 200 on 32 cores. That load is the probable cause; it did not repeat. | None |
+
+## The tests that changed after 47b591d7
+
+A reviewer of tests (a model) that wrote none of the changes read every removed or modified line of the tests and checkers, up to f646a15a. Rows that name no run were only read.
+
+| Test and change | Conclusion |
+|---|---|
+| `api/spec/spelling_test.go`: 24d94d03 created a file of that name, and so deleted ten tests, two of them of secrets | **Lost, restored.** They pass. A comparison of all test names found no other such loss. |
+| `pushsim`: a host with an old disk or a removed record may end with named drift, adopted drift, or its own write as drift | **Too wide, repaired.** The excuse lasted for ever. It now ends for a value that twin has written since. 1,000 seeds, the pinned ones and 9100709 pass. |
+| `pushsim`: a kept value of another service's change, in a reverted key | Justified: that key has no default, twin has not written the value, and the host's service has never pushed it. |
+| `pushsim`: two of five seeds have other operations | Justified: [scripted cases](pinned-seeds.md) replace the pinned seeds. An old file counts as an edit, so those histories check fewer final values. |
+| `TestStoppedRandomHistories...`: odd seeds convert ended rollouts only at their reverts | **Weaker, repaired.** Each history now runs in both ways. All 19 earlier histories are unchanged. |
+| Fault checker: a write whose stage has no fleet passes | **Too wide, repaired.** It now needs a failed regeneration, which fails the check. |
+| Fault checker: `started_at` of a queued start | Justified: both times are write-once, and a queued start after its start is a violation. |
+| Fault checker: the ageing load's inert keys | As strict: no earlier key has that prefix, and each write of them still needs its stage. |
+| `scripts/check-upgrade a6dcb8e` stops all processes | As strict for the data: it has the same load, `checkLedger` and `checkHosts`. Each test that needs a release matches one of the two patterns. |
+| `TestReusedKeySkipsNoRequestAfterAnUpgrade`, and two assertions of outcomes of ledger version 2 | Weaker, by a [decision](old-processes.md): a request of 0.3.0 that is retried after the upgrade acts again. |
+| `TestStoredDataOfEachReleaseOpensWhole` ignores `state` after a restore, and a null `old` | As strict: both concern only the new archive of 0.5.0. |
+| `TestControllerStaysInForceAfterAnUpgrade`, the tests of agents without an instance | Justified: the states that they tested are no longer supported. |
+| The oracle also runs the faults of the part that failed | Its three new labels are its own measurements, with its own random numbers. But a label now depends on the verdict: a change that passes gets no such run, so "0 of 129" cannot count harm under a part's faults. The manual says so. Not repaired: each of up to 256 parts would need the oracle. |
+| `TestAnEditDoesNotNarrowTheFaultsThatTestAnUpgrade` expects no approval | Justified: the approval stood in for the upgrade's own faults, and the harmful upgrade must fail under those. |
+| `TestChartIsRenderedWithItsDependencies` expects an approval; the row "unused variable" | Stricter: each turns a pass into an approval, and a row keeps the pass. |
+| `TestFixOfAnOutageStillReversesIfItsHostsFail`: its earlier input waits | Justified by the manual's rule for outages. It must not complete, and a new row needs the reversal. |
+| `TestStageOfAnIncidentIsAlsoRehearsedWithTheAdmittedEdits`, `TestCallerThatWasDownRecovers...`, `TestHostsAddedToSaturatedOnesAreNoCost` | They were new, and their rules were undone. |
+| Expected failures that became tests, or got a narrower input; the other checks of `pushsim`, `faults` and `gate` | Stricter |
+| The previous reviewer's `added-pods`, two anchors, and exit code 1 for the upgrade | As strict: the eviction still meets an open stage, no bake or expectation changed, and each anchor plants the same bug. |
+
+### Failures of CI at 2073c7a2
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestCheckFindsADependencyOnAFutureDate` | [The product's](bugs/controller-may-depend-on-date.md): a timeout passed a slow controller. | The check waits as for any batch. The tests of dates allow a minute for one, instead of 10 s. |
+| `TestScenarioPageExplainsAFailure` | By the page's text and its code, not reproduced: the test clicked the link in the queue while a poll moved its row. | It waits for the row among the finished ones. |
+
+### New tests without their fixes
+
+Each fix was removed in a build. The tests of the following then failed or timed out:
+revocations, operator tokens and issuers after a restore (7 tests), a follower that cannot answer, a token's premise, a late approval, the console's cookie, a shared pair, a worker's memory (2),
+deferred messages, the event log, slow stages (2), expired stages, the hourly action, the order of reloads, second links, a busy store's status, the queue of edits, an omitted rollout, verdicts (6), mixes (4), searches (2) and outcomes.
+
+| Test that passed | Why | Repair, seen to fail |
+|---|---|---|
+| `TestReloadOfAKilledAgentHasATimeout` | The command's own timeout killed it a minute later. | A command that is still alive succeeds. |
+| `TestOutageOfAnyLengthKeepsEveryMessageInOrder`, if status 503 defers messages | Deferred messages are repeated in order too. | No later message may be tried during that outage. |
+| All tests of the webhook, if the saved cursor passes a deferred message | None had a second leader, which would have lost it. | `TestNextLeaderRepeatsADeferredMessage` |
+
+No test reaches `convertOmittedRollout` in a server: `pushsim` has a copy of its steps.
