@@ -7,3 +7,4 @@
   In a script that only runs such a one, assignments count anywhere in a line. More parsing was rejected, because a shell has too many ways to pass a value.
 - Test: `TestEachLineOfADeployingScriptCounts`.
 - Cost: Any edit of a Makefile or a pipeline with a deploying command needs an approval or an `ignore` entry.
+  Of the 300 commits in [review-accounting.md](../review-accounting.md), 30 edit other lines of such a file, many in end-to-end tests. That is an estimate from the diffs, without `ignore`, and some of them needed an approval before.
