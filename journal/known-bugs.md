@@ -113,7 +113,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K97 | Lead: a catch-up's event named no rollout in seed 6 of `scripts/check-faults` | Not reproduced | Only by reading: in that workload a value lacks a rollout only if a start has made it the default, which K40 ended. The checker still reports such an event, and seed 6 was not rerun. |
 | K98 | Leads: a revert restored a drifted value; a start made another zone's drift an override | Fixed | `TestStartKeepsTheDriftOfOtherZones`. A revert restores the drift that an approved start has saved, which the history now shows: `TestHistoryHasTheEditsThatAStartSaves`. |
 | K99 | Leads: after two restores, a key stayed unset (`revert-unsets-adopted-member`), and a lost removal was no drift | Fixed | `TestRepeatedRestoresOfARandomHistoryLoseNoValue`. It showed the second only on hosts that were behind at the backup. |
-| K100 | Lead: rehearsals on the conservative engine stayed unfinished (`conservative-rehearsals-stay-unfinished`) | Not reproduced | All 47 ended under faults on idle cores. On a saturated machine they take minutes. |
+| K100 | Lead: rehearsals on the conservative engine stayed unfinished (`conservative-rehearsals-stay-unfinished`) | Not reproduced | All 47 ended under faults on idle cores. On a saturated machine they take minutes. The one with a record was still computing. |
 | K101 | Two golden digests changed without a traced cause (11539bba) | Fixed | No fault: 523d7ad4 reordered the interactions of a verdict on purpose. Its parent gives both old digests, and it gives both new ones. |
 | K102 | Lead: other services' harmless edits hide harm near the margin; the benchmark has no bundles | Partly fixed | `TestAHarmfulChangeStaysBlockedBesideOtherEdits`, and the benchmark has bundles. An edit of over 64 services is still sampled. On a `busy` fleet, three of the four weakened protections fail for all services, and `drain_time: 0s` still passes. |
 | K103 | The push simulator lacks dotted names and old disks, and judges no edited path or final file after a restore | Fixed | It judges edited paths, and `TestRestoreOfARandomHistoryChangesNoFile` final files. Two of five random histories have a dotted name, old data directories and old files. |
@@ -174,5 +174,5 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Tests | One rule that a [pinned seed](pinned-seeds.md) found has no test that fails without it. | Developer |
 | Tests | No search or fault plan has a storm of connections. One comparison of the [pools' trace](pool-trace.md) is neither tested nor shown redundant. | Developer |
 | Tests | `TestAnAutoscalerNeedsTheTelemetryOfItsInputs` failed once at a load average above 200, when its controller passed the timeout of 10 s. | Developer |
-| Verdicts | By reading: an upgrade to a quarantined executable can still rehearse as `pass`, and only the gate refuses it. | Tester |
+| Verdicts | By reading: an upgrade of a controller that is a fix becomes no reference for later small steps. | Tester |
 | Verdicts | Three edits, or two services of one edit, are no part, so further edits may hide their joint harm. | Developer |

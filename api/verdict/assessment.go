@@ -76,6 +76,7 @@ type AssessmentPart struct {
 	Unexercised []UnverifiedKey `json:"unexercised,omitempty"`
 	Envelope    *spec.Envelope  `json:"envelope,omitempty"`
 	// FixedServices lists the first of FixedCount changed services for which the change improves a check by more than its margin.
+	// The empty name is the platform.
 	FixedServices []string `json:"fixed_services,omitempty"`
 	FixedCount    int      `json:"fixed_count,omitempty"`
 	// Remedy is nil in a passing verdict.

@@ -81,6 +81,9 @@ func TestGateRefusesAnUpgradeThatWasQuarantinedAfterItPassed(t *testing.T) {
 	clustertest.RunJSON[any](t, cluster, 0, "snapshot", "create",
 		createFleet(t, controllertest.GetExecutable(t, controllertest.Stock), "repair: {executable: ./custom}"))
 	requireOutput(t, cluster, "of the change is quarantined", "rollout", "start", rehearsalID)
+	fleet = createFleet(t, nil, "")
+	writeUpgrade(t, fleet, "next", executable)
+	testsupport.AssertEqual(t, "later rehearsal", rehearseChange(t, cluster, fleet, "next", exitNoAnswer).Status, "incomplete")
 }
 
 func TestUpgradeToAnAutoscalerThatNeverScalesFails(t *testing.T) {

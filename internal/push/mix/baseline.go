@@ -16,19 +16,20 @@ import (
 func (s *service) addReferences(pushes []snapshot.Push) []snapshot.Push {
 	references := s.Record.SelectReferences()
 	baseline, fix := s.resolveBaseline(references.Baseline), s.listFixPushes(references.LatestFix)
-	if len(pushes) == 0 && len(baseline)+len(fix) > 0 {
+	var factors map[string]spec.Ratio
+	if accepted := references.Baseline; accepted != nil && (len(baseline) > 0 || !accepted.HasOwnValues()) {
+		factors = accepted.CallFactors
+	}
+	if len(pushes) == 0 && len(baseline)+len(fix)+len(factors) > 0 {
 		pushes = []snapshot.Push{{Service: s.name, AppliedUnixMilli: alwaysApplied}}
 	}
 	if len(pushes) > 0 {
-		pushes[0].Baseline, pushes[0].LatestFix = baseline.toEdit(), fix
-	}
-	if len(pushes) > 0 && len(baseline) > 0 && references.Baseline != nil {
-		pushes[0].AcceptedCallFactors = references.Baseline.CallFactors
+		pushes[0].Baseline, pushes[0].LatestFix, pushes[0].AcceptedCallFactors = baseline.toEdit(), fix, factors
 	}
 	return pushes
 }
 
-// markConcurrent says in push whether the service has modelled values that the start of rollout was not rehearsed with, and whether an `accept` covers some.
+// markConcurrent says in push whether the service has modelled values that the start of rollout was not rehearsed with.
 func (s *service) markConcurrent(push *snapshot.Push, rollout *plan.Rollout, hasHostValues bool) {
 	push.IsConcurrent = s.Record.ModelNumber > rollout.Sequence || hasHostValues && slices.ContainsFunc(s.Revision.ListScopes(), func(scope revision.Scope) bool {
 		return slices.ContainsFunc(s.Revision.SelectConfig(scope), func(setting revision.Setting) bool {
@@ -36,12 +37,36 @@ func (s *service) markConcurrent(push *snapshot.Push, rollout *plan.Rollout, has
 			return isAborted && s.recording.IsModelled(setting.Path)
 		})
 	})
-	push.IsAccepted = hasHostValues && slices.ContainsFunc(s.Record.AcceptedAborts, s.Record.HasOverride)
-	for _, running := range s.Running {
-		if running.Rollout.ID != rollout.ID && len(running.Holders) > 0 && slices.ContainsFunc(running.Paths, s.recording.IsModelled) {
-			push.IsConcurrent, push.IsAccepted = true, push.IsAccepted || slices.Contains(running.Rollout.AcceptedServices, s.name)
+	push.IsConcurrent = push.IsConcurrent || len(s.listConcurrentRollouts(s.Running, rollout)) > 0
+}
+
+// listConcurrentRollouts returns the rollouts of targets, other than own, whose modelled values some hosts hold.
+func (b *builder) listConcurrentRollouts(targets []plan.RunningTarget, own *plan.Rollout) (rollouts []*plan.Rollout) {
+	for _, running := range targets {
+		if running.Rollout.ID != own.ID && len(running.Holders) > 0 && slices.ContainsFunc(running.Paths, b.recording.IsModelled) {
+			rollouts = append(rollouts, running.Rollout)
 		}
 	}
+	return rollouts
+}
+
+// findAcceptingServices returns the services, and the platform as "", that the `accept` of an unfinished or aborted rollout other than own covers.
+// The hosts that hold its values may belong to another service.
+func (b *builder) findAcceptingServices(config plan.FleetConfig, own *plan.Rollout) map[string]bool {
+	isAccepting, names, isVisited := map[string]bool{}, slices.Sorted(maps.Keys(config)), map[string]bool{}
+	isHeld := func(rolloutID string) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return config[name].Record.HasOverride(rolloutID) })
+	}
+	for _, name := range names {
+		isAccepting[name] = isAccepting[name] || slices.ContainsFunc(config[name].Record.AcceptedAborts, isHeld)
+		for _, rollout := range b.listConcurrentRollouts(config[name].Running, own) {
+			for index := 0; !isVisited[rollout.ID] && index < len(rollout.AcceptedServices); index++ {
+				isAccepting[rollout.AcceptedServices[index]] = true
+			}
+			isVisited[rollout.ID] = true
+		}
+	}
+	return isAccepting
 }
 
 // isRestated reports whether a person has given key another value in fleet.yaml than it had before its pushes, and at reference, which may be nil.
@@ -136,14 +161,14 @@ func ListFixedServices(verdicts map[string]ledger.Verdict, targets []plan.Target
 		fixed.Add(saved.Canonical)
 	}
 	for _, target := range targets {
-		if target.Service != "" && fixed.Contains(target.Service) {
+		if fixed.Contains(target.Service) {
 			services = append(services, target.Service)
 		}
 	}
 	return services
 }
 
-// ListAcceptedServices returns the sorted services of targets whose baseline accept moves: those that it names, and those whose modelled
+// ListAcceptedServices returns the sorted services whose baseline accept moves: those that it names, and those of targets whose modelled
 // edits may cause the accepted harm: to the whole fleet, to a direct or indirect caller or callee, or as the only such edits.
 // The edits of the platform may cause harm to any service.
 func ListAcceptedServices(fleet *snapshot.Fleet, accept []spec.Acceptance, targets []plan.Target) (services []string) {
@@ -153,6 +178,9 @@ func ListAcceptedServices(fleet *snapshot.Fleet, accept []spec.Acceptance, targe
 	isNamed := map[string]bool{}
 	for _, acceptance := range accept {
 		isNamed[acceptance.Service] = true
+		if _, isRecorded := fleet.FindService(acceptance.Service); isRecorded {
+			services = append(services, acceptance.Service)
+		}
 	}
 	callers, callees := indexCalls(fleet)
 	var modelled []string

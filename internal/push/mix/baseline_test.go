@@ -1,6 +1,7 @@
 package mix
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -77,7 +78,7 @@ func TestAcceptMovesTheBaselineOfAnIndirectCause(t *testing.T) {
 	}
 	description.Calls = []snapshottest.Call{{Caller: "web", Callee: "api", Share: 1}, {Caller: "api", Callee: "db", Share: 1}}
 	recording := snapshottest.New(t, description)
-	for _, test := range []struct{ edited, accepted, expected string }{{"idle web", "db", "web"}, {"db idle", "web", "db"}, {"idle", "db", "idle"}} {
+	for _, test := range []struct{ edited, accepted, expected string }{{"idle web", "db", "db web"}, {"db idle", "web", "db web"}, {"idle", "db", "db idle"}} {
 		var targets []plan.Target
 		for service := range strings.FieldsSeq(test.edited) {
 			targets = append(targets, plan.Target{Service: service, Edits: []plan.Edit{{Path: "call_factor", Value: "2"}}})
@@ -141,4 +142,53 @@ func TestAnAcceptStoresTheCallsOfEarlierPushes(t *testing.T) {
 	testsupport.AssertEqual(t, "factors", f.pinCommitted().GetAcceptedCallFactors("db"), map[string]spec.Ratio{"web": 2 * spec.One})
 	f.revertRollout(accepted)
 	testsupport.AssertEqual(t, "factors after the revert", f.pinCommitted().GetAcceptedCallFactors("db"), nil)
+}
+
+func TestAnAcceptMovesTheBaselineOfANamedServiceThatItDoesNotEdit(t *testing.T) {
+	for _, hasOwnPush := range []bool{false, true} {
+		f := newTestFleet(t, snapshottest.Fleet{
+			Services: []snapshottest.Service{{Name: "api", HostCount: 3, CPU: 0.4}, {Name: "batch", HostCount: 3, CPU: 0.4}, {Name: "db", HostCount: 3, CPU: 0.4}},
+			Calls:    []snapshottest.Call{{Caller: "api", Callee: "db", Share: 0.5}, {Caller: "batch", Callee: "db", Share: 0.5}},
+		})
+		acceptedCost := spec.One
+		if f.commitChange("services: [api], set: {call_factor: 2}"); hasOwnPush {
+			f.commitChange("services: [db], set: {cpu_cost: 2}")
+			acceptedCost = 2 * spec.One
+		}
+		assertBaseline := func(name string, cost spec.Ratio, factors map[string]spec.Ratio) {
+			pinned := f.pinCommitted()
+			testsupport.AssertEqual(t, "cost "+name, testsupport.RequireValue(pinned.Config.Resolve("db", spec.Inferred{}, pinned.ListBaselineEdits("db")...)).CPUCost, cost)
+			testsupport.AssertEqual(t, "factors "+name, pinned.GetAcceptedCallFactors("db"), factors)
+		}
+		pinned, accept := &f.pinCommitted().Fleet, []spec.Acceptance{{Service: "db"}}
+		request := plan.Request{AcceptedServices: ListAcceptedServices(pinned, accept, []plan.Target{{Service: "batch", Edits: []plan.Edit{{Path: "call_factor", Value: "2"}}}})}
+		request.AcceptedCallFactors = ListAcceptedCallFactors(pinned, accept, request.AcceptedServices)
+		accepted := f.commitRollout(f.startChange(parseChange("services: [batch], set: {call_factor: 2}"), request))
+		assertBaseline("after the accept", acceptedCost, map[string]spec.Ratio{"api": 2 * spec.One})
+		f.revertRollout(accepted)
+		assertBaseline("after the revert", spec.One, nil)
+	}
+}
+
+func TestAStageIsNotChargedWithAnUnfinishedAccept(t *testing.T) {
+	for _, acceptedServices := range [][]string{nil, {"", "web"}} {
+		for _, isAborted := range []bool{false, true} {
+			f := newSmallFleet(t)
+			f.commitChange("services: [web], set: {cpu_cost: 1.1}")
+			other := f.startOnFiles("services: all, set: {platform.provision_time: 30m}", "")
+			rollout, _ := f.state.GetRollout(other)
+			rollout.AcceptedServices = acceptedServices
+			if f.reportValues("api", "platform.provision_time: 30m", 0); isAborted {
+				f.abortRollout(other)
+			}
+			live, _ := f.pinStage(f.startRollout("services: [api], set: {drain_time: 11s}"), "api-0001")
+			isChanged := func(edits []spec.Edit) bool {
+				return testsupport.RequireValue(live.Config.Resolve("api", spec.Inferred{}, edits...)).Platform.ProvisionTime == 30*spec.Minute
+			}
+			isAccepted := acceptedServices != nil
+			testsupport.AssertEqual(t, fmt.Sprint("control, baseline, and marks of web and api with ", acceptedServices, isAborted),
+				[4]bool{isChanged(live.ListCurrentEdits("api", nil)), isChanged(live.ListBaselineEdits("api")), live.HasAcceptedPush("web"), live.HasAcceptedPush("api")},
+				[4]bool{true, isAccepted, isAccepted, false})
+		}
+	}
 }

@@ -1,12 +1,14 @@
 package mix
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 
 	"github.com/kobaltline/twin/api/spec"
 	"github.com/kobaltline/twin/internal/fleet/snapshot"
 	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/internal/rehearsal/verdict"
 	"github.com/kobaltline/twin/internal/store/ledger"
 	"github.com/kobaltline/twin/test/testsupport"
 	"github.com/kobaltline/twin/test/testsupport/snapshottest"
@@ -81,4 +83,22 @@ func TestAnAdoptionIsNoFixAndHidesNone(t *testing.T) {
 func TestEveryRolloutOfAnEarlierModelVersionIsAFix(t *testing.T) {
 	saved := map[string]ledger.Verdict{"surge-fleet": {Canonical: []byte(`{"result":"pass","model_version":6,"assessment":{"edit_count":1}}`)}}
 	testsupport.AssertEqual(t, "fixed services", ListFixedServices(saved, []plan.Target{{}, {Service: "db"}}), []string{"db"})
+}
+
+func TestAFixOfThePlatformIsAReference(t *testing.T) {
+	s := newStepSeries(t, snapshottest.Service{HostCount: 9, CPU: 0.2}, `
+defaults: {platform.provision_time: 3h}
+services: {db: {autoscaler.enabled: true, autoscaler.min_hosts: 9, autoscaler.max_hosts: 18, autoscaler.target_cpu: 0.7}}`)
+	buildChange := func(value string) *spec.Change {
+		return parseChange("services: all, set: {platform.provision_time: " + value + "}")
+	}
+	evaluateValue := func(value string) verdict.Verdict {
+		return s.evaluateChange(s.pinCommitted(), buildChange(value), "changed-load-ramp")
+	}
+	saved := map[string]ledger.Verdict{"": {Canonical: testsupport.RequireValue(json.Marshal(evaluateValue("4m")))}}
+	s.commitRollout(s.startChange(buildChange("4m"), plan.Request{FixedServices: ListFixedServices(saved, []plan.Target{{}, {Service: "db"}})}))
+	testsupport.AssertEqual(t, "first step", evaluateValue("4m10s").Result, verdict.Pass)
+	s.commitRollout(s.startChange(buildChange("40m"), plan.Request{}))
+	testsupport.AssertEqual(t, "last step", evaluateValue("40m10s").Result, verdict.Fail)
+	testsupport.AssertEqual(t, "step back", evaluateValue("39m").Result, verdict.Pass)
 }

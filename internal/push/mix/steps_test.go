@@ -54,6 +54,10 @@ func (s *stepSeries) passesScenario(settings, name string) bool {
 
 func (s *stepSeries) evaluateScenario(settings, name string) verdict.Verdict {
 	pinned, change := s.pinChange(settings)
+	return s.evaluateChange(pinned, change, name)
+}
+
+func (s *stepSeries) evaluateChange(pinned *snapshot.Snapshot, change *spec.Change, name string) verdict.Verdict {
 	source := testsupport.RequireValue(spec.SelectScenarios(scenario.ListBuiltIn(), []string{name}))
 	outcome := testsupport.RequireValue(rehearsal.Executor{}.Evaluate(s.t.Context(), testsupport.RequireValue(rehearsal.NewFleet(pinned)), change, &source[0]))
 	return outcome.Verdict

@@ -329,3 +329,33 @@ func TestCallsThatAPushHasRemovedAreNoRestoredTraffic(t *testing.T) {
 		}
 	}
 }
+
+func TestTheEndOfAnOutageIsNoCostOfItsFix(t *testing.T) {
+	const fixTime = 5*time.Hour + 30*time.Minute
+	for name, test := range map[string]struct {
+		duration                     time.Duration
+		normalCPU, cpu, cpuAfterPush float64
+		isCharged                    bool
+	}{
+		"a short outage":        {12 * time.Minute, 0.45, 0.15, 0.45, false},
+		"an outage":             {32 * time.Minute, 0.45, 0.15, 0.45, false},
+		"a long outage":         {3 * time.Hour, 0.45, 0.15, 0.45, false},
+		"a fix that has a cost": {32 * time.Minute, 0.45, 0.15, 0.64, true},
+		"no outage":             {0, 0.45, 0, 0.64, true},
+	} {
+		fleet := newCallerFleet(t, idleService, snapshottest.Service{HostCount: 12, GetCPU: func(_ int, at time.Duration) float64 {
+			switch {
+			case at >= fixTime:
+				return test.cpuAfterPush
+			case at >= fixTime-test.duration:
+				return test.cpu
+			}
+			return test.normalCPU
+		}}, "")
+		pushed := derivePushes(fleet, snapshot.Push{Service: "db", AppliedUnixMilli: fleet.Snapshot.SampleTime(0).Add(fixTime).UnixMilli(), IsUnmeasured: true})
+		result := rehearseChange(t, pushed, parseChange(pushed, "services: [db], set: {image: v3}"), "surge-fleet")
+		if len(result.failed) > 0 || result.isPlainPass() == test.isCharged {
+			t.Errorf("%s: failures %v and unverified keys %v", name, result.failed, result.Unverified)
+		}
+	}
+}

@@ -18,7 +18,7 @@ const (
 )
 
 // listFixedServices returns the changed services with a check, of their own or of a callee, that a deployed scenario improves
-// by more than its margin. A lower cost does not count, or each cut of the size would be the reference of the next.
+// by more than its margin, after the platform as "" if the change edits it and improves any check. A lower cost does not count, or each cut of the size would be the reference of the next.
 func (e *Evaluation) listFixedServices() (names []string) {
 	if e.run.Mode != spec.ModeDeployed || !e.needsAssessment() {
 		return nil
@@ -34,6 +34,9 @@ func (e *Evaluation) listFixedServices() (names []string) {
 		if current.Check != CheckCost && (isConsistent || current.getBound(clearingErrorCount) < -spec.One) {
 			isImproved[current.Service] = true
 		}
+	}
+	if len(isImproved) > 0 && e.editsPlatform() {
+		names = append(names, "")
 	}
 	for index := 0; len(isImproved) > 0 && index < len(e.effects.Services); index++ {
 		service := e.effects.Services[index].Service
@@ -71,8 +74,8 @@ func (s *FixedSet) Add(encoded []byte) {
 	s.names = slices.Compact(slices.Sorted(slices.Values(append(s.names, part.FixedServices...))))
 }
 
-// Contains reports whether the change fixes a service that it edits.
+// Contains reports whether the change fixes a service that it edits. The platform, which is "", counts only if it is listed.
 func (s *FixedSet) Contains(service string) bool {
 	_, isListed := slices.BinarySearch(s.names, service)
-	return s.isAll || isListed
+	return s.isAll && service != "" || isListed
 }

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/kobaltline/twin/api/spec"
@@ -15,6 +16,8 @@ const (
 	rolloutSpanCount = 2
 	// comparedSpanCount spans on each side of those are compared.
 	comparedSpanCount = 2
+	// normalSpanCount spans before a drop have the CPU from which it fell.
+	normalSpanCount = 12
 	// minInferredFactor is the smallest step of the CPU, up or down, that counts. journal/bugs/unmeasured-opaque-steps-add-up.md has the error rates.
 	minInferredFactor = spec.One * 11 / 10
 )
@@ -50,10 +53,32 @@ func listInferredCosts(prepared *model.Prepared, service int) []snapshot.Unrecor
 			continue
 		}
 		if factor := computeCPUStep(prepared, service, before, after); factor >= minInferredFactor || factor > 0 && multiply(factor, minInferredFactor) <= spec.One {
+			// A rise may only end an outage. The samples before that have the CPU of now.
+			if sample, drop := findEarlierDrop(prepared, service, before, factorsBySample); factor > spec.One && multiply(drop, minInferredFactor) <= spec.One {
+				factorsBySample[sample] = []spec.Ratio{max(drop, divide(int64(spec.One), int64(factor)))}
+			}
 			factorsBySample[findSpanSample(fleet, after.start-1)] = []spec.Ratio{factor}
 		}
 	}
 	return fleet.AccumulateCosts(factorsBySample)
+}
+
+// findEarlierDrop returns the end of the deepest abrupt drop of a service's CPU that lasts until low, and that is no step of factorsBySample.
+// The drop is 1 if there is none. It is measured against normalSpanCount spans, so the end of a short peak is none.
+func findEarlierDrop(prepared *model.Prepared, service int, low spanRange, factorsBySample map[int][]spec.Ratio) (sample int, drop spec.Ratio) {
+	fleet, knownSamples := &prepared.Snapshot.Fleet, slices.Sorted(maps.Keys(factorsBySample))
+	drop = spec.One
+	for onset := 1; onset+1 < low.end; onset++ {
+		before, after := spanRange{max(0, onset-comparedSpanCount), onset}, spanRange{onset + 1, min(low.end, onset+1+comparedSpanCount)}
+		isKnown := func(known int) bool {
+			return findSpanSample(fleet, before.start) <= known && known <= findSpanSample(fleet, after.end)
+		}
+		abrupt, lasting := computeCPUStep(prepared, service, before, after), computeCPUStep(prepared, service, spanRange{max(0, onset-normalSpanCount), onset}, low)
+		if min(abrupt, lasting) > 0 && max(abrupt, lasting) < drop && !slices.ContainsFunc(knownSamples, isKnown) {
+			sample, drop = findSpanSample(fleet, after.end), max(abrupt, lasting)
+		}
+	}
+	return sample, drop
 }
 
 func findSpanSample(fleet *snapshot.Fleet, span int) int {

@@ -180,7 +180,16 @@ func TestOtherVersionsDoNotHideTheJointHarmOfAPlatformKeyAndAnEdit(t *testing.T)
 
 func TestTwoEditsGetTheirOwnFaultsBesideOthers(t *testing.T) {
 	// The larger fleet has more pairs of edits than get faults of their own.
-	for _, otherCount := range []int{5, 12} {
+	for _, test := range []struct {
+		otherCount        int
+		edits, otherValue string
+	}{
+		{5, "{services: [db], multiply: {cpu_cost: 1.15}}, {services: [front], multiply: {cpu_cost: 1.3}}", "queue_limit: %d"},
+		{12, "{services: [db], multiply: {cpu_cost: 1.15}}, {services: [front], multiply: {cpu_cost: 1.3}}", "queue_limit: %d"},
+		{5, "{services: [db], set: {image: v2}}, {services: [front], set: {call_factor: 3}}", "image: v%d"},
+		{5, "{services: [db], multiply: {cpu_cost: 1.15}}, {services: [front], set: {image: v2}}", "image: v%d"},
+	} {
+		otherCount, edits := test.otherCount, test.edits
 		services, _ := listServices("app", otherCount, 3, 0.05)
 		fleet := newStatedFleet(t, snapshottest.Fleet{
 			Services: append(services, snapshottest.Service{Name: "db", HostCount: 9, CPU: 0.05}, snapshottest.Service{Name: "front", HostCount: 9, CPU: 0.02}),
@@ -190,16 +199,15 @@ func TestTwoEditsGetTheirOwnFaultsBesideOthers(t *testing.T) {
 			source := &testsupport.RequireValue(spec.SelectScenarios(scenario.ListBuiltIn(), []string{"changed-surge"}))[0]
 			return testsupport.RequireValue(verdict.NewEvaluation(fleet.Prepared, scenario.NewResolver(&fleet.Snapshot.Fleet), parseChange(fleet, "edits: ["+edits+"]"), source))
 		}
-		edits := "{services: [db], multiply: {cpu_cost: 1.15}}, {services: [front], multiply: {cpu_cost: 1.3}}"
 		expected := newEvaluation(edits).NewRequest(verdict.PairKey{}).Run.Faults
 		for index, service := range services {
-			edits += fmt.Sprintf(", {services: [%s], set: {queue_limit: %d}}", service.Name, 1000+index)
+			edits += fmt.Sprintf(", {services: [%s], set: {"+test.otherValue+"}}", service.Name, 1000+index)
 		}
 		whole, hasFaults := newEvaluation(edits), false
 		for number := 1; !hasFaults; number++ {
 			part, err := whole.SelectPart(number)
 			if err != nil {
-				t.Fatalf("no part has the faults of the two edits beside %d others", otherCount)
+				t.Fatalf("no part has the faults of %s beside %d other edits", test.edits, otherCount)
 			}
 			hasFaults = reflect.DeepEqual(part.NewRequest(verdict.PairKey{}).Run.Faults, expected)
 		}
