@@ -70,6 +70,7 @@ func TestVerdictOfAWorkerThatSimulatesNothingIsRefused(t *testing.T) {
 		id = testsupport.RequireValue(c.operator.WaitForRehearsal(t.Context(), c.submitRehearsal(request), nil)).ID
 		worker.stop()
 	}
+	c.startWorker(reportVerdicts("invented", "")) // The start may still lack the verdict of the rollback scenario.
 	_, err := c.operator.StartRollout(t.Context(), api.RolloutRequest{Rehearsal: id, DryRun: true})
 	if !api.HasCode(err, api.CodeGateRefused) {
 		testsupport.RequireNoError(t, err)
