@@ -3,6 +3,7 @@ package pushsim
 import (
 	"testing"
 
+	"github.com/kobaltline/twin/internal/push/gate"
 	"github.com/kobaltline/twin/internal/push/plan"
 	"github.com/kobaltline/twin/test/testsupport"
 )
@@ -38,4 +39,38 @@ func TestRollbackKeepsARunningRolloutThatWasRehearsedAlone(t *testing.T) {
 	f.haltRollout("B")
 	f.revertRollouts("A")
 	f.requireFiles("mode=old size=new")
+}
+
+func TestRehearsedRevertKeepsTheRunningRolloutsOfItsHosts(t *testing.T) {
+	f := newFleet(t, "banner=old level=old mode=old size=old", 1)
+	f.pushValues("A", "mode=new", atOnce)
+	// This later change makes the revert need a rehearsal.
+	f.pushValues("B", "banner=new", atOnce)
+	for _, started := range [][2]string{{"C", "size=new"}, {"D", "level=new"}} {
+		f.startValues(started[0], started[1], observableSerial)
+		f.waitForHolders(started[1], 1)
+		f.advanceTime(2)
+		f.haltRollout(started[0])
+	}
+	f.revertRollouts("A")
+	f.requireFiles("banner=new level=new mode=old size=new")
+}
+
+func TestRevertKeepsNoValueThatAStageDeliveredDuringItsRehearsal(t *testing.T) {
+	f := newFleet(t, "banner=old level=old size=old", 1)
+	f.pushValues("A", "level=new", atOnce)
+	f.pushValues("B", "banner=new", atOnce)
+	f.getRehearsalDuration = func(rehearsal gate.Rehearsal) int {
+		if rehearsal.Step.Kind == plan.StepRevert {
+			return 40
+		}
+		return 1
+	}
+	testsupport.RequireNoError(t, f.revertRollout("A"))
+	f.startValues("C", "version=new", observableSerial)
+	f.waitForHolders("level=new version=new", 1)
+	f.advanceTime(2)
+	f.haltRollout("C")
+	f.waitUntil("the end of the revert", func() bool { return f.statuses["A"] == plan.StatusReverted })
+	f.requireFiles("banner=new level=old size=old")
 }

@@ -34,7 +34,9 @@ func (d *Decision) TakeStep(step *Step, recordingID string, evidence []Rehearsed
 		d.NeedsRollback = true
 		return errors.Join(d.requireNotHalted(newForwardSource(rollout.ID)), d.startRollout(rollout))
 	case StepRevert:
-		d.reopenRollout(rollout.ID, rollout.targets)
+		if d.reopenRollout(rollout.ID, rollout.targets); !state.hasLaterStage(step) {
+			d.Rollouts[rollout.ID].RehearsedRevertNumber = d.Progress.Number
+		}
 		return state.checkRevert(rollout.Rollout, rollout.targets)
 	case StepCommit:
 		d.commitRollout(rollout)
@@ -51,6 +53,13 @@ func (d *Decision) TakeStep(step *Step, recordingID string, evidence []Rehearsed
 		d.Rollouts[rollout.ID].PusherState = step.PusherState
 	}
 	return nil
+}
+
+// hasLaterStage reports whether an open stage in a service of step has started since its planning, so that its mixes may lack those writes.
+func (s *State) hasLaterStage(step *Step) bool {
+	return slices.ContainsFunc(s.ListStages(), func(stage *Stage) bool {
+		return stage.ID > FormatStageID(step.plannedNumber) && intersectSorted(stage.ListServices(), step.Footprint.Services)
+	})
 }
 
 // replanStage returns those of a step's writes that are unchanged and still fit, or none if all their hosts are disconnected.

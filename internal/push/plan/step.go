@@ -38,6 +38,8 @@ type Step struct {
 	PusherState []byte
 	// committedNumber is the largest Service.Number in the footprint of a commit or a revert.
 	committedNumber uint64
+	// plannedNumber is the Progress.Number at which it was planned.
+	plannedNumber uint64
 }
 
 // ListClaims returns the claims that exist now. Those of rollouts are in the order of their locks.
@@ -121,7 +123,7 @@ func (s *State) listUnrecorded(rollout *rolloutState, isSelected func(Presence) 
 // PlanStep returns the next step of a result of ListClaims and adds it to the result of getUsage, or returns nil if it must wait.
 // A catch-up also takes equal writes from the other services for which mayInclude is true.
 func (s *State) PlanStep(claim Claim, getUsage func() *Usage, mayInclude func(service string) bool) *Step {
-	step := &Step{Rollout: claim.Rollout}
+	step := &Step{Rollout: claim.Rollout, plannedNumber: s.progress.Number}
 	switch rollout := s.rollouts[claim.Rollout]; {
 	case rollout == nil:
 		step.Kind, step.Writes = StepCatchUp, s.selectCatchUps(s.services[claim.Service], getUsage(), mayInclude)
