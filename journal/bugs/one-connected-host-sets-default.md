@@ -5,4 +5,4 @@
 - Cause: A host that had not reported a key was no part of the total.
 - Fix: A host of the fleet counts against every majority in a new key that it has not reported, also if it has no agent yet.
 - Test: `TestDisconnectedHostsCountAgainstTheDefaultOfANewKey`
-- Cost: If half of a service's recorded hosts cannot report at that start, the key has no default unless `fleet.yaml` states one. A revert then removes it from a new host whose image has the pushed value.
+- Cost: If half of a service's recorded hosts cannot report at that start, the key has no default unless `fleet.yaml` states one. A revert [repeats the vote](absent-host-makes-revert-delete-key.md).

@@ -5,4 +5,4 @@
 - Cause: The adoption, the capture and the check of a revert read the records of departed hosts.
 - Fix: The drift of a departed host is neither adopted nor captured, and its overrides refuse no revert.
 - Test: `TestEditOfADepartedHostRefusesNoRevert` and `TestLostValueOfADepartedHostRefusesNoRevert`
-- Cost: A host that is disconnected and that the newest recording lacks loses an adopted value to a revert of that key.
+- Cost: None, since [a revert keeps those overrides](revert-overwrites-offline-hosts-adopted-value.md).

@@ -198,13 +198,37 @@ func (s *State) checkLostValues(target *Target) error {
 			isRestored := func(scope revision.Scope) bool {
 				return lost.From == target.Before.SelectConfig(scope).GetValue(lost.Path)
 			}
-			if s.IsInFleet(host.Name) && (!target.Paths.Covers(lost.Path) || !slices.ContainsFunc(target.Before.ListScopes(), isRestored)) {
+			isOwn := lost.From == s.getView(host).addOwnValues(target.Before.SelectConfig(host.GetScope())).GetValue(lost.Path)
+			if s.IsInFleet(host.Name) && (!target.Paths.Covers(lost.Path) || !isOwn && !slices.ContainsFunc(target.Before.ListScopes(), isRestored)) {
 				return newRefusal("a rollout after the restored backup has since changed key %s on host %s; "+
 					"adopt that value first, or push the old values with a change", lost.Path, host.Name)
 			}
 		}
 	}
 	return nil
+}
+
+// markLostDefaults gives limits to the first defaults of paths that a lost rollout has written, as the adoption of a pushed value does.
+// They then replace the own values of the hosts that have missed that rollout.
+func markLostDefaults(captured revision.Revision, service *serviceState, paths revision.Paths) revision.Revision {
+	defaults := captured.SelectConfig(revision.Scope{})
+	paths = paths.Select(func(path revision.Path) bool {
+		return defaults.GetValue(path) != "" && slices.ContainsFunc(service.hosts, func(host *hostState) bool {
+			return host.RestoreCount > 0 && revision.Values(host.Unexplained).ListPaths().Has(path) && !host.hasUncertainWrite(path) && host.Observed.GetValue(path) == defaults.GetValue(path)
+		})
+	})
+	if len(paths) == 0 {
+		return captured
+	}
+	return captured.MapConfigs(func(_ revision.Scope, config revision.Config) revision.Config {
+		marked := slices.Clone(config)
+		for index, setting := range marked {
+			if paths.Has(setting.Path) && setting.Value == defaults.GetValue(setting.Path) && setting.Source == (revision.Source{}) {
+				marked[index].Source.Budget = 1
+			}
+		}
+		return marked
+	})
 }
 
 // checkLostStart refuses the revert of a queued start that has run after the backup. The ledger has not captured its old values.
