@@ -126,3 +126,21 @@ func TestHostThatMissedALostFirstRolloutGetsItsAdoptedValue(t *testing.T) {
 	f.connectAgents()
 	f.requireFiles("mode=new")
 }
+
+func TestLastHostGivesAHostSpecificKeyNoDefault(t *testing.T) {
+	for _, isAway := range []bool{false, true} {
+		f := newFleet(t, "node=first", 1)
+		second := f.addWebHost("h1", "node=second")
+		f.stateValues("")
+		f.setHostsConnected(!isAway, "h1")
+		f.pushValues("A", "node=pushed", atOnce)
+		f.removeHost(second)
+		f.stateValues("")
+		f.revertRollouts("A")
+		f.editHosts("node", "edited", "h0")
+		testsupport.RequireNoError(t, f.adoptDrift("web"))
+		f.addWebHost("new", "node=third")
+		f.requireFiles("node=edited", "new", "node=third")
+		f.requireDriftedHosts("")
+	}
+}

@@ -57,6 +57,7 @@ func (d *Decision) repeatVote(name string, paths revision.Paths, reverted *Rollo
 		votes[index].Abstentions = votes[index].Unknown
 	}
 	votes = append(votes, d.state.listUnknownVotes(service, leaves, leaves)...)
+	discountSingleVote(votes, leaves)
 	captured, undecided := record.Committed.Capture(leaves, votes, nil), listProvisionalPaths(leaves, votes)
 	defaulted := paths.Select(func(path revision.Path) bool { return captured.SelectConfig(revision.Scope{}).GetValue(path) != "" })
 	if len(defaulted) > 0 {
