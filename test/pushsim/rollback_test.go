@@ -5,6 +5,7 @@ import (
 
 	"github.com/kobaltline/twin/internal/push/gate"
 	"github.com/kobaltline/twin/internal/push/plan"
+	"github.com/kobaltline/twin/test/pushsim/checker"
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
@@ -73,4 +74,16 @@ func TestRevertKeepsNoValueThatAStageDeliveredDuringItsRehearsal(t *testing.T) {
 	f.haltRollout("C")
 	f.waitUntil("the end of the revert", func() bool { return f.statuses["A"] == plan.StatusReverted })
 	f.requireFiles("banner=new level=old size=old")
+}
+
+func TestRevertUnderAHaltReachesImagesWithItsRemoval(t *testing.T) {
+	for _, removal := range []string{"size=", "db="} {
+		f := newFleet(t, "db.host=old mode=old size=old", 3)
+		f.pushValues("A", "mode=broken "+removal, atOnce)
+		image := f.findAgent("h0").file
+		f.haltRollout("")
+		f.revertRollouts("A")
+		f.addHost(checker.Host{Name: "new", Service: "web", Zone: zones[0]}, image)
+		f.requireFiles("db.host=old mode=old size=old")
+	}
 }

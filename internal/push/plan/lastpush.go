@@ -82,16 +82,21 @@ func (v *hostView) findMissedRevert(change revision.Change) (source Source, isMi
 // findRevertOfValue returns the source of the latest reverted rollout that had the value which change replaces.
 func (service *Service) findRevertOfValue(change revision.Change) (source Source, isFound bool) {
 	for _, revert := range slices.Backward(service.findLastPush(change.Path).listReverts()) {
-		if len(revert.SupersededBy) == 0 && change.From != "" && slices.Contains(revert.Withdrawn, revision.Leaf{Path: change.Path, Value: change.From}) {
+		if len(revert.SupersededBy) == 0 && explainsValue(revert.Withdrawn, change) {
 			return revert.Reverted, true
 		}
 	}
 	return source, false
 }
 
-func (v *hostView) hasWithdrawnValue(withdrawn []revision.Leaf, change revision.Change) bool {
-	isWithdrawn := slices.Contains(withdrawn, revision.Leaf{Path: change.Path, Value: change.From}) ||
+// explainsValue reports whether a rollout with the leaves in withdrawn has given hosts change.From, also by displacing the leaf.
+func explainsValue(withdrawn []revision.Leaf, change revision.Change) bool {
+	return slices.Contains(withdrawn, revision.Leaf{Path: change.Path, Value: change.From}) ||
 		change.From == "" && slices.ContainsFunc(withdrawn, func(leaf revision.Leaf) bool { return leaf.Path != change.Path && leaf.Path.Overlaps(change.Path) })
+}
+
+func (v *hostView) hasWithdrawnValue(withdrawn []revision.Leaf, change revision.Change) bool {
+	isWithdrawn := explainsValue(withdrawn, change)
 	// Any rollout may have removed a leaf, so only the return of the value that the host had counts.
 	if change.From == "" {
 		return isWithdrawn && v.hasHeldValue(change)
