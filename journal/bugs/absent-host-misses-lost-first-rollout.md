@@ -3,6 +3,7 @@
 - Found by: a tester of the push's fixes (a model), at 0aa80a83.
 - Symptom: A host missed a key's first rollout, which a restore then lost. After the adoption it kept its old value, neither behind nor drifted.
 - Cause: Own values yield only to a value with a source or limits, and the restored ledger knew no rollout of the key.
-- Fix: A first default that a lost rollout has written gets limits (`markLostDefaults`).
-- Test: `TestHostThatMissedALostFirstRolloutGetsItsAdoptedValue`
-- Cost: Such hosts catch up one at a time, because the lost budget is unknown.
+- Failed attempt: giving the adopted default limits, so that such hosts catch up. That also overwrote edits of the lost value, which `TestRestoreOfARandomHistoryChangesNoFile` found.
+- Fix: In its first report after the restore, another value of an adopted key is drift (`reconcileMissedAdoptions`).
+- Test: `TestHostThatMissedALostFirstRolloutShowsDrift`
+- Cost: An operator must correct or adopt that value, also if it was the host's own.

@@ -113,7 +113,7 @@ func TestLostRevertCanBeRepeatedWithTheOwnValueOfAJoinedHost(t *testing.T) {
 	f.requireDriftedHosts("")
 }
 
-func TestHostThatMissedALostFirstRolloutGetsItsAdoptedValue(t *testing.T) {
+func TestHostThatMissedALostFirstRolloutShowsDrift(t *testing.T) {
 	f := newFleet(t, "mode=old", 4)
 	f.addHost(checker.Host{Name: "away", Service: "web", Zone: zones[0]}, parseDocument("mode=old"))
 	f.advanceTime(2)
@@ -124,7 +124,11 @@ func TestHostThatMissedALostFirstRolloutGetsItsAdoptedValue(t *testing.T) {
 	testsupport.RequireNoError(t, f.adoptDrift("web"))
 	f.resumeRollout("")
 	f.connectAgents()
+	f.requireFiles("mode=new", "away", "mode=old")
+	f.requireDriftedHosts("away")
+	f.editHosts("mode", "new", "away")
 	f.requireFiles("mode=new")
+	f.requireDriftedHosts("")
 }
 
 func TestLastHostGivesAHostSpecificKeyNoDefault(t *testing.T) {

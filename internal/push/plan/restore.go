@@ -76,6 +76,24 @@ func (s *State) reconcileLostFirstWrites(host, previous *Host, originals revisio
 	}
 }
 
+// reconcileMissedAdoptions completes the first report after a restore in the adopted paths that the backup's record lacks, and that the agent has never written.
+// The host may have missed a lost rollout, so another value than the adopted one is drift, and not its own.
+func (s *State) reconcileMissedAdoptions(host, previous *Host, everWritten revision.Paths) {
+	if !s.predatesRestore(previous) {
+		return
+	}
+	service := s.findService(host.Service)
+	committed := service.Committed.SelectConfig(host.GetScope())
+	paths := service.Adopted.Select(func(path revision.Path) bool {
+		return !host.ReconciledPaths.Overlaps(path) && !everWritten.Overlaps(path) && committed.GetValue(path) != "" &&
+			committed.FindSource(path) == revision.Source{} && host.Observed.GetValue(path) != committed.GetValue(path)
+	})
+	for _, path := range paths {
+		host.Drift = sortLeaves(append(host.Drift, committed.ListValues().GetLeaf(path)))
+	}
+	host.ReconciledPaths = host.ReconciledPaths.Add(paths...)
+}
+
 // resolveHostWithLostValues is resolveHost, after it has added the results of listCopiedLostValues to host.
 func (s *State) resolveHostWithLostValues(host *Host, service *serviceState, hasWritten bool) *hostView {
 	view := s.resolveHost(host, service)
@@ -206,29 +224,6 @@ func (s *State) checkLostValues(target *Target) error {
 		}
 	}
 	return nil
-}
-
-// markLostDefaults gives limits to the first defaults of paths that a lost rollout has written, as the adoption of a pushed value does.
-// They then replace the own values of the hosts that have missed that rollout.
-func markLostDefaults(captured revision.Revision, service *serviceState, paths revision.Paths) revision.Revision {
-	defaults := captured.SelectConfig(revision.Scope{})
-	paths = paths.Select(func(path revision.Path) bool {
-		return defaults.GetValue(path) != "" && slices.ContainsFunc(service.hosts, func(host *hostState) bool {
-			return host.RestoreCount > 0 && revision.Values(host.Unexplained).ListPaths().Has(path) && !host.hasUncertainWrite(path) && host.Observed.GetValue(path) == defaults.GetValue(path)
-		})
-	})
-	if len(paths) == 0 {
-		return captured
-	}
-	return captured.MapConfigs(func(_ revision.Scope, config revision.Config) revision.Config {
-		marked := slices.Clone(config)
-		for index, setting := range marked {
-			if paths.Has(setting.Path) && setting.Value == defaults.GetValue(setting.Path) && setting.Source == (revision.Source{}) {
-				marked[index].Source.Budget = 1
-			}
-		}
-		return marked
-	})
 }
 
 // checkLostStart refuses the revert of a queued start that has run after the backup. The ledger has not captured its old values.
