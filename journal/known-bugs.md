@@ -61,7 +61,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K45 | After a restore, an erased agent's lost write passes for an image's value (`lost-write-forgotten-with-agent-data`); a revert that ran at the migration counts for all hosts | Fixed | `TestErasedAgentThatReportsFirstAfterARestoreKeepsItsLostWrite`, `TestRevertThatRunsAtTheMigrationHasReachedOnlyItsHosts`. One host with that value must have kept its agent's data; otherwise nothing knows the write. |
 | K46 | A revert misses a new host after a pure unset (`revert-leaves-new-host-without-unset-key`), and an empty mapping beside a dotted member | Partly fixed | The mapping: `TestRemovalOfTheLastMemberKeepsASectionThatWasEmpty`. The unset shows only for a key without a default: XF. |
 | K47 | After a restore, a host that misses a revert keeps the value, as drift (`host-misses-revert-after-restore`) | Fixed | `TestHostThatMissesARevertAfterARestoreRollsBack` |
-| K48 | A rollback also withdraws other running rollouts' values, unrehearsed (`rollback-withdraws-other-rollout`) | Partly fixed | One rollout that was rehearsed alone stays: `TestRollbackKeepsARunningRolloutThatWasRehearsedAlone`. Keeping all gave unrehearsed configs. XF |
+| K48 | A rollback also withdraws other running rollouts' values, unrehearsed (`rollback-withdraws-other-rollout`) | Partly fixed | One rollout that was rehearsed alone stays: `TestRollbackKeepsARunningRolloutThatWasRehearsedAlone`. All stay at a rehearsed revert: `TestRehearsedRevertKeepsTheRunningRolloutsOfItsHosts`. Keeping them otherwise gave unrehearsed configs. XF |
 | K49 | A reverted key stays managed (`reverted-key-overwrites-new-host`); a host gets no zone value before a recording has its zone | Partly fixed | The first: `TestImageKeepsItsOwnValueOfARevertedKey`. XF `new-host-lacks-value-of-zone`. |
 | K50 | `twin config export` omits zone and host values, so `--local` rehearses another config (`export-omits-zone-values`) | Fixed | `TestLocalRehearsalOfAnExportHasTheCommittedConfig`. No rehearsal of a person has the values of single hosts, so the export omits them. |
 | K51 | A paused virtual machine applies on an expired permit (`known-32`) | No fix | Its expected failure was removed; the manual states the assumption. |

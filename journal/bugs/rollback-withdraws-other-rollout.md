@@ -7,5 +7,7 @@
 - Partial fix: A host keeps its only other rollout if the committed config is older than that rollout, whose every step then has verdicts for exactly this config.
   That is the reversal of one of two running rollouts (`TestRollbackKeepsARunningRolloutThatWasRehearsedAlone`). A Kubernetes replica keeps its template at the revert of a host rollout.
 - Wrong first version: it compared with the rollout's last stage. A stage during the rollback then changed a planned write, which was listed for ever.
-- Open: the revert of an ended rollout, and hosts with several others. Keeping their values needs a rehearsal, and a revert must work without workers.
+- Second partial fix: After a rehearsed revert, a host keeps all its running rollouts, because the live mix had them. That ends with the next change of the committed config,
+  and does not apply if a stage has started in those services during the rehearsal (`TestRehearsedRevertKeepsTheRunningRolloutsOfItsHosts`, `TestRevertKeepsNoValueThatAStageDeliveredDuringItsRehearsal`).
+- Open: a revert without a rehearsal, and the reversal of a running rollout on hosts with several others. Keeping their values needs a rehearsal, and a revert must work without workers.
 - Expected failure: `TestRollbackKeepsTheValuesOfAnotherRunningRollout` of `test/pushsim`.
