@@ -27,6 +27,11 @@ func listProvisionalPaths(paths revision.Paths, votes []revision.Vote) revision.
 	})
 }
 
+// setProvisionalPaths keeps those of paths that have a default only if hasUnknownHost is true, because only a host without a record could lose its value.
+func (service *Service) setProvisionalPaths(paths revision.Paths, hasUnknownHost bool) {
+	service.ProvisionalPaths = paths.Select(func(path revision.Path) bool { return hasUnknownHost || service.HostSpecific.Has(path) })
+}
+
 // repeatVote begins the rollback of reverted. It gives a default to each provisional path within paths that has none, if a majority of the hosts
 // has since reported one own value. A host that has joined that rollout without an own value has no vote, and gets the default.
 func (d *Decision) repeatVote(name string, paths revision.Paths, reverted *Rollout) {

@@ -78,14 +78,14 @@ func (s *State) reconcileLostFirstWrites(host, previous *Host, originals revisio
 
 // reconcileMissedAdoptions completes the first report after a restore in the adopted paths that the backup's record lacks, and that the agent has never written.
 // The host may have missed a lost rollout, so another value than the adopted one is drift, and not its own.
-func (s *State) reconcileMissedAdoptions(host, previous *Host, everWritten revision.Paths) {
+func (s *State) reconcileMissedAdoptions(host, previous *Host, written, edited revision.Paths) {
 	if !s.predatesRestore(previous) {
 		return
 	}
 	service := s.findService(host.Service)
 	committed := service.Committed.SelectConfig(host.GetScope())
 	paths := service.Adopted.Select(func(path revision.Path) bool {
-		return !host.ReconciledPaths.Overlaps(path) && !everWritten.Overlaps(path) && committed.GetValue(path) != "" &&
+		return !host.ReconciledPaths.Overlaps(path) && !written.Overlaps(path) && !edited.Overlaps(path) && committed.GetValue(path) != "" &&
 			committed.FindSource(path) == revision.Source{} && host.Observed.GetValue(path) != committed.GetValue(path)
 	})
 	for _, path := range paths {
