@@ -124,7 +124,7 @@ var mutations = []mutation{
 		requireCase("stage-hides-no-earlier-permit"),
 	newMutation("other-zones-keys-are-compared", "plan/desired.go", "{ return after.IsOwnedBy(path, l.rollout.ID) }", "{ return true && l.Paths.Covers(path) || after.IsOwnedBy(path, l.rollout.ID) }").
 		requireCase("key-of-another-zone-stages-no-host-again"),
-	newMutation("new-disks-own-unreported-values", "plan/report.go", "if !hasNewDisk(report, previous) {\n\t\t\thost.Rec", "if true || !hasNewDisk(report, previous) {\n\t\t\thost.Rec").
+	newMutation("new-disks-own-unreported-values", "plan/report.go", "if hasNewDisk(report, previous) {\n\t\tisUnreported", "if false {\n\t\tisUnreported").
 		requireCase("pushed-value-of-an-image-is-no-own-value"),
 	newMutation("failed-writes-block-smaller-ones", "plan/write.go", "{ return slices.Equal(changes, write.Changes) }", "{ return slices.Equal(changes, write.Changes) || true && slices.Contains(changes, write.Changes[0]) }").
 		requireCase("failed-write-blocks-no-smaller-one"),
