@@ -141,19 +141,32 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 |---|---|---|
 | Access | Of the serial numbers that 0.5.0 issued, only an enrollment's latest identifies its key, for 48 hours. | Developer |
 | Access | Each token's revocation signs the list for all relays again. | Tester |
+| Access | By reading: a paused server delays a revocation by up to 20 s. No tester has raced the fixes of approvals and retries through leader changes and partitions. | Developer |
 | Config files | Three flat names deep: reproduced as [a bug](bugs/deep-dotted-names-block-revert.md), XF. Not tried: `twin rollout show` lists the removal of a pushed dotted name that stays. | Tester, developer |
 | Config files | An edit of only quotes or a tag is no drift, and the sample of 64 hosts for a new host's quotes can miss a narrow majority. | Developer |
+| Config files | Adding a flat name again beside a prefix that has a value fails with "is not a mapping", and the rollout reverses. | Tester |
+| Config files | With three nested logger names, a revert after an upgrade leaves values missing. With agents of 0.5.0, a push of a top-level prefix stalls, and later reverts leave drift. | Tester |
+| Config files | By reading: an agent that crashes between storing and making a write of only a type records the wrong source. A revert can quote a value that 0.5.0 committed without styles, on a host whose image had it plain. | Developer |
+| Config files | If a mapping becomes managed after a removal that hid its dotted names, the revert may lose them. The search of YAML types has no mixed releases, edits of quotes, zones, aborts or adoptions. | Developer |
+| Console | A rollout's CPU row is tested only against a mock. No test covers a dialog's scroll position, a tiny percentage or the single notice. | Developer |
+| Controllers | `twin controller check` passes a controller whose run on a future date exceeds a batch's timeout. | Developer |
 | Kubernetes | The check of a stage's hold reaches only one of several API servers. | Developer |
 | Kubernetes | While no replica of the controller runs, a scale-up gets only the old ReplicaSet's share, or waits. | Developer |
 | Kubernetes | A restart of all pods reverses a harmless update if no old pod is left, where nothing tells it from a crash of the new template. Under a full quota, a replica may show `starting` instead of `start_blocked`. | Developer |
 | Kubernetes | A Deployment may drop `replicas` for an autoscaler that never comes, and ungated objects count as applied. An automatic rollback is refused for lack of a review, and a reviewed one can fail on top of the admitted edits. | Developer |
+| Kubernetes | After a restore with an old template that crashes, 14 pods remained for 8 replicas. | Tester |
+| Kubernetes | The first step of Argo Rollouts may pause after a new recording, if its review needs an approval or a new fit. A Kubernetes fix during a long rollback was not tried. | Developer |
 | Outcomes | By reading: once `prune --ended-rollouts` has deleted a rollout's recording, a new leader cannot continue its outcome unless the newest recording has the baseline. The prune must not keep it, because it also purges secrets. | Tester |
 | Push | `TestEveryForwardStage…` failed once from seed 9111, and has passed 20 later runs. It does not read the further mix of an unconfirmed write. | Developer |
 | Push | A rollout needs no stage if every connected host already has its values, although disconnected ones lack them. Those catch up in rehearsed stages. | Tester |
+| Push | After all servers restart, one terminated host delays a start by 10 s. | Tester |
+| Push | A host that was away across a push, its revert and an adoption keeps its old value, and shows no drift. | Tester |
 | Restore | Reproduced: an agent of 0.5.0 or earlier to which the lost ledger had named no key sends the request of a new host, and gets the backup's config (XF `earlier-agent-without-keys-counts-as-new`). | Developer |
 | Restore | With an agent of 0.5.0, a new host whose file is invalid at the agent's start still gets no committed config after a restore. | Developer |
+| Restore | An agent's confirmation of the restore's halt can precede its report by seconds. An adoption in that time omits the host, whose drift shows later. | Tester, developer |
 | Review | An ApplicationSet's `{{path}}` with values or patches needs an approval in every directory. | Developer |
 | Review | The approvals for edits behind helpers and dependencies were not measured on public repositories. | Developer |
+| Review | Reproduced: `helm install --set` in a pipeline's test makes an edit of a chart in a subdirectory need an approval (XF `review-asks-needless-approval`). | Tester |
 | Scale | On 8 reserved cores, one further key on 40,000 hosts with 100 managed keys needed 13 and 21 s until its first stage, and 1.7 and 2.1 s for that stage. The targets are 15 and 2. Later stages of 100 keys spend about 10 s in `model.assignVariants`. | Developer |
 | Scale | Reproduced: while 200,000 hosts first connect to a cluster on 2 cores, `/v1/status` takes up to 16 s (`status-waits-for-busy-store`). | Developer |
 | Scale | Agents with idle CPUs redial at their timers' rate, and only Linux skips abandoned dials. `sortRequests` takes 4 to 11% of a relay. | Developer |
@@ -170,9 +183,14 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Stages | With a recording rule that the store does not list, a harmless stage takes 6 minutes, as does the fix of an outage that twin cannot see. | Developer |
 | Stages | The failure of a zone that has over half of the earlier stages' hosts and no comparison host reverses a harmless rollout, as in 0.5.0. | Developer |
 | Stages | On VictoriaMetrics, `errors default 0` leaves a host whose series ends with the apply without a sample while another host has that series. | Developer |
+| Stages | After three recurring failures of a host's health check, a costly canary is held instead of reversed. A fix of saturation that also has a key for the hosts still waits. | Developer |
+| Stages | On Google's traces, 7 and 3 of 100 harmless fixes reversed after a collapse and a lost quorum, and 8 to 11 doubled costs completed. Two causes were fixed since, without a new measurement. | Developer |
 | Tests | The fault checker's further live mix has no age bound, and no proof of an unconfirmed write. The ageing load replaces no host by one of another name. | Developer |
 | Tests | One rule that a [pinned seed](pinned-seeds.md) found has no test that fails without it. | Developer |
 | Tests | No search or fault plan has a storm of connections. One comparison of the [pools' trace](pool-trace.md) is neither tested nor shown redundant. | Developer |
 | Tests | `TestAnAutoscalerNeedsTheTelemetryOfItsInputs` failed once at a load average above 200, when its controller passed the timeout of 10 s. | Developer |
+| Tests | Only unit tests cover the hourly deletion of records, the rotation of `events.jsonl` and a stage's longer wait for confirmations. None covers a start's own new fit with teams, its storing of accepted calls, or the admission's use of `RetryQueue`. | Developer |
 | Verdicts | By reading: an upgrade of a controller that is a fix becomes no reference for later small steps. | Tester |
 | Verdicts | Three edits, or two services of one edit, are no part, so further edits may hide their joint harm. | Developer |
+| Verdicts | A modelled push near a version without CPU readings cancels that version's inferred cost. | Tester |
+| Webhook | With 100 deferred messages and one more that always fails, no later message is delivered. | Tester |
