@@ -31,7 +31,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K15 | An aborted rollout's revert can give a host that is behind an unrehearsed config (`catch-up-creates-unrehearsed-configs`) | Not reproduced | Only by reading: the push core seems to exclude it. |
 | K16 | A reverse stage during another rollout's rehearsal leaves outdated verdicts valid (`step-starts-on-outdated-mix`) | Fixed | `TestRulesOfInterventionsDuringARehearsal` |
 | K17 | A second recording or intervention does not void a step's pass (same file) | Fixed | Same test, `TestRecordingVoidsAPassAlsoAfterAnIntervention`, `TestPassWaitsWhileTheLeaderLoadsANewRecording` and `TestEveryRelatedRollbackVoidsThePassOfAnIncident`. A recording with the same `fleet.yaml` still voids only one pass. |
-| K18 | A new host gets the committed config without a rehearsal under a later policy | Not reached | XF `new-host-skips-later-policy`. Withholding the config would leave the host on its image, which no policy has rehearsed. |
+| K18 | A new host gets the committed config without a rehearsal under a later policy | Failed attempt | XF `new-host-skips-later-policy`. Withholding the config would leave the host on its image, which no policy has rehearsed. |
 | K19 | Entry points beyond the tenth get no surge (`surge-omits-small-entry-points`) | Fixed | `TestEntryPointsBeyondTheTenthGetTheirSurge`. At most ten of them double at once. |
 | K20 | A controller can depend on the date unnoticed (`controller-may-depend-on-date`) | Partly fixed | A rule that starts on a future date: `TestCheckFindsADependencyOnAFutureDate`. XF for one future period. A date that needs a state, and Go on arm64, remain. |
 | K21 | After two edits, a recording counts as reflecting an undone value (`recording-assumes-replaced-aborted-value`) | Not reproduced | `TestRecordingReflectsAnAbortedValueUntilTheFirstOfTwoEdits` passes. |

@@ -7,4 +7,6 @@
 - Limit: For a rollout that only unsets keys, nothing tells its image from one that never had them.
 - Test: `TestRevertRestoresAKeyThatAnImageLacksBecauseOfAnUnfinishedRollout`
 - Expected failure of what remains: `TestRevertOfARunningRemovalReachesAnImageThatHasIt` of `test/pushsim`.
+- Rejected attempt: The revert gave such a host drift, with another host's value as the expected one. The expected failure then passed, as did 100 random histories and the scripted cases.
+  But the file still lacks the key, and the drift tells the operator to copy a value that may be a node ID.
 - No fix is known: the key has no default, so the ledger has no value to write, and an image that never had it reports the same. Drift would block starts for every such image.

@@ -9,5 +9,7 @@
 - Wrong first version: it compared with the rollout's last stage. A stage during the rollback then changed a planned write, which was listed for ever.
 - Second partial fix: After a rehearsed revert, a host keeps all its running rollouts, because the live mix had them. That ends with the next change of the committed config,
   and does not apply if a stage has started in those services during the rehearsal (`TestRehearsedRevertKeepsTheRunningRolloutsOfItsHosts`, `TestRevertKeepsNoValueThatAStageDeliveredDuringItsRehearsal`).
+- Second failed attempt: rehearsing every revert whose service has a host with a running rollout's value. The expected failure then passed, as did 100 random histories.
+  But with no worker, 0 of 4 hosts were reverted after 600 s, instead of all, and `TestEditToAValueThatARollbackHasWithdrawnIsDrift` failed. Not tried: a fallback to the unrehearsed revert after a timeout.
 - Open: a revert without a rehearsal, and the reversal of a running rollout on hosts with several others. Keeping their values needs a rehearsal, and a revert must work without workers.
 - Expected failure: `TestRollbackKeepsTheValuesOfAnotherRunningRollout` of `test/pushsim`.
