@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kobaltline/twin/api"
+	"github.com/kobaltline/twin/internal/cluster/client"
 	"github.com/kobaltline/twin/internal/cluster/localcluster"
 	"github.com/kobaltline/twin/internal/rpc/pki"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -94,6 +95,43 @@ func TestAQueuedStartNeedsItsStarterAtItsTurn(t *testing.T) {
 	c.waitForStatus(last, api.RolloutComplete)
 	assertContains(t, c.getRollout(revoked).Reason, "was revoked")
 	assertContains(t, c.getRollout(demoted).Reason, "no longer")
+}
+
+func TestAQueuedStartWithoutItsStarterBlocksNoReplacement(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	provider := c.startProvider(t)
+	ann, bob := c.newMember("ann", "--team", "backend"), c.newMember("bob", "--team", "backend")
+	eve, _ := c.signIn(provider, "eve@example.com")
+	relay := c.ListProcesses(pki.RoleRelay)[0]
+	relay.Stop()
+	c.waitForAgentCount(0)
+	ann.readID("rollout", "start", ann.rehearseFile("services: [api], set: {mode: first}, "+fastPlan))
+	id := ann.rehearseFile("services: [api], set: {mode: second}, " + fastPlan)
+	revoked := bob.readID("rollout", "start", id, "--queue")
+	c.runCommand("token", "revoke", "bob")
+	assertContains(t, c.getRollout(revoked).Reason, "was revoked")
+	demoted := eve.readID("rollout", "start", id, "--queue")
+	assertContains(t, ann.expectExit(1, "rollout", "start", id, "--queue"), "already has rollout "+demoted)
+	c.applyPolicy(strings.Replace(teamsPolicy, "backend-engineers", "others", 1) + ", " + provider.FormatPolicy())
+	replacement := ann.readID("rollout", "start", id, "--queue")
+	assertContains(t, c.getRollout(demoted).Reason, "no longer")
+	testsupport.RequireNoError(t, relay.Start())
+	c.waitForStatus(replacement, api.RolloutComplete)
+}
+
+func TestTheStateOfAnAdmissionCoversADriftedSecret(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	c.completeChange("set: {db_password: pushed, mode: first}")
+	id, host := c.rehearseChange("services: [api], set: {mode: new}", fastPlan).ID, listHosts("api")[0]
+	readState := func() string {
+		return testsupport.RequireValue(client.Call[api.Admission](t.Context(), c.Client, http.MethodGet, "/v1/rehearsals/"+id+"/admission", nil)).State
+	}
+	c.writeHostConfig(host, `{"threads": 16, "mode": "first", "db_password": "shown"}`)
+	c.waitForDriftCount(1)
+	shown := readState()
+	testsupport.AssertEqual(t, "state without an edit", readState(), shown)
+	c.writeHostConfig(host, `{"threads": 16, "mode": "first", "db_password": "later"}`)
+	c.waitUntil("the admission has another state", func() bool { return readState() != shown })
 }
 
 func TestNoFitLetsAProposerApproveTheChange(t *testing.T) {

@@ -121,6 +121,37 @@ func TestTokenThatWasRevokedAfterTheBackupIsRefusedBeforeARelayConnects(t *testi
 	testsupport.AssertEqual(t, "the revoked token is refused", api.HasCode(readHistory(revoked), api.CodeUnauthenticated), true)
 }
 
+func TestOperatorTokenOfAWorkersOutdatedArchiveWaitsForARelay(t *testing.T) {
+	c := startCluster(t, localcluster.Options{})
+	backup, worker := c.Directory.Join("backup.zip"), c.ListProcesses(pki.RoleWorker)[0]
+	c.waitForArchive()
+	c.runCommand("backup", "create", backup)
+	second := c.Client.WithToken(strings.TrimSpace(c.runCommand("token", "create", "--name", "second", "--role", "operator")))
+	c.runCommand("token", "revoke", "bootstrap")
+	c.waitUntil("the worker has stored the first rotation", func() bool { return len(c.readArchiveOf(pki.RoleWorker).TokenIDs) == 1 })
+	worker.Stop()
+	third := c.Client.WithToken(testsupport.RequireValue(second.CreateToken(t.Context(), "third", api.RoleOperator)).Token)
+	testsupport.RequireValue(third.RevokeTokens(t.Context(), "second"))
+	c.waitUntil("a relay has stored the second rotation", func() bool { return len(c.readArchive().TokenIDs) == 2 })
+	c.stopRelays()
+	c.restoreServer(backup)
+	testsupport.RequireNoError(t, worker.Start())
+	readHistory := func(caller *client.Client) error {
+		_, err := client.CallServer[any](t.Context(), caller, c.ListProcesses(pki.RoleServer)[0].Address, http.MethodGet, "/v1/history", nil)
+		return err
+	}
+	c.waitUntil("the server knows the worker's token, and waits for a relay", func() bool {
+		err := readHistory(second)
+		if err == nil {
+			t.Fatal("the revoked token reads the history")
+		}
+		return strings.Contains(err.Error(), "start a relay")
+	})
+	c.restartRelays()
+	c.waitUntil("the last token works", func() bool { return readHistory(third) == nil })
+	testsupport.AssertEqual(t, "the revoked token is refused", api.HasCode(readHistory(second), api.CodeUnauthenticated), true)
+}
+
 func TestRevocationOutlastsTheRestoreOfABackupThatLacksItsToken(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
 	older, newer := c.Directory.Join("older.zip"), c.Directory.Join("newer.zip")

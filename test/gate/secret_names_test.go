@@ -37,6 +37,17 @@ func TestNoDocumentShowsANameWithinASecretMapping(t *testing.T) {
 	assertContains(t, readDocuments(id), "db_password.(secret)")
 }
 
+func TestNoHostProblemOrLockNamesAMemberOfASecretMapping(t *testing.T) {
+	c := startCluster(t, localcluster.Options{}, "api")
+	c.storeRecording(secretMappingConfig)
+	id, host := c.pushCanary("set: {roles: {CANARY: admin}}")
+	other := c.rehearseChange("services: [api], set: {roles: {CANARY: viewer}}", fastPlan).ID
+	c.assertRefusal("owns key roles.(secret) of", "rollout", "start", other)
+	c.writeHostConfig(host, `{"threads": 16, "roles": {"CANARY": "edited"}}`)
+	c.waitUntil("the rollout shows the drift", func() bool { return strings.Contains(c.runCommand("rollout", "show", id), "has drifted") })
+	assertContains(t, c.runCommand("rollout", "show", id), "key roles.(secret) has drifted")
+}
+
 func TestTheInputOfARehearsalHasNoNameWithinASecretMapping(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
 	c.storeRecording(secretMappingConfig)

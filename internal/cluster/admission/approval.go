@@ -98,6 +98,16 @@ func convertDrift(service string, drift []plan.Difference) (risks []ledger.Risk)
 	return risks
 }
 
+// computeDriftDigest covers the drifted values that an approval's scope redacts or omits. It is empty without drift.
+// The hashes of the operators' tokens are its key, so that a viewer cannot test guesses of a secret against it.
+func computeDriftDigest(view *ledger.View, risks []ledger.Risk) string {
+	risks = slices.DeleteFunc(slices.Clone(risks), func(risk ledger.Risk) bool { return risk.Kind != ledger.RiskDrift })
+	if len(risks) == 0 {
+		return ""
+	}
+	return document.ComputeState(view.ListPermanentOperators(), risks)
+}
+
 // summarizeConsents returns nil if there are none.
 func summarizeConsents(consents []ledger.Consent) *ledger.Approval {
 	if len(consents) == 0 {
@@ -157,13 +167,11 @@ func (a *startAttempt) checkOwners(view *ledger.View) error {
 		return nil
 	}
 	starter := a.rules.ResolveCaller(access.Caller(*a.details.Starter))
-	if a.details.Premises.TokenID = starter.Credential.TokenID; view.IsTokenWithdrawn(starter.Credential.TokenID) {
-		return api.Errorf(api.CodeForbidden, "the token with which %q requested this start was revoked", starter.Name)
+	a.details.Premises.TokenID = starter.Credential.TokenID
+	if err := checkCredential(view, starter); err != nil {
+		return err
 	}
 	if starter.Credential.Issuer != "" {
-		if !starter.Role.Includes(api.RoleProposer) {
-			return api.Errorf(api.CodeForbidden, "the policy no longer gives %q the role proposer", starter.Name)
-		}
 		a.details.IsProposer = starter.Role != api.RoleOperator
 	}
 	if a.queued.Incident != nil {

@@ -19,6 +19,8 @@ type describedAdmission struct {
 	proposal *access.Proposal
 	// approvalKey identifies the change together with its old values. It is empty if no approval could lead to a start.
 	approvalKey string
+	// driftDigest is the result of computeDriftDigest.
+	driftDigest string
 }
 
 // readOwners returns only the rules, and a proposal without risks and consents.

@@ -79,6 +79,9 @@ func (s *Service) admitRequest(ctx context.Context, call rollouts.Call, request 
 		return nil, err
 	}
 	a, err := s.newStartAttempt(ctx, request)
+	if err == nil && !request.DryRun {
+		err = RefuseUnauthorizedStarts(ctx, s.ledger, s.rollouts)
+	}
 	if err == nil {
 		err = s.checkAdmissionState(ctx, call, request.Rehearsal)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kobaltline/twin/api"
 	"github.com/kobaltline/twin/api/spec"
+	"github.com/kobaltline/twin/internal/cluster/admission"
 	"github.com/kobaltline/twin/internal/store/ledger"
 )
 
@@ -100,6 +101,12 @@ func (s *Server) revokeTokens(r *http.Request) (list api.TokenList, err error) {
 	})
 	for _, token := range list.Tokens {
 		s.logger.Info("token revoked", "id", token.ID, "name", token.Name, "caller", getCaller(r).Name)
+	}
+	if err == nil {
+		// After a failure, the next start or their turn ends them.
+		if err := admission.RefuseUnauthorizedStarts(r.Context(), s.ledger, s.rollouts); err != nil {
+			s.logger.Warn("cannot end the queued starts of revoked tokens", "error", err)
+		}
 	}
 	return list, err
 }

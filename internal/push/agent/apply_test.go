@@ -8,6 +8,7 @@ import (
 	"time"
 
 	twinv1 "github.com/kobaltline/twin/api/twin/v1"
+	"github.com/kobaltline/twin/internal/push/configfile"
 	"github.com/kobaltline/twin/internal/push/rollout"
 	"github.com/kobaltline/twin/internal/rpc/link"
 	"github.com/kobaltline/twin/test/testsupport"
@@ -231,4 +232,27 @@ func TestHaltDuringTheSyncOfAWriteLeavesTheFile(t *testing.T) {
 	h.machine.ReceiveNotice(&twinv1.HaltNotice{Halt: &twinv1.Halt{Id: "later"}})
 	testsupport.RequireError(t, h.target.writeValues(permit.GetValues()), ErrWriteDeferred)
 	testsupport.AssertEqual(t, "content", string(testsupport.RequireValue(os.ReadFile(config.File.ConfigPath))), content)
+}
+
+// slowTarget delays the step that reads its config, as a sync does.
+type slowTarget struct {
+	target
+	readAt time.Duration
+}
+
+func (s *slowTarget) readWriteConditions() configfile.WriteConditions {
+	time.Sleep(time.Millisecond)
+	s.readAt = readBootClock()
+	return s.target.readWriteConditions()
+}
+
+func TestDiskTimeBeforeARequestDoesNotShortenItsPermit(t *testing.T) {
+	a := testsupport.RequireValue(Open(newConfig(t)))
+	defer a.Close()
+	h := a.hosts[0]
+	slow := &slowTarget{target: h.target}
+	h.target = slow
+	h.schedulePoll()
+	testsupport.RequireValue(a.stepHosts())
+	testsupport.AssertEqual(t, "HoldsPermit", h.machine.HoldsPermit(slow.readAt+rollout.PermitLifetime-1, newPermit("1", false)), true)
 }

@@ -85,6 +85,19 @@ func TestReloadOfAKilledAgentHasATimeout(t *testing.T) {
 	}
 }
 
+func TestTimeoutOfAnOrphanedReloadCountsFromItsStart(t *testing.T) {
+	const timeout = 24 * time.Hour
+	directory := t.TempDir()
+	result, target, startedAt := startOrphanedReload(t, directory), newReloadTarget(directory, "true", timeout), time.Now().Add(-timeout)
+	testsupport.RequireNoError(t, os.Chtimes(target.reloadLockPath, startedAt, startedAt))
+	locks := make(chan *os.File, 1)
+	go func() { locks <- target.lockReload() }()
+	testsupport.WaitUntil(t, "the earlier command was killed", func() bool { return len(result) > 0 })
+	if lock := <-locks; lock != nil {
+		defer lock.Close()
+	}
+}
+
 func TestDaemonOfAReloadDelaysNoLaterOne(t *testing.T) {
 	directory := t.TempDir()
 	target := newReloadTarget(directory, `(while [ -d "$d" ]; do sleep 0.1; done) >/dev/null 2>&1 &`, time.Hour)

@@ -33,6 +33,8 @@ type eventLog struct {
 	rotationBytes int64
 	// unwritten holds the lines, or their remainder, that a failed flush has left.
 	unwritten bytes.Buffer
+	// rotationError is that of the last flush, which has then appended beyond rotationBytes.
+	rotationError error
 
 	mutex  sync.Mutex
 	events []api.AgentEvent
@@ -80,6 +82,7 @@ func (l *eventLog) flush() error {
 	events := l.events
 	l.events = nil
 	l.mutex.Unlock()
+	l.rotationError = nil
 	if len(events)+l.unwritten.Len() == 0 {
 		return nil
 	}
@@ -92,9 +95,7 @@ func (l *eventLog) flush() error {
 		}
 	}
 	if info, err := l.file.Stat(); mayRotate && err == nil && info.Size() >= l.rotationBytes {
-		if err := l.rotateFile(); err != nil {
-			return err
-		}
+		l.rotationError = l.rotateFile()
 	}
 	if _, err := l.unwritten.WriteTo(l.file); err != nil {
 		return err

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/kobaltline/twin/api"
@@ -25,4 +26,20 @@ func TestEventLogKeepsItsLatestEventsInTwoFiles(t *testing.T) {
 	for index, event := range events {
 		testsupport.AssertEqual(t, "halt", event.Halt, fmt.Sprint(eventCount-len(events)+index))
 	}
+}
+
+func TestEventLogKeepsItsEventsIfItCannotBeRotated(t *testing.T) {
+	log := testsupport.RequireValue(openEventLog(t.TempDir(), 1))
+	defer log.close()
+	log.rotationBytes = 1
+	testsupport.RequireNoError(t, os.Mkdir(log.path+rotatedEventsSuffix, 0o700))
+	assertEventCountAfterFlush := func(expected int) {
+		log.appendEvent(api.AgentEvent{Halt: "halt"})
+		testsupport.RequireNoError(t, log.flush())
+		testsupport.AssertEqual(t, "events in the current file", len(testsupport.RequireValue(readEventFile(log.path))), expected)
+	}
+	assertEventCountAfterFlush(1)
+	assertEventCountAfterFlush(2)
+	testsupport.RequireNoError(t, os.Remove(log.path+rotatedEventsSuffix))
+	assertEventCountAfterFlush(1)
 }

@@ -34,8 +34,12 @@ func (t *fileTarget) lockReload() *os.File {
 	return nil
 }
 
-// waitForLock kills the process group that the file names after timeout, and then waits for it once more.
+// waitForLock kills the process group that the file names once that has run for timeout, and then waits for it once more.
 func waitForLock(lock *os.File, timeout time.Duration) error {
+	// The holder writes the file at its start.
+	if info, err := lock.Stat(); err == nil && info.Size() > 0 {
+		timeout -= max(0, time.Since(info.ModTime()))
+	}
 	for deadline, isKilled := time.Now().Add(timeout), false; ; time.Sleep(reloadLockPollInterval) {
 		err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 		isExpired := time.Now().After(deadline)

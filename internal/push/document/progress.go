@@ -204,7 +204,7 @@ func (r *Reader) addHostProblems(progress *api.RolloutProgress, record *plan.Rol
 			problem.Problem, problem.Error = api.HostConfigError, state.DescribeHostError(host)
 		}
 		if problem.Problem == "" && drifted[name] != "" {
-			problem.Problem, problem.Error = api.HostConfigError, "key "+string(drifted[name])+" has drifted from the rollout's value"
+			problem.Problem, problem.Error = api.HostConfigError, "key "+r.Recording.Config.RedactUnknownKey(string(drifted[name]))+" has drifted from the rollout's value"
 		}
 		if problem.Problem != "" {
 			problems = append(problems, problem)

@@ -71,13 +71,13 @@ func (v *View) AwaitsRevocations() bool {
 	return v.getArchiveState() == archiveAwaited && slices.ContainsFunc(v.ListHalts(), func(halt HaltRecord) bool { return halt.CreatedBy == restoreActor })
 }
 
-// MayBeRevoked reports whether token is one of the backup while AwaitsRevocations is true.
+// MayBeRevoked reports whether token is one of the backup or of a returned archive, which may be as outdated, while AwaitsRevocations is true.
 func (v *View) MayBeRevoked(token Token) bool {
 	if token.ID == "" || !v.AwaitsRevocations() {
 		return false
 	}
 	// The restore's time is known only after its completion.
-	return v.getCounter(pendingRestoreCounter) != 0 || slices.ContainsFunc(v.listBackupTimes(), token.CreatedAt.Before)
+	return token.CreatedBy == restoreActor || v.getCounter(pendingRestoreCounter) != 0 || slices.ContainsFunc(v.listBackupTimes(), token.CreatedAt.Before)
 }
 
 // ListUnknownRevokedTokens returns the IDs of the revoked tokens that a restore has lost, which belong in CredentialArchive.TokenIDs.
