@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kobaltline/twin/test/testsupport"
 )
 
@@ -52,14 +54,19 @@ func newReloadTarget(directory, command string, timeout time.Duration) *fileTarg
 
 // startOrphanedReload returns once a command runs that no agent waits for. It ends when the file "release" exists.
 func startOrphanedReload(t *testing.T, directory string) <-chan error {
-	killed := newReloadTarget(directory, `touch "$d/started"; until [ -e "$d/release" ]; do sleep 0.05; done; echo old >>"$d/log"`, time.Minute)
+	killed := newReloadTarget(directory, `touch "$d/started"; until [ -e "$d/release" ]; do sleep 0.05; done; echo old >>"$d/log"`, time.Hour)
 	lock, result := killed.lockReload(), make(chan error, 1)
-	go func() { result <- killed.runCommand(t.Context(), killed.options.ReloadCommand, os.Stdout, lock) }()
+	descriptor := int(lock.Fd())
+	go func() {
+		defer lock.Close()
+		result <- killed.runCommand(t.Context(), killed.options.ReloadCommand, os.Stdout, lock)
+	}()
 	testsupport.WaitUntil(t, "the command has started", func() bool {
 		_, err := os.Stat(filepath.Join(directory, "started"))
 		return err == nil
 	})
-	testsupport.RequireNoError(t, lock.Close())
+	// This ends the agent's share of the lock. A call of lock.Close would race with the start of the command.
+	testsupport.RequireNoError(t, unix.Dup2(unix.Stderr, descriptor))
 	return result
 }
 
