@@ -85,7 +85,7 @@ A `name` is the file `bugs/name.md`. XF marks an expected failure, which has the
 | K69 | A ledger or backup reveals all secrets, and a replay runs a snapshot's executable | Needs a feature | XF `ledger-reveals-secrets` |
 | K70 | Restarting one of three servers while another is down stops the ledger (`known-23-restart-with-one-down`) | Failed attempt | XF |
 | K71 | With an fsync above 1.5 s every request fails (`slow-fsync-no-leader`) | Fixed | `TestTimeoutGrowsAfterACallThatTheSameLeaderWasTooSlowFor` |
-| K72 | A worker exceeds its memory limit (`worker-memory-limit-is-not-a-hard-bound`) | Partly fixed | The limit counts the executable and the derived snapshots: `TestCollectorLeavesRoomForTheExecutable`. XF for limits below about 250 MiB. |
+| K72 | A worker exceeds its memory limit (`worker-memory-limit-is-not-a-hard-bound`) | Partly fixed | The limit counts the executable and the derived snapshots: `TestCollectorLeavesRoomForTheExecutable`. XF for limits below about 250 MiB; at 40,000 hosts, 320 is exceeded too. |
 | K73 | At 470,000 instances, latencies miss their targets and the queue grows | Partly fixed | [The measurements, and what remains](large-size.md) |
 | K74 | Bursts under a failure, and fleet-wide changes, miss their latency targets | Partly fixed | [The measurements, and what remains](where-time-goes.md) |
 | K75 | `gate.Step` takes up to 1.7 s at 40,000 hosts, and delays rollbacks | Partly fixed | [A step repeats less](push-costs.md), but a start or a revert still plans all hosts under the store's mutex. A service's summary is rebuilt whole, and a judge visits all hosts of its services. XF `fleet-wide-start-delays-rollbacks`. |

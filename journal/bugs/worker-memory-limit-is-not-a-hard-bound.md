@@ -16,6 +16,16 @@
   | 150 | 213 | 200 | 157, 180 |
 
   With a least budget of 80 MiB, the limit of 150 aborted 2,059 tasks and still peaked at 198.
+- A tester (a model) found that limits of 280 and 300 MiB are still exceeded at 40,000 hosts, and that rehearsals there take 1.5 to 2.9 times as long as before that attempt.
+  Peak MiB and seconds of single runs on a saturated machine, for six narrow changes on two workers, and for the changes above:
+
+  | Variant | 40,000 hosts, 280 MiB | 40,000 hosts, 320 MiB | 16,000 hosts, 300 MiB |
+  |---|---|---|---|
+  | The second attempt | 287, 90 | 324, 81 | 279, 110 |
+  | Shedding only at 80% of the whole limit | 321, 124 | 310, 42 | 264, 111 |
+  | Only the share of derived snapshots | 333, 75 | 333, 49 | 319, 86 |
+
+  The attempt stays: it lowers each peak, and neither variant is better throughout. Giving up the budget once the least work exceeds it changed nothing, because that never occurred.
 - Failed attempt: `MADV_DONTNEED` on the executable's pages. The kernel maps them in large units, so 58 of 67 MiB were resident again after 5 s.
 - What remains: an idle worker has 73 MiB before it has read its flags, and the runs need the rest. No smaller limit can hold.
 - Cost: a worker of under 1 GiB collects more often. The default of 2 GiB a core leaves its heap 3% less.
