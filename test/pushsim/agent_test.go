@@ -33,6 +33,10 @@ var errReadOnly = errors.New("read-only file system")
 type agent struct {
 	// omitsStyles makes the requests those of release 0.5.0.
 	omitsStyles bool
+	// omitsSources makes the saved values and spellings those of release 0.5.0.
+	omitsSources bool
+	// omitsDottedNames is true for an agent of release 0.5.0, which reports none.
+	omitsDottedNames bool
 
 	dottedNames map[string]uint64
 	styles      map[string]string
@@ -259,6 +263,9 @@ func (a *agent) step() {
 	if request.DottedNames = a.dottedNames; !a.omitsStyles {
 		request.Styles, request.ReportsStyles = a.styles, true
 	}
+	if a.omitsDottedNames {
+		request.DottedNames = nil
+	}
 	request.WasAnswered = request.WasAnswered && !a.omitsWasAnswered
 	if request.DiskId = a.diskID; a.isConnected {
 		w.sendMessage(func() { w.servers[w.random.IntN(len(w.servers))].answerRequest(a, request) })
@@ -311,7 +318,9 @@ func (a *agent) applyPermit(permit *twinv1.Permit) {
 	}
 	w.check.CheckConfig(convertPermit(permit))
 	document := a.readDocument()
-	document.FindHeldSource = a.machine.NewSourceLookup(permit)
+	if document.FindHeldSource = a.machine.NewSourceLookup(permit); a.omitsSources {
+		document.FindHeldSource, permit.Sources = nil, nil
+	}
 	originals, prepareError := a.openSpellingStore().PrepareDocument(document, permit, a.Service)
 	a.machine.CommitApply(permit, a.isHealthy)
 	if a.storeState(); w.random.Float64() < w.lossRate/4 {

@@ -21,7 +21,11 @@ func (v *hostView) listAssignments(write *Write) (keys revision.Paths, values ma
 	hasDottedName := slices.ContainsFunc(v.observed, func(leaf revision.Leaf) bool { return leaf.DottedNames != 0 })
 	for _, change := range write.Changes {
 		if hasDottedName && v.keepsFlatName(write, change.Path) {
-			keys, values[change.Path] = append(keys, change.Path), string(change.To)
+			if mapping := v.findMappingOfKeptNames(write, change); mapping != "" {
+				keys, values[mapping] = append(keys, mapping), spelled.FormatJSON(mapping)
+			} else {
+				keys, values[change.Path] = append(keys, change.Path), string(change.To)
+			}
 			continue
 		}
 		isAmbiguous := func(path revision.Path) bool { return target.Has(path) && hasMember(target, path) }
@@ -37,6 +41,27 @@ func (v *hostView) listAssignments(write *Write) (keys revision.Paths, values ma
 		keys, values[key] = append(keys, key), spelled.FormatJSON(key)
 	}
 	return revision.NewPaths(keys...), values
+}
+
+// findMappingOfKeptNames returns the managed mapping to write in place of change, if change removes a value beside dotted names that write keeps.
+// Outside a rollback, the agent would remove those names with their prefix. Otherwise it returns "".
+func (v *hostView) findMappingOfKeptNames(write *Write, change revision.Change) revision.Path {
+	if write.IsReverse || change.To != "" {
+		return ""
+	}
+	for _, leaf := range v.observed {
+		if !leaf.SplitsName(change.Path) || write.Target.GetValue(leaf.Path) == "" {
+			continue
+		}
+		mapping := change.Path.GetParent()
+		for mapping != "" && leaf.SplitsName(mapping) {
+			mapping = mapping.GetParent()
+		}
+		if v.service.Committed.Paths.Covers(mapping) {
+			return mapping
+		}
+	}
+	return ""
 }
 
 // isRemovedAsMapping reports whether the key of parent removes its member path, of which write leaves none. A value of parent would leave

@@ -115,3 +115,16 @@ func (v *hostView) keepsFlatName(write *Write, path revision.Path) bool {
 	}
 	return false
 }
+
+// newReportTest returns a function that reports whether Observed states the value or the absence of a path.
+// The report of a value omits the dotted names beside it, unless it is part of the report of their mapping.
+func (h *Host) newReportTest() func(revision.Path) bool {
+	hidesNames := func(path revision.Path) bool {
+		return path.GetParent() != "" && h.Observed.GetLeaf(path).HasNamesBeside()
+	}
+	if !slices.ContainsFunc(h.ReportedPaths, hidesNames) {
+		return h.ReportedPaths.NewCoverTest()
+	}
+	isCovered := h.ReportedPaths.Select(func(path revision.Path) bool { return !hidesNames(path) }).NewCoverTest()
+	return func(path revision.Path) bool { return h.ReportedPaths.Has(path) || isCovered(path) }
+}

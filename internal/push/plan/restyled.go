@@ -89,10 +89,40 @@ func (d *Decision) markRestyledLeaves(rollout *Rollout, target *Target, previous
 				added = append(added, revision.Setting{Leaf: held})
 			}
 		}
-		if len(added) > 0 {
-			marked := *host
-			marked.setRestyledLeaves(slices.SortedFunc(slices.Values(slices.Concat(host.Restyled, added)), func(a, b revision.Setting) int { return cmp.Compare(a.Path, b.Path) }))
-			d.Hosts[host.Name] = &marked
+		d.addRestyledLeaves(host, added)
+	}
+}
+
+// markJoinedHosts follows the last rollback of rollout. An older release has committed no styles, so only now do the files show those of a restored pushed value.
+// A host that has joined since the rollout had no saved spelling of that value, and needs a write if it differs from most hosts.
+func (d *Decision) markJoinedHosts(rollout *Rollout, target *Target) {
+	service, files := d.getService(target.Service), []revision.HostFile(nil)
+	for _, stored := range d.state.findService(target.Service).hosts {
+		host := cmp.Or(d.Hosts[stored.Name], stored.Host)
+		if host.IsController || !host.ReportsStyles || !host.hasJoinedAfter(rollout.FirstStagePosition) {
+			continue
 		}
+		committed, added := service.Committed.SelectConfig(host.GetScope()), revision.Config(nil)
+		for _, held := range host.Observed.SelectPaths(target.Paths) {
+			setting := revision.Setting{Leaf: committed.GetLeaf(held.Path), Source: committed.FindSource(held.Path)}
+			if setting.Source.Rollout == "" || setting.Styles != "" || held.Styles != "" {
+				continue
+			}
+			if files == nil {
+				files = d.state.sampleFiles(d.state.findService(target.Service), func(host *Host) bool { return host.ReportsStyles })
+			}
+			if setting.Styles = revision.FindCommonStyles(setting.Leaf, service.Committed.SelectPeerFiles(setting, files)); service.isRestyled(held, setting.Leaf) {
+				added = append(added, revision.Setting{Leaf: held})
+			}
+		}
+		d.addRestyledLeaves(host, added)
+	}
+}
+
+func (d *Decision) addRestyledLeaves(host *Host, added revision.Config) {
+	if len(added) > 0 {
+		marked := *host
+		marked.setRestyledLeaves(slices.SortedFunc(slices.Values(slices.Concat(host.Restyled, added)), func(a, b revision.Setting) int { return cmp.Compare(a.Path, b.Path) }))
+		d.Hosts[host.Name] = &marked
 	}
 }

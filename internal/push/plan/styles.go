@@ -104,8 +104,19 @@ func (v *hostView) indexSources(write *Write, keys revision.Paths) map[revision.
 }
 
 // indexReplacedSources returns Answer.ReplacedSources.
-func (v *hostView) indexReplacedSources(write *Write, report *Report) map[revision.Path]string {
+func (v *hostView) indexReplacedSources(write *Write, keys revision.Paths, report *Report) map[revision.Path]string {
 	sources := map[revision.Path]string{}
+	// An older release has stored no source. Without one, the agent would save this spelling over that of an equal value from another source.
+	for _, held := range v.observed.SelectPaths(keys) {
+		if report.FindSource == nil || held.Value == "" {
+			continue
+		}
+		if _, isKnown := report.FindSource(held); !isKnown {
+			if config := v.selectHeldConfig(revision.Change{Path: held.Path, From: held.Value, To: write.Target.GetValue(held.Path)}); config.GetValue(held.Path) == held.Value {
+				sources[held.Path] = config.FindSource(held.Path).Rollout
+			}
+		}
+	}
 	for _, change := range write.Changes {
 		if restyled := v.Restyled.FindSource(change.Path).Rollout; change.From == "" && restyled != "" {
 			sources[change.Path] = restyled
@@ -113,10 +124,7 @@ func (v *hostView) indexReplacedSources(write *Write, report *Report) map[revisi
 		if change.From == "" || report.FindSource == nil {
 			continue
 		}
-		held, config := v.observed.GetLeaf(change.Path), v.desired
-		if reversing := v.findReversingRollout(change); reversing != nil {
-			config = v.selectAfter(v.service.findLock(reversing.ID).Target)
-		}
+		held, config := v.observed.GetLeaf(change.Path), v.selectHeldConfig(change)
 		expected, id := config.GetLeaf(change.Path), config.FindSource(change.Path).Rollout
 		switch heldID, isKnown := report.FindSource(held); {
 		case !isKnown:
@@ -129,6 +137,14 @@ func (v *hostView) indexReplacedSources(write *Write, report *Report) map[revisi
 		}
 	}
 	return sources
+}
+
+// selectHeldConfig returns the config that the host should have before change.
+func (v *hostView) selectHeldConfig(change revision.Change) revision.Config {
+	if reversing := v.findReversingRollout(change); reversing != nil {
+		return v.selectAfter(v.service.findLock(reversing.ID).Target)
+	}
+	return v.desired
 }
 
 // hasImageValue reports whether the host has joined with held after its key became managed, so that it is not the host's own value.
