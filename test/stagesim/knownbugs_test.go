@@ -47,3 +47,19 @@ func TestFixOfACallerThatWasDownIsNotReversedForItsRemainingErrors(t *testing.T)
 	f.runFor(100)
 	knownbug.Expect(t, "outage-of-only-a-caller-reverses-fix", f.Rollout.IsReversed, "the fix is reversed")
 }
+
+func TestFixIsNotReversedForTheRemainingErrorsOfACallerThatWasIdle(t *testing.T) {
+	f := startOutage(t, 12, 500)
+	f.watchCaller()
+	f.exportSeries("")
+	repairHost := f.onApply
+	f.onApply = func(host string) {
+		repairHost(host)
+		for index := range 12 {
+			// The signals give a host that was idle a Before of 0, and omit it from LacksBaseline.
+			f.Signals.ErrorRates[fmt.Sprint("web", index)] = health.Reading{IsKnown: true, After: int64(spec.One) * int64(12-len(f.Records)) / 15}
+		}
+	}
+	f.runFor(1000)
+	knownbug.Expect(t, "idle-caller-reverses-outage-fix", f.Rollout.IsReversed, "the fix is reversed")
+}

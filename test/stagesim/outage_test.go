@@ -423,3 +423,34 @@ func TestFixOfAStalledServiceIsAllowedItsCPUFromBeforeTheOutage(t *testing.T) {
 		testsupport.AssertEqual(t, f.describeState(), []bool{f.Rollout.IsReversed, f.Rollout.Status == plan.StatusComplete}, []bool{false, expectsCompletion})
 	}
 }
+
+func TestTemporaryDecreaseOfACallersUsualErrorsReversesNoRollout(t *testing.T) {
+	f := newTestFleet(t, 1, 3)
+	f.watchCaller()
+	f.exportSeries("")
+	f.Signals.StageStartErrorRates = map[string]int64{}
+	for index := range 12 {
+		name := fmt.Sprint("web", index)
+		f.Signals.ErrorRates[name], f.Signals.StageStartErrorRates[name] = health.Reading{IsKnown: true, Before: 90_000, After: 90_000}, 20_000
+	}
+	f.runFor(2000)
+	testsupport.AssertEqual(t, f.describeState(), f.Rollout.Status, plan.StatusComplete)
+}
+
+func TestSingleFailureOfRepairedHostsHoldsTheFixForOneBake(t *testing.T) {
+	for restartAgeMillis, expected := range map[int64]plan.Status{1: plan.StatusForward, 3_600_000: plan.StatusComplete} {
+		f := startOutage(t, 12, 500)
+		repairHost := f.onApply
+		f.onApply = func(host string) {
+			if repairHost(host); len(f.Records) < 12 {
+				return
+			}
+			for index := range 6 {
+				answer := f.answers[fmt.Sprint("api", index)]
+				answer.RestartCount, answer.RestartAgeMillis = 1, restartAgeMillis
+			}
+		}
+		f.runFor(2000)
+		testsupport.AssertEqual(t, f.describeState(), f.Rollout.Status, expected)
+	}
+}

@@ -14,7 +14,7 @@ const cascadeFactor = 2
 // callerBaseline says what the hosts of one caller are compared with. The zero value leaves their past as it is.
 type callerBaseline struct {
 	signals *Signals
-	// hasRecovered is true if the caller had fewer errors at the start of the stage than at that of the rollout.
+	// hasRecovered is true if the caller's error rate fell between the starts of the rollout and of the stage as it does at the end of an outage.
 	hasRecovered bool
 	// isAffected is true if the caller depends on a service in assessment.excused. loss is then the share of its requests that fail with the old value.
 	isAffected bool
@@ -63,7 +63,8 @@ func (a *assessment) findCallerBaseline(service *watchedService) (baseline calle
 		// Retries can hide the errors of a callee.
 		baseline.loss = min(baseline.loss, sums.lossSum/sums.hostCount)
 	}
-	baseline.hasRecovered = sums.pastSum-sums.stageStartSum > sums.pairCount*int64(a.Limits.Services[service.name].MaxErrorRate)
+	decrease := (sums.pastSum - sums.stageStartSum) / max(1, sums.pairCount)
+	baseline.hasRecovered = health.IsOutageErrorRate(decrease) && decrease > int64(a.Limits.Services[service.name].MaxErrorRate)
 	if baseline.hasRecovered && health.IsOutageErrorRate(sums.stageStartSum/sums.pairCount) && !a.isCatchUp() {
 		a.outages = append(a.outages, outage{service: service.name, isCaller: true})
 	}

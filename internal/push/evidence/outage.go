@@ -92,6 +92,10 @@ func (a *assessment) addOutage(service *watchedService, limits *ServiceLimits) {
 		if hasOnlyStageHosts && a.sinceStageStart[index].ErrorRate.IsKnown {
 			entry.ErrorRate.Before = min(entry.ErrorRate.Before, a.sinceStageStart[index].ErrorRate.Before)
 		}
+		// RestartCount covers the whole stage, so a single failure would otherwise hold the completion long after it has ended.
+		if entry.RestartCount == 1 && spec.Duration(host.report.GetRestartAgeMillis()) >= a.stage.Bake {
+			entry.RestartCount = 0
+		}
 		added.AddHost(health.OutageHost{
 			Host: entry, Past: host.getPast(), IsOriginal: isOriginal, HealthyCPU: cpu,
 			IsCrashLooping: host.report.GetCrashLooping(), IsStarting: host.report.GetStarting(),

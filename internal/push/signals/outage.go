@@ -108,6 +108,7 @@ func (q *Query) restoreBaselines(ctx context.Context, source *store, baseline ma
 }
 
 // raiseBaselinesToPeers allows a host that was down or is new the mean past rate of the others of its service, which it would have had too.
+// A host in WasDown is not allowed the rate of an outage, because the others may have been overloaded by its requests.
 func (q *Query) raiseBaselinesToPeers(lacksBaseline map[string]bool, rates map[string]health.Reading) {
 	if q.GetService == nil {
 		return
@@ -119,8 +120,12 @@ func (q *Query) raiseBaselinesToPeers(lacksBaseline map[string]bool, rates map[s
 		}
 	}
 	for host, rate := range rates {
-		if service := q.GetService(host); counts[service] > 0 && (lacksBaseline[host] || q.WasDown[host]) {
-			rate.Before = max(rate.Before, min(rate.After, sums[service]/counts[service]))
+		service := q.GetService(host)
+		if counts[service] == 0 || !lacksBaseline[host] && !q.WasDown[host] {
+			continue
+		}
+		if peerRate := sums[service] / counts[service]; !q.WasDown[host] || !health.IsOutageErrorRate(peerRate) {
+			rate.Before = max(rate.Before, min(rate.After, peerRate))
 			rates[host] = rate
 		}
 	}

@@ -224,3 +224,11 @@ func TestHostsThatWereDownGetTheirErrorRateFromBeforeTheOutage(t *testing.T) {
 	}
 	testsupport.AssertEqual(t, "LacksBaseline", result.LacksBaseline, map[string]bool{"a": true, "b": true, "e": true})
 }
+
+func TestHostThatWasDownIsNotAllowedTheErrorsOfAnOverloadedPeer(t *testing.T) {
+	// a was down, b is overloaded, and c is new.
+	query := serveFixedValues(t, "", map[string]string{"errors@-15": "a=0 b=0", "errors@1": "b=0.8", "errors@6": "a=0.7 b=0.7 c=0.7"})
+	query.GetService, query.WasDown = func(string) string { return "web" }, map[string]bool{"a": true}
+	rates := testsupport.RequireValue(query.ReadSignals(t.Context())).ErrorRates
+	testsupport.AssertEqual(t, "baselines of a and c", []int64{rates["a"].Before, rates["c"].Before}, []int64{0, 700_000})
+}
