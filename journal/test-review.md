@@ -200,12 +200,12 @@ This reviewer changed the first three tests, and they have had no second reader.
 
 ## The tests that changed after 47b591d7
 
-A reviewer of tests (a model) that wrote none of the changes read every removed or modified line of the tests and checkers, up to f646a15a. Rows that name no run were only read.
+A reviewer of tests (a model) that wrote none of the changes read every removed or modified line of the tests and checkers, up to 6a545b78. Rows that name no run were only read.
 
 | Test and change | Conclusion |
 |---|---|
 | `api/spec/spelling_test.go`: 24d94d03 created a file of that name, and so deleted ten tests, two of them of secrets | **Lost, restored.** They pass. A comparison of all test names found no other such loss. |
-| `pushsim`: a host with an old disk or a removed record may end with named drift, adopted drift, or its own write as drift | **Too wide, repaired.** The excuse lasted for ever. It now ends for a value that twin has written since. 1,000 seeds, the pinned ones and 9100709 pass. |
+| `pushsim`: a host with an old disk or a removed record may end with named drift, adopted drift, or its own write as drift | **Too wide, repaired.** The excuse lasted for ever. It now ends for a value that twin has written since. 2,500 seeds, among them 9100709, and the pinned ones pass. |
 | `pushsim`: a kept value of another service's change, in a reverted key | Justified: that key has no default, twin has not written the value, and the host's service has never pushed it. |
 | `pushsim`: two of five seeds have other operations | Justified: [scripted cases](pinned-seeds.md) replace the pinned seeds. An old file counts as an edit, so those histories check fewer final values. |
 | `TestStoppedRandomHistories...`: odd seeds convert ended rollouts only at their reverts | **Weaker, repaired.** Each history now runs in both ways. All 19 earlier histories are unchanged. |
@@ -221,6 +221,8 @@ A reviewer of tests (a model) that wrote none of the changes read every removed 
 | `TestChartIsRenderedWithItsDependencies` expects an approval; the row "unused variable" | Stricter: each turns a pass into an approval, and a row keeps the pass. |
 | `TestFixOfAnOutageStillReversesIfItsHostsFail`: its earlier input waits | Justified by the manual's rule for outages. It must not complete, and a new row needs the reversal. |
 | `TestStageOfAnIncidentIsAlsoRehearsedWithTheAdmittedEdits`, `TestCallerThatWasDownRecovers...`, `TestHostsAddedToSaturatedOnesAreNoCost` | They were new, and their rules were undone. |
+| `TestAcceptMovesTheBaselineOfAnIndirectCause` also expects the named service; two mutations have new anchors | Justified by the fix of 5373cd59, and as exact. Each mutation removes the same rule. |
+| `TestVerdictOfAWorkerThatSimulatesNothingIsRefused` starts a worker before its dry run | Justified: that may rehearse the rollback, and hung without a worker. It then passed 8 times. |
 | Expected failures that became tests, or got a narrower input; the other checks of `pushsim`, `faults` and `gate` | Stricter |
 | The previous reviewer's `added-pods`, two anchors, and exit code 1 for the upgrade | As strict: the eviction still meets an open stage, no bake or expectation changed, and each anchor plants the same bug. |
 
@@ -230,16 +232,17 @@ A reviewer of tests (a model) that wrote none of the changes read every removed 
 |---|---|---|
 | `TestCheckFindsADependencyOnAFutureDate` | [The product's](bugs/controller-may-depend-on-date.md): a timeout passed a slow controller. | The check waits as for any batch. The tests of dates allow a minute for one, instead of 10 s. |
 | `TestScenarioPageExplainsAFailure` | By the page's text and its code, not reproduced: the test clicked the link in the queue while a poll moved its row. | It waits for the row among the finished ones. |
+| Two tests of an orphaned reload, with `-race` | Their helper closed the lock, and only a file ordered that after the command's start. | It replaces the descriptor instead. |
 
 ### New tests without their fixes
 
 Each fix was removed in a build. The tests of the following then failed or timed out:
 revocations, operator tokens and issuers after a restore (7 tests), a follower that cannot answer, a token's premise, a late approval, the console's cookie, a shared pair, a worker's memory (2),
-deferred messages, the event log, slow stages (2), expired stages, the hourly action, the order of reloads, second links, a busy store's status, the queue of edits, an omitted rollout, verdicts (6), mixes (4), searches (2) and outcomes.
+deferred messages, the event log, slow stages (2), expired stages, the hourly action, the order of reloads, second links, a busy store's status, the queue of edits, an omitted rollout, verdicts (6), mixes (4), searches (2), outcomes, a prune, the wait after a restart, an aborted rollout's cost and the disk's reserve.
 
 | Test that passed | Why | Repair, seen to fail |
 |---|---|---|
-| `TestReloadOfAKilledAgentHasATimeout` | The command's own timeout killed it a minute later. | A command that is still alive succeeds. |
+| `TestReloadOfAKilledAgentHasATimeout`, `TestTimeoutOfAnOrphanedReloadCountsFromItsStart` | The command's own timeout killed it a minute later. | That is now an hour, and in the first test a command that is still alive succeeds. |
 | `TestOutageOfAnyLengthKeepsEveryMessageInOrder`, if status 503 defers messages | Deferred messages are repeated in order too. | No later message may be tried during that outage. |
 | All tests of the webhook, if the saved cursor passes a deferred message | None had a second leader, which would have lost it. | `TestNextLeaderRepeatsADeferredMessage` |
 
