@@ -63,3 +63,27 @@ func TestFixIsNotReversedForTheRemainingErrorsOfACallerThatWasIdle(t *testing.T)
 	f.runFor(1000)
 	knownbug.Expect(t, "idle-caller-reverses-outage-fix", f.Rollout.IsReversed, "the fix is reversed")
 }
+
+func TestCascadeReversesNoFixBeforeTheNextStageHasErrorRates(t *testing.T) {
+	f := startRequestErrors(t, spec.One*6/10, 500, 500)
+	f.watchCaller()
+	for index := range 12 {
+		f.Signals.ErrorRates[fmt.Sprint("web", index)] = health.Reading{IsKnown: true, Before: 480_000, After: 480_000}
+	}
+	f.runFor(30)
+	for index := range 4 {
+		f.failHost(fmt.Sprint("web", index), true)
+		f.answers[fmt.Sprint("web", index)].FailingMillis = 20_000
+	}
+	f.onApply = func(string) {
+		// The first reading of a stage has no samples from after its apply.
+		for host, rate := range f.Signals.ErrorRates {
+			f.Signals.ErrorRates[host] = health.Reading{Before: rate.Before}
+		}
+	}
+	f.runFor(200)
+	if len(f.Records) < 2 {
+		t.Fatalf("the first stage has not passed: %s", f.describeState())
+	}
+	knownbug.Expect(t, "next-stage-forgets-error-outage", f.Rollout.IsReversed, "the fix is reversed")
+}

@@ -454,3 +454,24 @@ func TestSingleFailureOfRepairedHostsHoldsTheFixForOneBake(t *testing.T) {
 		testsupport.AssertEqual(t, f.describeState(), f.Rollout.Status, expected)
 	}
 }
+
+func TestDeadHostExcusesNoCrashOfACallerThatHadNoErrors(t *testing.T) {
+	for pastErrorRate, expectsReversal := range map[int64]bool{0: true, 200_000: false} {
+		f := startRequestErrors(t, spec.One*6/10, 500, 500)
+		f.watchCaller()
+		for index := range 12 {
+			name := fmt.Sprint("web", index)
+			if f.Signals.ErrorRates[name] = (health.Reading{IsKnown: true, Before: pastErrorRate, After: pastErrorRate}); index < 2 {
+				f.failHost(name, false)
+				delete(f.Signals.ErrorRates, name)
+			}
+		}
+		f.runFor(30)
+		for index := 2; index < 12; index++ {
+			f.failHost(fmt.Sprint("web", index), true)
+			f.answers[fmt.Sprint("web", index)].FailingMillis = 20_000
+		}
+		f.runFor(30)
+		testsupport.AssertEqual(t, f.describeState(), f.Rollout.IsReversed, expectsReversal)
+	}
+}

@@ -19,6 +19,8 @@ type callerBaseline struct {
 	// isAffected is true if the caller depends on a service in assessment.excused. loss is then the share of its requests that fail with the old value.
 	isAffected bool
 	loss       int64
+	// wasServing is true if the caller's hosts with a past rate had no outage, so that its hosts that were down are no sign of a cascade.
+	wasServing bool
 }
 
 // callerRates sums the error rates of the recorded hosts of one caller.
@@ -27,13 +29,15 @@ type callerRates struct {
 	pairCount, pastSum, stageStartSum int64
 	// lossSum has the past rates of hostCount hosts. That of a host without a series counts as 1.
 	hostCount, lossSum int64
+	// downCount counts those without a series.
+	downCount int64
 }
 
 func (a *assessment) sumCallerRates(service string) (sums callerRates) {
 	for _, member := range a.Recording.ListMembers(service) {
 		rate, hasSeries := a.Signals.ErrorRates[member.Name]
 		if a.Signals.LacksBaseline[member.Name] || !hasSeries && a.Agents.ByName[member.Name].GetUnavailable() {
-			sums.hostCount, sums.lossSum = sums.hostCount+1, sums.lossSum+int64(spec.One)
+			sums.hostCount, sums.lossSum, sums.downCount = sums.hostCount+1, sums.lossSum+int64(spec.One), sums.downCount+1
 		} else if hasSeries {
 			sums.hostCount, sums.lossSum = sums.hostCount+1, sums.lossSum+rate.Before
 		}
@@ -62,6 +66,9 @@ func (a *assessment) findCallerBaseline(service *watchedService) (baseline calle
 	if sums.hostCount > 0 {
 		// Retries can hide the errors of a callee.
 		baseline.loss = min(baseline.loss, sums.lossSum/sums.hostCount)
+	}
+	if servingCount := sums.hostCount - sums.downCount; servingCount > 0 {
+		baseline.wasServing = !health.IsOutageErrorRate((sums.lossSum - sums.downCount*int64(spec.One)) / servingCount)
 	}
 	decrease := (sums.pastSum - sums.stageStartSum) / max(1, sums.pairCount)
 	baseline.hasRecovered = health.IsOutageErrorRate(decrease) && decrease > int64(a.Limits.Services[service.name].MaxErrorRate)
@@ -102,7 +109,8 @@ func (b callerBaseline) adjustHosts(service *watchedService, entries []health.Ho
 	if !health.IsOutageErrorRate(b.loss) || failedCount == 0 {
 		return
 	}
-	if health.IsOutageErrorRate(downCount*int64(spec.One)/max(1, hostCount)) || failedCount*int64(spec.One) <= cascadeFactor*b.loss*hostCount {
+	hasEarlierCascade := !b.wasServing && health.IsOutageErrorRate(downCount*int64(spec.One)/max(1, hostCount))
+	if hasEarlierCascade || failedCount*int64(spec.One) <= cascadeFactor*b.loss*hostCount {
 		for index := range entries {
 			omitFailure(&entries[index])
 		}
