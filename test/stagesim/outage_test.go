@@ -475,3 +475,21 @@ func TestDeadHostExcusesNoCrashOfACallerThatHadNoErrors(t *testing.T) {
 		testsupport.AssertEqual(t, f.describeState(), f.Rollout.IsReversed, expectsReversal)
 	}
 }
+
+func TestErrorsOfARepairedHostHoldTheFixWhileItIsIdle(t *testing.T) {
+	f := startOutage(t, 12, 500)
+	f.exportSeries("api")
+	repairHost, firstHost := f.onApply, ""
+	f.onApply = func(host string) {
+		if repairHost(host); firstHost == "" {
+			firstHost, f.Signals.ErrorRates[host] = host, health.Reading{IsKnown: true, After: int64(spec.One * 9 / 10)}
+		}
+	}
+	f.runFor(2000)
+	f.Signals.ErrorRates[firstHost] = health.Reading{}
+	f.runFor(300)
+	testsupport.AssertEqual(t, "status while the host is idle", f.Rollout.Status, plan.StatusForward)
+	f.Signals.ErrorRates[firstHost] = health.Reading{IsKnown: true}
+	f.runFor(300)
+	testsupport.AssertEqual(t, f.describeState(), f.Rollout.Status, plan.StatusComplete)
+}

@@ -235,8 +235,8 @@ func (m *Monitor) checkEndedOutages(a *assessment) string {
 			continue
 		}
 		// Earlier stages have deferred these excesses, and the last one has no comparison group.
-		if increase := outage.MeasureErrorIncrease(); increase > a.Limits.Services[outage.service].MaxErrorRate {
-			return formatOutageHold(fmt.Sprintf("the error rate is %.1f points above that before the outage", 100*float64(increase)/float64(spec.One)), outage.service)
+		if excess := m.checkErrorIncrease(a, &outage); excess != "" {
+			return formatOutageHold(excess, outage.service)
 		}
 		if outage.HasUnrepairedHosts() {
 			return formatOutageHold("over a quarter of the updated hosts still fail", outage.service)
@@ -255,6 +255,29 @@ func (m *Monitor) checkEndedOutages(a *assessment) string {
 		}
 	}
 	return ""
+}
+
+// checkErrorIncrease returns the excess of the errors over those before the outage, or "". A connected host's part in it ends only with a lower rate,
+// because a load balancer may take all requests from a failing host.
+func (m *Monitor) checkErrorIncrease(a *assessment, repair *outage) (excess string) {
+	if a.Signals == nil {
+		return ""
+	}
+	if m.excessErrorHosts == nil {
+		m.excessErrorHosts = map[string]bool{}
+	}
+	increase, allowed := repair.MeasureErrorIncrease(), a.Limits.Services[repair.service].MaxErrorRate
+	for _, host := range m.tracker.byName[repair.service].hosts {
+		if rate := a.Signals.ErrorRates[host.name]; rate.IsKnown {
+			m.excessErrorHosts[host.name] = rate.After-rate.Before > int64(allowed) && (increase > allowed || m.excessErrorHosts[host.name])
+		} else if m.excessErrorHosts[host.name] && host.agent != nil {
+			excess = fmt.Sprintf("host %q has no current error rate, and its last one was above that before the outage", host.name)
+		}
+	}
+	if increase > allowed {
+		return fmt.Sprintf("the error rate is %.1f points above that before the outage", 100*float64(increase)/float64(spec.One))
+	}
+	return excess
 }
 
 // hasUnlistedHost reports whether service has an optional host that no stage has listed.

@@ -20,3 +20,12 @@ func TestSumOfPortsWhoseBusiestHasEndedIsNoEvidence(t *testing.T) {
 	testsupport.AssertEqual(t, "evidence with a series for each port", hasEvidenceBy("instance"), false)
 	knownbug.Expect(t, "ended-port-passes-stages", hasEvidenceBy("host"), "1% of the host's requests are evidence")
 }
+
+func TestUnhealthyHostThatKeptServingIsAllowedItsRecentErrorRate(t *testing.T) {
+	query := serveFixedValues(t, "", map[string]string{
+		"errors@-31": "a=0", "errors@-15": "a=0.06", "errors@-7": "a=0.06", "errors@-3": "a=0.06", "errors@1": "a=0.06", "errors@6": "a=0.06",
+	})
+	query.WasDown = map[string]bool{"a": true}
+	rate := testsupport.RequireValue(query.ReadSignals(t.Context())).ErrorRates["a"]
+	knownbug.Expect(t, "unready-hosts-hold-fix", rate.After > rate.Before, "an unchanged error rate counts as an increase")
+}
