@@ -124,6 +124,13 @@ func TestFailedReloadOfADownHostReversesNoFix(t *testing.T) {
 	f.expectFinish(12)
 }
 
+func TestReloadThatKeepsFailingOnADownHostReachesNoOther(t *testing.T) {
+	f := startOutage(t, 12, 500)
+	f.onApply = func(host string) { f.answers[host].ReloadFailed = true }
+	f.runFor(2000)
+	testsupport.AssertEqual(t, "IsReversed and listed hosts", []any{f.Rollout.IsReversed, len(f.Records)}, []any{true, 1})
+}
+
 func TestOutageOfOneServiceLetsNoCostlyValueSpreadInAnother(t *testing.T) {
 	f := startOutage(t, 12, 500)
 	f.Services = []string{"api", "web"}

@@ -39,8 +39,14 @@ func (a *assessment) allowForOutages() *assessment {
 		a.isExplained = true
 		return a
 	}
+	isUntested := residual.Cause == health.CheckEvidence && residual.Decision > health.DecisionPass && residual.hasOnlyDownHosts()
+	// Further hosts can complete a quorum, but cannot repair a reload that has failed for a whole stage.
+	if isUntested && residual.hasFailedReload() {
+		residual.Decision = health.DecisionReverse
+		return residual
+	}
 	residual.isExplained, residual.needsNextStage = true, true
-	if residual.Cause == health.CheckEvidence && residual.Decision > health.DecisionPass && residual.hasOnlyDownHosts() {
+	if isUntested {
 		if residual.Decision, residual.isUntested = health.DecisionPass, true; a.mayTakeHealthyHost() {
 			residual.Decision = health.DecisionRepeat
 		}
@@ -70,6 +76,13 @@ func (a *assessment) hasFailures() bool {
 // hasOnlyDownHosts reports whether the stage has been applied, and all updated hosts were down and still are.
 func (a *assessment) hasOnlyDownHosts() bool {
 	return a.latestTested.hostCount == 0 && a.confirmedCount == len(a.Stage.Writes)
+}
+
+// hasFailedReload reports whether the last reload of a listed host has failed.
+func (a *assessment) hasFailedReload() bool {
+	return slices.ContainsFunc(a.watched, func(service *watchedService) bool {
+		return slices.ContainsFunc(service.hosts, func(host observedHost) bool { return host.listing != nil && host.report.GetReloadFailed() })
+	})
 }
 
 // addOutage adds the changed service of entries and turnover to outages, if it has one.
