@@ -161,6 +161,7 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Push | A rollout needs no stage if every connected host already has its values, although disconnected ones lack them. Those catch up in rehearsed stages. | Tester |
 | Push | After all servers restart, one terminated host delays a start by 10 s. | Tester |
 | Push | A host that was away across a push, its revert and an adoption keeps its old value, and shows no drift. | Tester |
+| Push | A recording with the same `fleet.yaml` voids only one pass of a step. After an adoption that lacked hosts without agents, unrecorded new hosts get the value of `fleet.yaml` until a second adoption. | Developer |
 | Restore | Reproduced: an agent of 0.5.0 or earlier to which the lost ledger had named no key sends the request of a new host, and gets the backup's config (XF `earlier-agent-without-keys-counts-as-new`). | Developer |
 | Restore | With an agent of 0.5.0, a new host whose file is invalid at the agent's start still gets no committed config after a restore. | Developer |
 | Restore | An agent's confirmation of the restore's halt can precede its report by seconds. An adoption in that time omits the host, whose drift shows later. | Tester, developer |
@@ -185,11 +186,15 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Stages | On VictoriaMetrics, `errors default 0` leaves a host whose series ends with the apply without a sample while another host has that series. | Developer |
 | Stages | After three recurring failures of a host's health check, a costly canary is held instead of reversed. A fix of saturation that also has a key for the hosts still waits. | Developer |
 | Stages | On Google's traces, 7 and 3 of 100 harmless fixes reversed after a collapse and a lost quorum, and 8 to 11 doubled costs completed. Two causes were fixed since, without a new measurement. | Developer |
+| Stages | With two of seven hosts dead for a long time, a harmless rollout reverses, and the fix of an outage never completes. That fix completed at 47b591d7. | Tester |
+| Stages | A caller with bursts of errors reverses a harmless rollout. An ended spike and a growing load in the last stage hold one. | Tester |
+| Stages | By reading: a new leader or a further stage forgets the excess errors of a host that has become idle. | Developer |
 | Tests | The fault checker's further live mix has no age bound, and no proof of an unconfirmed write. The ageing load replaces no host by one of another name. | Developer |
 | Tests | One rule that a [pinned seed](pinned-seeds.md) found has no test that fails without it. | Developer |
 | Tests | No search or fault plan has a storm of connections. One comparison of the [pools' trace](pool-trace.md) is neither tested nor shown redundant. | Developer |
 | Tests | `TestAnAutoscalerNeedsTheTelemetryOfItsInputs` failed once at a load average above 200, when its controller passed the timeout of 10 s. | Developer |
 | Tests | Only unit tests cover the hourly deletion of records, the rotation of `events.jsonl` and a stage's longer wait for confirmations. None covers a start's own new fit with teams, its storing of accepted calls, or the admission's use of `RetryQueue`. | Developer |
+| Tests | No rolling upgrade has run with the last new fields of `Service` and `Rollout`, such as `AbortedBaselines` and `CPUBaselines`. | Developer |
 | Verdicts | By reading: an upgrade of a controller that is a fix becomes no reference for later small steps. | Tester |
 | Verdicts | Three edits, or two services of one edit, are no part, so further edits may hide their joint harm. | Developer |
 | Verdicts | A modelled push near a version without CPU readings cancels that version's inferred cost. | Tester |
