@@ -247,3 +247,6 @@ deferred messages, the event log, slow stages (2), expired stages, the hourly ac
 | All tests of the webhook, if the saved cursor passes a deferred message | None had a second leader, which would have lost it. | `TestNextLeaderRepeatsADeferredMessage` |
 
 No test reaches `convertOmittedRollout` in a server: `pushsim` has a copy of its steps.
+
+The lead developer read that reviewer's changes to `checkWakeExpression` and `TestScenarioPageExplainsAFailure`. Both keep their assertions; the longer timeout belongs to tests that judge dates.
+The expected failure `halt-waits-for-restarting-agents` took a halt that missed the benchmark's timeout for a broken set-up, and now counts it as the bug. That change had no second reader.
