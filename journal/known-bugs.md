@@ -186,7 +186,7 @@ Seen once or read in the code during the work on 0.6.0, and not reproduced unles
 | Stages | On VictoriaMetrics, `errors default 0` leaves a host whose series ends with the apply without a sample while another host has that series. | Developer |
 | Stages | After three recurring failures of a host's health check, a costly canary is held instead of reversed. A fix of saturation that also has a key for the hosts still waits. | Developer |
 | Stages | On Google's traces, 7 and 3 of 100 harmless fixes reversed after a collapse and a lost quorum, and 8 to 11 doubled costs completed. Two causes were fixed since, without a new measurement. | Developer |
-| Stages | With two of seven hosts dead for a long time, a harmless rollout reverses, and the fix of an outage never completes. That fix completed at 47b591d7. | Tester |
+| Stages | With two of seven hosts dead for a long time, a harmless rollout reverses. | Tester |
 | Stages | A caller with bursts of errors reverses a harmless rollout. An ended spike and a growing load in the last stage hold one. | Tester |
 | Stages | By reading: a new leader or a further stage forgets the excess errors of a host that has become idle. | Developer |
 | Tests | The fault checker's further live mix has no age bound, and no proof of an unconfirmed write. The ageing load replaces no host by one of another name. | Developer |
